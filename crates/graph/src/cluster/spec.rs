@@ -1,0 +1,193 @@
+//! The cluster file, and the checks that it must pass.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::name;
+
+const MAX_REGIONS: usize = 32;
+const MAX_SHARDS: u16 = 16_384;
+const MAX_NODES: usize = 16_384;
+
+/// A cluster file. Every node of a cluster is started with the same one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterSpec {
+    /// A random name that keeps this cluster's nodes, disks and tokens apart from any other's.
+    pub id: String,
+    pub survive: Survive,
+    /// Fixed for the cluster's life.
+    pub shards: u16,
+    /// Copies of each shard in each region.
+    pub copies: usize,
+    pub regions: Vec<String>,
+    /// Round trips in the order of `regions`. They only rank regions by nearness.
+    pub rtt_ms: Vec<Vec<f64>>,
+    #[serde(rename = "node")]
+    pub nodes: Vec<NodeSpec>,
+}
+
+/// The largest loss that writes must outlive. It decides where a shard's voters go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Survive {
+    /// Voters in three regions or more.
+    Region,
+    /// Three voters in the home region.
+    Node,
+    /// One voter.
+    Nothing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Leader,
+    Follower,
+}
+
+/// One process. Addresses are `host:port`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeSpec {
+    pub name: String,
+    pub role: Role,
+    pub region: String,
+    /// Where other nodes reach a leader. Nobody dials a follower.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
+    /// Where a leader listens for them, if a proxy or NAT stands between.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_listen: Option<String>,
+    /// Where clients reach a follower.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client: Option<String>,
+    pub http: String,
+}
+
+/// What is wrong with a cluster file, and how to mend it.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidCluster(String);
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(InvalidCluster(format!($($message)+)));
+        }
+    };
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Role::Leader => "leader",
+            Role::Follower => "follower",
+        }
+    }
+}
+
+impl Survive {
+    /// The fewest leader nodes that each region must have.
+    pub fn leaders_needed(self, copies: usize) -> usize {
+        if self == Survive::Node { copies.max(3) } else { copies }
+    }
+}
+
+impl ClusterSpec {
+    /// Enough shards to spread over `leaders` nodes in all, and to give each region as many homes.
+    pub fn default_shards(regions: usize, leaders: usize) -> u16 {
+        (4 * leaders).next_multiple_of(regions.max(1)).min(4096) as u16
+    }
+
+    pub fn validate(&self) -> Result<(), InvalidCluster> {
+        require!(name::parse(self.id.as_bytes()).is_some(), "the cluster's id must be {}", name::RULE);
+        require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
+        self.validate_regions()?;
+        self.validate_nodes()?;
+        self.validate_survival()?;
+        let least = self.regions.len();
+        require!(
+            (least..=MAX_SHARDS.into()).contains(&self.shards.into()),
+            "shards must be from {least} (one for each region) to {MAX_SHARDS}, not {}",
+            self.shards
+        );
+        Ok(())
+    }
+
+    fn validate_regions(&self) -> Result<(), InvalidCluster> {
+        let count = self.regions.len();
+        require!((1..=MAX_REGIONS).contains(&count), "a cluster has 1 to {MAX_REGIONS} regions, not {count}");
+        distinct_names("region", self.regions.iter())?;
+        let square = self.rtt_ms.len() == count && self.rtt_ms.iter().all(|row| row.len() == count);
+        require!(square, "the round trips must be {count} rows of {count}, in the order of the regions");
+        let sane = self.rtt_ms.iter().flatten().all(|ms| (0.0..=10_000.0).contains(ms));
+        require!(sane, "each round trip must be from 0 to 10000 ms");
+        Ok(())
+    }
+
+    fn validate_nodes(&self) -> Result<(), InvalidCluster> {
+        require!(self.nodes.len() <= MAX_NODES, "a cluster has at most {MAX_NODES} nodes");
+        distinct_names("node", self.nodes.iter().map(|node| &node.name))?;
+        let mut listening = BTreeSet::new();
+        for node in &self.nodes {
+            let NodeSpec { name, region, .. } = node;
+            require!(self.regions.contains(region), "node {name} is in '{region}', which is not a region");
+            node.validate_addresses()?;
+            let peer = node.peer_listen.is_none().then_some(&node.peer).into_iter().flatten();
+            for address in peer.chain(&node.client).chain([&node.http]) {
+                require!(listening.insert(address), "the address {address} is used twice");
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_survival(&self) -> Result<(), InvalidCluster> {
+        require!(
+            self.survive != Survive::Region || self.regions.len() >= 3,
+            "surviving the loss of a region takes three regions or more; add regions, or survive 'node'"
+        );
+        let needed = self.survive.leaders_needed(self.copies);
+        let why = match self.survive {
+            Survive::Node => "to survive the loss of a node; add leaders, or survive 'nothing'",
+            _ => "to hold its copies of each shard; add leaders",
+        };
+        for region in &self.regions {
+            let leaders = self.nodes.iter().filter(|n| n.role == Role::Leader && n.region == *region).count();
+            require!(leaders >= needed, "region {region} has {leaders} leader(s), but needs {needed} {why}");
+        }
+        Ok(())
+    }
+}
+
+impl NodeSpec {
+    fn validate_addresses(&self) -> Result<(), InvalidCluster> {
+        let name = &self.name;
+        match self.role {
+            Role::Leader => require!(
+                self.peer.is_some() && self.client.is_none(),
+                "leader {name} must have a peer address, and no client address"
+            ),
+            Role::Follower => require!(
+                self.client.is_some() && self.peer.is_none() && self.peer_listen.is_none(),
+                "follower {name} must have a client address, and no peer address"
+            ),
+        }
+        for address in self.peer.iter().chain(&self.peer_listen).chain(&self.client).chain([&self.http]) {
+            let parts = address.rsplit_once(':');
+            let valid = parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            require!(valid, "node {name} has the address '{address}', which is not host:port");
+        }
+        Ok(())
+    }
+}
+
+fn distinct_names<'a>(what: &str, names: impl Iterator<Item = &'a String>) -> Result<(), InvalidCluster> {
+    let mut seen = BTreeSet::new();
+    for name in names {
+        require!(name::parse(name.as_bytes()).is_some(), "the {what} name '{name}' must be {}", name::RULE);
+        require!(seen.insert(name), "the {what} name '{name}' is used twice");
+    }
+    Ok(())
+}

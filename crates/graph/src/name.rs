@@ -1,0 +1,11 @@
+//! Names of types, regions and nodes.
+
+/// The rule, worded for error messages.
+pub const RULE: &str = "1 to 64 of a-z 0-9 _ -";
+
+/// Returns the bytes as a name, if they follow [`RULE`].
+pub fn parse(bytes: &[u8]) -> Option<&str> {
+    let allowed = |byte: &u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
+    let valid = (1..=64).contains(&bytes.len()) && bytes.iter().all(allowed);
+    valid.then(|| str::from_utf8(bytes).ok()).flatten()
+}

@@ -13,10 +13,21 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Write the cluster file for real machines
+    Init(liana_lab::init::Args),
+    /// Run a whole cluster on this machine, with delay between regions
+    Dev(liana_lab::dev::Args),
+    /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal
+    Fault(liana_lab::fault::Args),
+}
 
 fn run(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Init(args) => liana_lab::init::run(args),
+        Command::Dev(args) => liana_lab::dev::run(args),
+        Command::Fault(args) => liana_lab::fault::run(args),
+    }
 }
 
 fn main() -> ExitCode {

@@ -1,0 +1,82 @@
+//! DIR: the cluster file, and a folder for each node.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use liana_graph::cluster::ClusterSpec;
+use rustix::fs::{FlockOperation, flock};
+
+use super::plan;
+use crate::shape;
+
+/// Long enough for the nodes of a `liana dev` that was killed just now to be gone.
+const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+
+/// A folder that no other `liana dev` is using.
+pub struct Folder {
+    path: PathBuf,
+    lock: File,
+}
+
+impl Folder {
+    /// Takes the folder, and makes it if it is missing.
+    pub fn take(path: &Path) -> Result<Folder> {
+        let open = || io::Result::Ok((File::open(path)?, std::path::absolute(path)?));
+        let (lock, absolute) = (fs::create_dir_all(path).and_then(|()| open()))
+            .with_context(|| format!("cannot use {} as a folder", path.display()))?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while flock(&lock, FlockOperation::NonBlockingLockExclusive).is_err() {
+            ensure!(
+                Instant::now() < deadline,
+                "a liana dev is running in {} already; stop it, or use another --dir",
+                path.display()
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        Ok(Folder { path: absolute, lock })
+    }
+
+    /// The folder stays taken for as long as any process holds this open.
+    pub fn share_lock(&self) -> io::Result<File> {
+        self.lock.try_clone()
+    }
+
+    /// Refuses a folder that holds a cluster of another shape.
+    pub fn check(&self, wanted: &ClusterSpec) -> Result<()> {
+        let file = self.cluster_file();
+        if !file.exists() {
+            return Ok(());
+        }
+        let read = || -> Result<ClusterSpec> {
+            let text = fs::read_to_string(&file)?;
+            let made: ClusterSpec = toml::from_str(&text).or_else(|error| bail!("{}", error.message()))?;
+            made.validate()?;
+            Ok(made)
+        };
+        let made = read().with_context(|| format!("{} is not a cluster file", file.display()))?;
+        match plan::difference(&made, wanted) {
+            Some(flag) => bail!(
+                "the cluster in {} was made with {flag}; give the same flags again, or use another --dir",
+                self.path.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Saves a new cluster. One that is resumed keeps its file, and so its id.
+    pub fn settle(&self, cluster: &ClusterSpec) -> Result<()> {
+        let file = self.cluster_file();
+        if file.exists() { Ok(()) } else { shape::save(cluster, &file) }
+    }
+
+    pub fn cluster_file(&self) -> PathBuf {
+        self.path.join("cluster.toml")
+    }
+
+    pub fn of_node(&self, name: &str) -> PathBuf {
+        self.path.join(name)
+    }
+}

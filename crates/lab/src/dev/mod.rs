@@ -1,0 +1,158 @@
+//! `liana dev`: a whole cluster on this machine.
+
+mod folder;
+mod plan;
+mod processes;
+mod ready;
+mod sizes;
+
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use liana_graph::cluster::ClusterSpec;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::control::{self, Action};
+use crate::relay::{self, Degradation, Faults, Relay, Target};
+use folder::Folder;
+use plan::{Layout, Plan};
+use processes::Processes;
+use sizes::Sizes;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Where the cluster keeps its data and logs. With the same flags again, it resumes
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    layout: Layout,
+    #[command(flatten)]
+    sizes: Sizes,
+}
+
+/// Runs the cluster until SIGINT or SIGTERM.
+pub fn run(args: Args) -> Result<()> {
+    let plan = args.layout.plan()?;
+    // Nothing is made until every check has passed. A folder in use explains ports in use, so it comes first.
+    let existing = args.dir.exists().then(|| Folder::take(&args.dir)).transpose()?;
+    existing.iter().try_for_each(|folder| folder.check(&plan.cluster))?;
+    plan.addresses.iter().try_for_each(check_free)?;
+    let folder = existing.map_or_else(|| Folder::take(&args.dir), Ok)?;
+    folder.settle(&plan.cluster)?;
+
+    // The relay holds two descriptors for each connection. If the limit cannot rise, it may still do.
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    // The workers are the relay's. Supervision has this thread to itself, and so may block.
+    let workers = (sizes::cores() / 4).clamp(1, 8);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    runtime.block_on(supervise(&args, &plan, &folder))
+}
+
+fn check_free(address: &SocketAddr) -> Result<()> {
+    let refusal = |error| anyhow!("cannot listen on {address}: {error}; choose another --port");
+    TcpListener::bind(address).map(drop).map_err(refusal)
+}
+
+async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
+    let cluster = &plan.cluster;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut child_changed = signal(SignalKind::child())?;
+    let mut requests = control::listen(&args.dir, plan.control).context("cannot listen for faults")?;
+    let relay = Relay::start(cluster.clone(), relay::listen(plan.relay).context("cannot start the relay")?);
+    let processes = Processes::new(folder, &cluster.nodes, args.sizes.flags(cluster.nodes.len()))?;
+    let mut lab = Lab { cluster, relay, processes, ready: false };
+    lab.processes.start(&lab.processes.all())?;
+
+    let mut readiness = std::pin::pin!(ready::all(&cluster.nodes));
+    loop {
+        tokio::select! {
+            biased;
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            _ = child_changed.recv() => lab.mourn()?,
+            () = &mut readiness, if !lab.ready => lab.announce(),
+            Some(request) = requests.recv() => {
+                let outcome = lab.strike(&request.action);
+                request.answer(outcome);
+            }
+        }
+    }
+}
+
+/// A running cluster.
+struct Lab<'a> {
+    cluster: &'a ClusterSpec,
+    relay: Arc<Relay>,
+    processes: Processes,
+    ready: bool,
+}
+
+impl Lab<'_> {
+    fn announce(&mut self) {
+        self.ready = true;
+        let ClusterSpec { nodes, regions, shards, .. } = self.cluster;
+        let first_follower = |region: &String| {
+            let client = nodes.iter().filter(|n| n.region == *region).find_map(|n| n.client.as_ref())?;
+            Some(format!("{region} {client}"))
+        };
+        let clients = regions.iter().filter_map(first_follower).collect::<Vec<_>>().join(", ");
+        let _ = writeln!(io::stdout(), "ready: {} nodes, {shards} shards; clients: {clients}", nodes.len());
+    }
+
+    /// A node that dies stays down. Before the cluster is ready, that means it never will be.
+    fn mourn(&mut self) -> Result<()> {
+        for death in self.processes.reap() {
+            ensure!(self.ready, "{death}");
+            note(&death);
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, action: &Action) -> Result<()> {
+        ensure!(self.ready, "the cluster is still starting; wait for its 'ready' line");
+        self.mourn()?;
+        match action {
+            Action::Kill { target } => self.processes.kill(&self.target(target)?),
+            Action::Start { target } => self.processes.start(&self.target(target)?)?,
+            Action::Pause { target } => self.processes.pause(&self.target(target)?)?,
+            Action::Resume { target } => self.processes.resume(&self.target(target)?),
+            Action::Isolate { target } => {
+                let target = self.target(target)?;
+                self.relay.change(|faults| _ = faults.isolated.insert(target));
+            }
+            Action::Cut { from, to } => {
+                let cut = (self.target(from)?, self.target(to)?);
+                self.relay.change(|faults| _ = faults.cuts.insert(cut));
+            }
+            &Action::Degrade { jitter_ms, loss } => {
+                let jitter = Duration::from_millis(jitter_ms.into());
+                self.relay.change(|faults| faults.degradation = Degradation { jitter, loss });
+            }
+            Action::Heal => self.relay.change(|faults| *faults = Faults::default()),
+        }
+        Ok(())
+    }
+
+    fn target(&self, name: &str) -> Result<Target> {
+        let ClusterSpec { nodes, regions, .. } = self.cluster;
+        let named = |&index: &usize| nodes[index].name == name || nodes[index].region == name;
+        let target: Target = (0..nodes.len()).filter(named).collect();
+        if target.is_empty() {
+            let (regions, example) = (regions.join(", "), &nodes[0].name);
+            bail!("'{name}' is neither a region ({regions}) nor a node (such as {example})");
+        }
+        Ok(target)
+    }
+}
+
+/// Tells the operator. A cluster goes on running if nobody is reading.
+fn note(news: &str) {
+    let _ = writeln!(io::stderr(), "{news}");
+}

@@ -1,0 +1,146 @@
+//! The nodes' processes. Each action has taken effect when it returns, and passes over any node that it
+//! does not apply to, so that a region can be its target whatever state the nodes are in.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use liana_graph::cluster::{NodeSpec, Role};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+use super::folder::Folder;
+use crate::relay::Target;
+
+/// How long nodes get to stop by themselves.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// Leads the nodes' process group, and kills it all when its input closes, which the kernel sees to however
+/// `liana dev` ends. It must outlast the SIGHUP that an orphaned group gets if a member is paused.
+const WATCHDOG: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
+
+pub struct Processes {
+    nodes: Vec<Node>,
+    watchdog: Child,
+}
+
+struct Node {
+    name: String,
+    folder: PathBuf,
+    command: Command,
+    /// Until it is reaped, so its pid cannot be another's.
+    child: Option<Child>,
+}
+
+impl Processes {
+    /// Starts no node yet.
+    pub fn new(folder: &Folder, nodes: &[NodeSpec], sizes: impl Fn(Role) -> [String; 2]) -> io::Result<Self> {
+        let program = std::env::current_exe()?;
+        let watchdog = (Command::new("/bin/sh").args(["-c", WATCHDOG]).process_group(0))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()?;
+        let prepare = |NodeSpec { name, role, .. }: &NodeSpec| {
+            let own = folder.of_node(name);
+            let mut command = Command::new(&program);
+            command.arg("serve").arg("--cluster").arg(folder.cluster_file()).args(["--node", name]);
+            command.arg("--data").arg(own.join("data")).args(sizes(*role));
+            command.stdin(folder.share_lock()?).process_group(watchdog.id() as i32);
+            Ok(Node { name: name.clone(), folder: own, command, child: None })
+        };
+        Ok(Processes { nodes: nodes.iter().map(prepare).collect::<io::Result<_>>()?, watchdog })
+    }
+
+    pub fn all(&self) -> Target {
+        (0..self.nodes.len()).collect()
+    }
+
+    pub fn start(&mut self, target: &Target) -> Result<()> {
+        for &index in target {
+            let node = &mut self.nodes[index];
+            if node.child.is_none() {
+                node.start().with_context(|| format!("cannot start {}", node.name))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn kill(&mut self, target: &Target) {
+        self.signal(target, Signal::KILL);
+        for mut child in target.iter().filter_map(|&index| self.nodes[index].child.take()) {
+            let _ = child.wait();
+        }
+    }
+
+    pub fn pause(&self, target: &Target) -> Result<()> {
+        self.signal(target, Signal::STOP);
+        // The kernel reports a stop once every thread has stopped. NOWAIT leaves an exit for `reap` to find.
+        let stopped_or_gone = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        for pid in self.pids(target) {
+            waitid(WaitId::Pid(pid), stopped_or_gone)?;
+        }
+        Ok(())
+    }
+
+    pub fn resume(&self, target: &Target) {
+        self.signal(target, Signal::CONT);
+    }
+
+    /// An account of each node that has died by itself since the last call.
+    pub fn reap(&mut self) -> Vec<String> {
+        self.nodes.iter_mut().filter_map(Node::reap).collect()
+    }
+
+    fn signal(&self, target: &Target, signal: Signal) {
+        for pid in self.pids(target) {
+            // One that has just died is no matter.
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    fn pids(&self, target: &Target) -> impl Iterator<Item = Pid> {
+        target.iter().filter_map(|&index| self.nodes[index].child.as_ref()).map(Pid::from_child)
+    }
+}
+
+impl Drop for Processes {
+    fn drop(&mut self) {
+        let all = self.all();
+        self.signal(&all, Signal::TERM);
+        self.resume(&all);
+        let deadline = Instant::now() + GRACE;
+        while self.pids(&all).next().is_some() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+            self.reap();
+        }
+        self.kill(&all);
+        // Waiting closes its input first.
+        let _ = self.watchdog.wait();
+    }
+}
+
+impl Node {
+    fn start(&mut self) -> io::Result<()> {
+        fs::create_dir_all(self.folder.join("data"))?;
+        let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
+        let child = self.child.insert(self.command.stdout(log.try_clone()?).stderr(log).spawn()?);
+        // By a rename, so that nobody reads half a pid.
+        let draft = self.folder.join("pid.new");
+        fs::write(&draft, format!("{}\n", child.id()))?;
+        fs::rename(draft, self.folder.join("pid"))
+    }
+
+    fn reap(&mut self) -> Option<String> {
+        let status = self.child.as_mut()?.try_wait().ok()??;
+        self.child = None;
+        let path = self.folder.join("log");
+        let log = fs::read(&path).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let last = log.lines().rfind(|line| !line.trim().is_empty()).unwrap_or("(nothing)");
+        Some(format!("{} is down ({status}); {} ends with: {last}", self.name, path.display()))
+    }
+}

@@ -1,0 +1,17 @@
+# Every cargo command here uses the release profile and the whole workspace, so RocksDB is compiled once.
+CARGO_FLAGS := --release --workspace --locked
+
+export PATH := $(PATH):$(HOME)/.cargo/bin
+
+.PHONY: build test
+
+build:
+	@scripts/install.sh build
+	cargo build $(CARGO_FLAGS)
+
+test: build
+	@scripts/install.sh test
+	cargo fmt --all --check
+	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	cargo test $(CARGO_FLAGS)
+	@scripts/conformance.sh

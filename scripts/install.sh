@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Installs what this machine lacks for one purpose (build, demo, test or conformance), and says so.
+set -euo pipefail
+
+has() { command -v "$1" >/dev/null; }
+
+fail() {
+    echo "error: $*" >&2
+    exit 1
+}
+
+# install WHAT APT_PACKAGE DNF_PACKAGE BREW_PACKAGE
+install() {
+    local root=env
+    [ "$(id -u)" = 0 ] || root=sudo
+    echo "Installing $1, which is missing."
+    if has apt-get; then
+        # One unreachable source fails the update, though the package may come from another.
+        $root apt-get update -qq || true
+        $root env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "$2" >/dev/null
+    elif has dnf; then
+        $root dnf install -q -y "$3"
+    elif has brew; then
+        brew install "$4"
+    else
+        false
+    fi || fail "cannot install $1; install it by hand (on Debian it is $2), and try again"
+}
+
+has_libclang() {
+    [ -n "${LIBCLANG_PATH:-}" ] || [ "$(uname)" = Darwin ] ||
+        compgen -G '/usr/lib/llvm-*/lib/libclang.so' >/dev/null ||
+        compgen -G '/usr/lib*/libclang.so' >/dev/null
+}
+
+# component CARGO_COMMAND RUSTUP_COMPONENT
+component() {
+    cargo "$1" --version >/dev/null 2>&1 && return
+    echo "Installing $2, which is missing."
+    rustup component add "$2" || fail "cannot install $2; install it by hand, and try again"
+}
+
+case "${1:-}" in
+build)
+    has cargo || fail "Rust is missing; install it as https://rustup.rs says, and try again"
+    has c++ || install "a C++ compiler (for RocksDB)" g++ gcc-c++ gcc
+    has_libclang || install "libclang (for RocksDB)" libclang-dev clang-devel llvm
+    ;;
+demo)
+    has redis-cli || install redis-cli redis-tools redis redis
+    ;;
+test)
+    component fmt rustfmt
+    component clippy clippy
+    ;;
+conformance)
+    python3 -c 'import ensurepip, venv' 2>/dev/null || install "Python with venv" python3-venv python3 python
+    ;;
+*)
+    fail "usage: $0 build|demo|test|conformance"
+    ;;
+esac

@@ -20,6 +20,8 @@ enum Command {
     Dev(liana_lab::dev::Args),
     /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal
     Fault(liana_lab::fault::Args),
+    /// Generate a graph, drive feed renders against a cluster, and check every answer
+    Bench(liana_bench::Arguments),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -27,6 +29,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(args) => liana_lab::init::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),
+        Command::Bench(args) => liana_bench::run(args),
     }
 }
 

@@ -1,0 +1,165 @@
+//! The arguments of `liana bench`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use clap::builder::RangedU64ValueParser;
+use clap::{Args, Subcommand, value_parser};
+
+use crate::workload::{Mix, Named, Workload};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    pub(crate) action: Action,
+}
+
+#[derive(Subcommand)]
+pub(crate) enum Action {
+    /// Print the graph's logical size in bytes: data, plus 8 for each id and time
+    Size(WorkloadArguments),
+    /// Generate the graph, and load it into a cluster
+    Load {
+        #[command(flatten)]
+        setup: Setup,
+        /// Load only this part, as one of several machines
+        #[arg(long, value_name = "I/N", default_value = "1/1")]
+        part: Part,
+    },
+    /// Offer feed renders at a fixed rate, and check every answer
+    Run(Run),
+    /// Find the highest rate at which 99.9% of each region's renders finish within 100 ms
+    Peak(Peak),
+    /// Join the JSON reports of generators that ran at the same time
+    Merge {
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+        /// Also write the joined report to this file
+        #[arg(long, value_name = "FILE")]
+        json: Option<PathBuf>,
+    },
+}
+
+#[derive(Args)]
+pub(crate) struct Run {
+    #[command(flatten)]
+    pub setup: Setup,
+    /// Renders a second, shared evenly among the regions and parts
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
+    pub rate: u32,
+    /// Offer only this part of the rate, as one of several machines
+    #[arg(long, value_name = "I/N", default_value = "1/1")]
+    pub part: Part,
+    /// Wait for this Unix time, so that several machines begin together
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// Seconds of load before measuring starts
+    #[arg(long, default_value_t = 2)]
+    pub warm_up: u16,
+    #[command(flatten)]
+    pub measure: Measure,
+}
+
+#[derive(Args)]
+pub(crate) struct Peak {
+    #[command(flatten)]
+    pub setup: Setup,
+    /// Seconds of filling the caches, as fast as the cluster answers
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u16).range(1..))]
+    pub warm_up: u16,
+    /// Seconds for the warm-up and all trials
+    #[arg(long, default_value_t = 150)]
+    pub budget: u16,
+    #[command(flatten)]
+    pub measure: Measure,
+}
+
+#[derive(Args)]
+pub(crate) struct Measure {
+    /// Seconds to measure a rate for
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
+    pub seconds: u16,
+    /// Also write the report to this file
+    #[arg(long, value_name = "FILE")]
+    pub json: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub(crate) struct Setup {
+    /// Any follower; it names the others
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
+    pub address: String,
+    /// Use only the followers of these regions
+    #[arg(long, value_delimiter = ',')]
+    pub regions: Vec<String>,
+    /// Generator threads for each region
+    #[arg(long, default_value_t = 1, value_parser = count(256))]
+    pub threads: usize,
+    /// Connections for reads, from each thread to each follower of its region
+    #[arg(long, default_value_t = 2, value_parser = count(256))]
+    pub connections: usize,
+    #[command(flatten)]
+    pub workload: WorkloadArguments,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Workload (give the same --workload, --users and --seed to every command)")]
+pub(crate) struct WorkloadArguments {
+    #[arg(long, value_enum, default_value = "feed")]
+    workload: Named,
+    /// The graph's size. Each user brings about 10 objects, 24 links and 9 KB
+    #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u64).range(128..=1 << 30))]
+    users: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The Zipf exponent of popularity [default: 0.99]
+    #[arg(long, value_parser = skew)]
+    skew: Option<f64>,
+    /// Weights of the reads [default: TAO's, 40.9,28.9,15.7,11.7,2.8]
+    #[arg(long, value_name = "RANGE,OBJ,LINK,COUNT,TIMERANGE")]
+    mix: Option<Mix>,
+    /// 10 or more, or 0 for no writes [default: 500]
+    #[arg(long, value_parser = reads_per_write)]
+    reads_per_write: Option<u32>,
+}
+
+impl WorkloadArguments {
+    pub fn workload(&self) -> Workload {
+        let named = Workload::new(self.workload, self.users, self.seed);
+        Workload {
+            skew: self.skew.unwrap_or(named.skew),
+            mix: self.mix.unwrap_or(named.mix),
+            reads_per_write: self.reads_per_write.unwrap_or(named.reads_per_write),
+            ..named
+        }
+    }
+}
+
+/// One of several machines. It is counted from 1 on the command line, and from 0 here.
+#[derive(Clone, Copy)]
+pub(crate) struct Part {
+    pub index: u64,
+    pub of: u64,
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Part, Self::Err> {
+        let numbers = text.split_once('/').and_then(|(i, n)| i.parse::<u16>().ok().zip(n.parse().ok()));
+        let (number, of) = numbers.filter(|&(i, n)| (1..=n).contains(&i)).ok_or("write it as 1/4 to 4/4")?;
+        Ok(Part { index: u64::from(number) - 1, of: of.into() })
+    }
+}
+
+fn count(most: u64) -> RangedU64ValueParser<usize> {
+    (1..=most).into()
+}
+
+fn skew(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|skew| (0.0..=4.0).contains(skew)).ok_or("give a number from 0 to 4")
+}
+
+fn reads_per_write(text: &str) -> Result<u32, &'static str> {
+    text.parse().ok().filter(|&reads| reads == 0 || reads >= 10).ok_or("give 0, or 10 or more")
+}

@@ -1,0 +1,118 @@
+//! Loads the graph through deep pipelines.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{bail, ensure};
+use indicatif::ProgressBar;
+use slab::Slab;
+
+use super::{Bench, join, progress_bar};
+use crate::graph::Piece;
+use crate::op::Write;
+use crate::targets::{Client, Failure, ReadReply, Replies, Target, Ticket, WriteReply};
+
+/// Writes in flight for each thread: enough for 20,000 a second across 400 ms.
+const MOST_IN_FLIGHT: usize = 8192;
+const LEAST_IN_FLIGHT: usize = 64;
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+/// Loads one of `parts` parts of the graph, and says how fast.
+pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result<()> {
+    let Bench { target, graph, .. } = *bench;
+    let (census, regions, lanes) = (graph.census(part, parts), target.regions(), bench.lanes());
+    target.prepare()?;
+    let progress = progress_bar(census.objects + census.links, "loading".into());
+    let began = Instant::now();
+    let load_share = |lane: u64, region: usize| {
+        let writes = graph.pieces(part + parts * lane, parts * lanes.len() as u64).map(|piece| match piece {
+            Piece::Object(id) => Write::PutObject { id, stamp: 0 },
+            Piece::Link(list, link) => Write::AddLink(list, link),
+        });
+        write_all(target.connect(&regions[region], &graph.payloads)?, writes, &progress)
+    };
+    let retries: u64 = thread::scope(|scope| {
+        let spawn = |(lane, &region)| scope.spawn(move || load_share(lane, region));
+        (0..).zip(&lanes).map(spawn).collect::<Vec<_>>().into_iter().map(join).sum::<anyhow::Result<_>>()
+    })?;
+    let seconds = began.elapsed().as_secs_f64();
+    progress.finish_and_clear();
+    println!(
+        "loaded {} objects and {} links ({:.0} MiB) in {seconds:.1} s, with {retries} retries: \
+         {:.0} links/s beside {:.0} objects/s",
+        census.objects,
+        census.links,
+        census.logical_bytes as f64 / f64::from(1 << 20),
+        census.links as f64 / seconds,
+        census.objects as f64 / seconds,
+    );
+    target.settle();
+    Ok(())
+}
+
+/// The writes in flight. Each is harmless to repeat, so any that fails is sent again. The window
+/// widens with each success and narrows with each failure, to what the target can take.
+#[derive(Default)]
+struct Loading {
+    in_flight: Slab<Write>,
+    again: Vec<Write>,
+    window: usize,
+    saved: u64,
+    retries: u64,
+    last_error: String,
+}
+
+/// Returns how many writes had to be sent again.
+fn write_all(
+    mut client: impl Client,
+    writes: impl Iterator<Item = Write>,
+    progress: &ProgressBar,
+) -> anyhow::Result<u64> {
+    let mut writes = writes.peekable();
+    let mut loading = Loading { window: MOST_IN_FLIGHT / 8, ..Loading::default() };
+    let mut last_progress = Instant::now();
+    while writes.peek().is_some() || !loading.in_flight.is_empty() || !loading.again.is_empty() {
+        while loading.in_flight.len() < loading.window
+            && let Some(write) = loading.again.pop().or_else(|| writes.next())
+        {
+            if !client.write(loading.in_flight.vacant_key(), write, None) {
+                loading.again.push(write);
+                break;
+            }
+            loading.in_flight.insert(write);
+        }
+        client.send();
+        thread::sleep(Duration::from_millis(1));
+        client.receive(Duration::from_millis(10), &mut loading)?;
+        if loading.last_error.starts_with("ERR") {
+            bail!("a write was rejected: {}", loading.last_error);
+        }
+        if loading.saved > 0 {
+            progress.inc(std::mem::take(&mut loading.saved));
+            last_progress = Instant::now();
+        }
+        ensure!(
+            last_progress.elapsed() < GIVE_UP_AFTER,
+            "no write is getting through: {}",
+            loading.last_error
+        );
+    }
+    Ok(loading.retries)
+}
+
+impl Replies for Loading {
+    fn read(&mut self, _: Ticket, _: Result<ReadReply, Failure>) {}
+
+    fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>) {
+        let write = self.in_flight.remove(ticket);
+        if let Err(failure) = reply {
+            self.again.push(write);
+            self.retries += 1;
+            self.window = (self.window - 1).max(LEAST_IN_FLIGHT);
+            self.last_error = failure.message();
+        } else {
+            self.saved += 1;
+            self.window = (self.window + 1).min(MOST_IN_FLIGHT);
+        }
+    }
+}

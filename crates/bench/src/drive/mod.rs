@@ -1,0 +1,122 @@
+//! Offers load to a target, and measures what happens.
+
+mod lane;
+mod load;
+mod peak;
+mod schedule;
+mod users;
+
+use std::sync::atomic::AtomicU64;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+
+use indicatif::{ProgressBar, ProgressStyle};
+
+pub use load::load;
+pub use peak::peak;
+pub use schedule::Pace;
+
+use crate::check::Ledger;
+use crate::graph::Graph;
+use crate::report::Report;
+use crate::targets::Target;
+use crate::workload::Workload;
+use lane::Lane;
+use schedule::Schedule;
+
+/// A target, and what to do to it.
+pub struct Bench<'a, T> {
+    pub target: &'a T,
+    pub graph: &'a Graph,
+    pub workload: &'a Workload,
+    /// Threads for each region.
+    pub threads: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Trial {
+    /// The rate is the total over all regions; the number in flight is for each thread.
+    pub pace: Pace,
+    /// Load is offered, and answers are checked, for this long before measuring starts.
+    pub lead_in: Duration,
+    pub length: Duration,
+}
+
+/// What the threads of one trial have in common.
+struct Shared<'a> {
+    graph: &'a Graph,
+    workload: &'a Workload,
+    consistent: bool,
+    ledger: Ledger,
+    /// For each region, the post that it wrote to last.
+    last_posts: Vec<AtomicU64>,
+    /// When the trial begins, by both clocks.
+    origin: Instant,
+    origin_unix: Duration,
+}
+
+impl Shared<'_> {
+    fn now(&self) -> Duration {
+        self.origin.elapsed()
+    }
+}
+
+impl<T: Target> Bench<'_, T> {
+    /// The region of each thread, as its place in the target's list.
+    fn lanes(&self) -> Vec<usize> {
+        let regions = self.target.regions().len();
+        (0..regions * self.threads).map(|lane| lane % regions).collect()
+    }
+
+    pub fn run(&self, trial: Trial) -> anyhow::Result<Report> {
+        const TIME_TO_CONNECT: Duration = Duration::from_millis(200);
+        let (regions, lanes) = (self.target.regions(), self.lanes());
+        let shared = &Shared {
+            graph: self.graph,
+            workload: self.workload,
+            consistent: T::CONSISTENT,
+            ledger: Ledger::default(),
+            last_posts: regions.iter().map(|_| AtomicU64::new(0)).collect(),
+            origin: Instant::now() + TIME_TO_CONNECT,
+            origin_unix: unix_time() + TIME_TO_CONNECT,
+        };
+        let window = trial.lead_in..trial.lead_in + trial.length;
+        let pace = trial.pace.split(lanes.len());
+        let drive = |number: usize, region: usize| {
+            let client = self.target.connect(&regions[region], &self.graph.payloads)?;
+            Lane::new(shared, number, region, window.clone()).run(client, Schedule::new(pace, window.end))
+        };
+        thread::scope(|scope| {
+            let spawn = |(number, &region)| scope.spawn(move || drive(number, region));
+            let threads: Vec<_> = lanes.iter().enumerate().map(spawn).collect();
+            let progress = progress_bar(window.end.as_millis() as u64, trial.pace.to_string());
+            let sample_at = |moment| {
+                while shared.now() < moment && !threads.iter().all(ScopedJoinHandle::is_finished) {
+                    progress.set_position(shared.now().as_millis() as u64);
+                    thread::sleep(moment.saturating_sub(shared.now()).min(Duration::from_millis(100)));
+                }
+                self.target.sample()
+            };
+            let (before, after) = (sample_at(window.start), sample_at(window.end));
+            let mut report = Report::new(self.workload.clone(), trial.length, &before, after);
+            for (thread, &region) in threads.into_iter().zip(&lanes) {
+                report.regions.entry(regions[region].clone()).or_default().add(&join(thread)?);
+            }
+            progress.finish_and_clear();
+            Ok(report)
+        })
+    }
+}
+
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn progress_bar(length: u64, message: String) -> ProgressBar {
+    let style = ProgressStyle::with_template("{msg} {wide_bar} {percent}% {eta}").expect("a valid template");
+    ProgressBar::new(length).with_style(style).with_message(message)
+}

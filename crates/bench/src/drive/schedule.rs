@@ -1,0 +1,59 @@
+//! When renders are due.
+
+use std::fmt;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand_distr::Exp1;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// Renders a second, arriving at random whatever the server does.
+    Open(f64),
+    /// So many renders in flight, each starting when another ends. For warming caches only.
+    Closed(usize),
+}
+
+impl Pace {
+    pub(super) fn split(self, lanes: usize) -> Pace {
+        match self {
+            Pace::Open(rate) => Pace::Open(rate / lanes as f64),
+            closed @ Pace::Closed(_) => closed,
+        }
+    }
+}
+
+impl fmt::Display for Pace {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Pace::Open(rate) => write!(out, "{rate:.0} renders/s"),
+            Pace::Closed(_) => write!(out, "warming up"),
+        }
+    }
+}
+
+pub struct Schedule {
+    pace: Pace,
+    next_seconds: f64,
+    pub end: Duration,
+}
+
+impl Schedule {
+    pub fn new(pace: Pace, end: Duration) -> Schedule {
+        Schedule { pace, next_seconds: 0.0, end }
+    }
+
+    /// The time at which the next render was due, if that has come.
+    pub fn due(&mut self, now: Duration, in_flight: usize, rng: &mut SmallRng) -> Option<Duration> {
+        match self.pace {
+            Pace::Closed(wanted) => (in_flight < wanted && now < self.end).then_some(now),
+            Pace::Open(rate) => {
+                let due = Some(Duration::from_secs_f64(self.next_seconds));
+                let due = due.filter(|&due| due <= now && due < self.end)?;
+                self.next_seconds += rng.sample::<f64, _>(Exp1) / rate;
+                Some(due)
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Payloads that describe themselves, so that every byte of an answer can be checked.
+//!
+//! A payload is a slice of a pool of noise, chosen by a hash of what it belongs to. Making or
+//! checking one is a copy or a comparison.
+
+use rand::rngs::StdRng;
+use rand::{Rng, RngCore, SeedableRng};
+use rand_distr::StandardNormal;
+
+use super::{Id, Position, mix};
+
+const MEAN_OBJECT_BYTES: f64 = 673.0;
+const MEAN_LINK_BYTES: f64 = 97.8;
+const EMPTY_LINKS_PER_1024: u64 = 404;
+const STAMP_BYTES: usize = 8;
+
+const SIZES: usize = 2048;
+const STARTS: usize = 256 << 10;
+const LARGEST_OBJECT: usize = (1 << 20) - STAMP_BYTES;
+const LARGEST_LINK: usize = 64 << 10;
+
+pub struct Payloads {
+    noise: Vec<u8>,
+    object_sizes: [u32; SIZES],
+    link_sizes: [u32; SIZES],
+}
+
+impl Payloads {
+    pub fn new(seed: u64, scale: f64) -> Payloads {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut noise = vec![0; STARTS + LARGEST_OBJECT];
+        rng.fill_bytes(&mut noise);
+        let object_sizes = sizes(&mut rng, MEAN_OBJECT_BYTES * scale - STAMP_BYTES as f64, LARGEST_OBJECT);
+        let link_sizes = sizes(&mut rng, MEAN_LINK_BYTES * scale, LARGEST_LINK);
+        Payloads { noise, object_sizes, link_sizes }
+    }
+
+    /// An object's data, in two parts. The stamp tells one write from another; it is 0 when loaded.
+    pub fn object(&self, id: Id, stamp: u64) -> ([u8; STAMP_BYTES], &[u8]) {
+        (stamp.to_le_bytes(), self.slice(mix(id.0, stamp), &self.object_sizes))
+    }
+
+    /// The stamp in `data`, if some write gave this very data to this object.
+    pub fn stamp_of(&self, id: Id, data: &[u8]) -> Option<u64> {
+        let (stamp, body) = data.split_first_chunk()?;
+        let stamp = u64::from_le_bytes(*stamp);
+        (self.object(id, stamp).1 == body).then_some(stamp)
+    }
+
+    /// A link's data, which is the same from either end and under any type.
+    pub fn link(&self, id1: Id, link: Position) -> &[u8] {
+        let hash = mix(id1.0.wrapping_add(link.id2.0), link.time);
+        if hash >> 54 < EMPTY_LINKS_PER_1024 { &self.noise[..0] } else { self.slice(hash, &self.link_sizes) }
+    }
+
+    fn slice(&self, hash: u64, sizes: &[u32; SIZES]) -> &[u8] {
+        &self.noise[(hash >> 16) as usize % STARTS..][..sizes[hash as usize % SIZES] as usize]
+    }
+}
+
+/// Log-normal sizes with sigma 1, as in LinkBench, scaled to the given mean.
+fn sizes(rng: &mut StdRng, mean: f64, largest: usize) -> [u32; SIZES] {
+    let draws: [f64; SIZES] = std::array::from_fn(|_| rng.sample::<f64, _>(StandardNormal).exp());
+    let scale = mean * SIZES as f64 / draws.iter().sum::<f64>();
+    draws.map(|draw| (draw * scale).round().clamp(1.0, largest as f64) as u32)
+}

@@ -1,0 +1,83 @@
+//! `liana bench`: generates a social graph, drives feed renders against it, and checks every answer.
+//!
+//! It knows a cluster only as a client does. Each line uses only those below it:
+//!
+//! ```text
+//! cli       drive        arguments; threads, schedules and the search for the highest rate
+//! report                 tallies that merge, as text and JSON
+//! targets                the systems under test, behind one trait
+//! workload  check  net   what users do; what answers must hold; pipelined connections
+//! op                     reads, writes and answers
+//! graph                  the generated graph, as a function of its size and seed
+//! ```
+
+mod check;
+mod cli;
+mod drive;
+mod graph;
+mod net;
+mod op;
+mod report;
+mod targets;
+#[cfg(test)]
+mod tests;
+mod workload;
+
+use std::path::Path;
+use std::thread;
+use std::time::Duration;
+
+pub use cli::Arguments;
+use cli::{Action, Peak, Run, Setup};
+use drive::{Bench, Pace, Trial};
+use graph::Graph;
+use report::Report;
+use targets::{Liana, Target};
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match &arguments.action {
+        Action::Size(workload) => {
+            println!("{}", Graph::new(workload.workload().shape).census(0, 1).logical_bytes);
+            Ok(())
+        }
+        Action::Merge { reports, json } => {
+            let rest = &mut reports.iter().map(|path| Report::read(path));
+            let first = rest.next().expect("clap requires one")?;
+            publish(&rest.try_fold(first, |merged, report| merged.merge(report?))?, json.as_deref())
+        }
+        action @ (Action::Load { setup, .. }
+        | Action::Run(Run { setup, .. })
+        | Action::Peak(Peak { setup, .. })) => {
+            let address = targets::resolve(&setup.address)?;
+            drive(&Liana::discover(address, &setup.regions, setup.connections)?, setup, action)
+        }
+    }
+}
+
+fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result<()> {
+    let workload = &setup.workload.workload();
+    let bench = Bench { target, graph: &Graph::new(workload.shape), workload, threads: setup.threads };
+    let seconds = |seconds: u16| Duration::from_secs(seconds.into());
+    match action {
+        Action::Load { part, .. } => drive::load(&bench, part.index, part.of),
+        Action::Run(Run { rate, part, start_at, warm_up, measure, .. }) => {
+            thread::sleep(Duration::from_secs(start_at.unwrap_or(0)).saturating_sub(drive::unix_time()));
+            let pace = Pace::Open(f64::from(*rate) / part.of as f64);
+            let trial = Trial { pace, lead_in: seconds(*warm_up), length: seconds(measure.seconds) };
+            publish(&bench.run(trial)?, measure.json.as_deref())
+        }
+        Action::Peak(Peak { warm_up, budget, measure, .. }) => {
+            let report = drive::peak(&bench, seconds(*warm_up), seconds(measure.seconds), seconds(*budget))?;
+            publish(&report, measure.json.as_deref())?;
+            println!("{:.0} renders/s/core", report.renders_per_core());
+            Ok(())
+        }
+        Action::Size(_) | Action::Merge { .. } => unreachable!("these need no target"),
+    }
+}
+
+fn publish(report: &Report, json: Option<&Path>) -> anyhow::Result<()> {
+    println!("{report}");
+    json.map_or(Ok(()), |path| report.write(path))?;
+    report.require_right_answers()
+}

@@ -1,0 +1,6 @@
+//! Pipelined connections, and the Redis protocol as a client speaks it.
+
+mod pipes;
+pub mod resp;
+
+pub use pipes::Pipes;

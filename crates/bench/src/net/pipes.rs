@@ -1,0 +1,180 @@
+//! A set of pipelined connections on one event loop. Broken ones are opened again.
+//!
+//! Each request leaves a tag, which comes back with the reply or when the connection is lost.
+//! Buffers grow only with the requests in flight, which the callers bound.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token};
+
+const RECONNECT_AFTER: Duration = Duration::from_millis(250);
+/// A server answers everything within five seconds, so one that is silent for longer is gone.
+const SILENCE: Duration = Duration::from_secs(6);
+const READ_SIZE: usize = 32 << 10;
+
+pub struct Pipe<T> {
+    address: SocketAddr,
+    stream: Option<TcpStream>,
+    connected: bool,
+    /// How many times it has been opened.
+    pub openings: u32,
+    /// When it was last opened, closed, idle or heard from.
+    since: Instant,
+    output: Vec<u8>,
+    input: Vec<u8>,
+    unread: std::ops::Range<usize>,
+    waiting: VecDeque<T>,
+}
+
+impl<T> Pipe<T> {
+    pub fn is_up(&self) -> bool {
+        self.connected
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// The buffer to append one request to.
+    pub fn request(&mut self, tag: T) -> &mut Vec<u8> {
+        self.waiting.push_back(tag);
+        &mut self.output
+    }
+
+    /// The oldest request's tag, and the bytes that have come since the last reply.
+    pub fn reply(&self) -> Option<(&T, &[u8])> {
+        self.waiting.front().zip(Some(&self.input[self.unread.clone()]).filter(|bytes| !bytes.is_empty()))
+    }
+
+    pub fn consume(&mut self, reply_length: usize) {
+        self.waiting.pop_front();
+        self.unread.start += reply_length;
+    }
+
+    /// The tag of a request that will get no reply. Take them all after each wait.
+    pub fn lost(&mut self) -> Option<T> {
+        if self.stream.is_some() { None } else { self.waiting.pop_front() }
+    }
+
+    pub fn close(&mut self) {
+        (self.stream, self.connected, self.since) = (None, false, Instant::now());
+        self.output.clear();
+        self.unread = 0..0;
+    }
+
+    fn open(&mut self, poll: &Poll, token: Token) -> io::Result<()> {
+        let mut stream = TcpStream::connect(self.address)?;
+        stream.set_nodelay(true)?;
+        poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
+        (self.stream, self.since) = (Some(stream), Instant::now());
+        self.openings += 1;
+        Ok(())
+    }
+
+    fn send(&mut self) -> io::Result<()> {
+        let Some(stream) = self.stream.as_mut().filter(|_| !self.output.is_empty()) else { return Ok(()) };
+        match stream.write(&self.output) {
+            Ok(written) => drop(self.output.drain(..written)),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        self.input.copy_within(self.unread.clone(), 0);
+        self.unread = 0..self.unread.len();
+        loop {
+            if self.input.len() < self.unread.end + READ_SIZE {
+                self.input.resize(2 * (self.unread.end + READ_SIZE), 0);
+            }
+            match stream.read(&mut self.input[self.unread.end..]) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(length) => self.unread.end += length,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            }
+            // A short read has emptied the socket, which saves the call that would say so.
+            if self.unread.end < self.input.len() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+pub struct Pipes<T> {
+    pub all: Vec<Pipe<T>>,
+    poll: Poll,
+    events: Events,
+}
+
+impl<T> Pipes<T> {
+    /// Returns when every connection has been made or has failed, and one at least was made.
+    pub fn open(addresses: impl Iterator<Item = SocketAddr>) -> anyhow::Result<Pipes<T>> {
+        let pipe = |address| Pipe {
+            address,
+            stream: None,
+            connected: false,
+            openings: 0,
+            since: Instant::now(),
+            output: Vec::new(),
+            input: Vec::new(),
+            unread: 0..0,
+            waiting: VecDeque::new(),
+        };
+        let (all, events) = (addresses.map(pipe).collect(), Events::with_capacity(1024));
+        let mut pipes = Pipes { all, poll: Poll::new()?, events };
+        let began = Instant::now();
+        pipes.wait(Duration::ZERO)?;
+        while began.elapsed() < SILENCE && pipes.all.iter().any(|p| p.stream.is_some() && !p.connected) {
+            pipes.wait(Duration::from_millis(10))?;
+        }
+        let first = pipes.all.first().map(|pipe| pipe.address.to_string()).unwrap_or_default();
+        anyhow::ensure!(pipes.all.iter().any(Pipe::is_up), "cannot connect to {first}");
+        Ok(pipes)
+    }
+
+    /// Sends what has been requested, with one system call for each connection.
+    pub fn send(&mut self) {
+        for pipe in &mut self.all {
+            if pipe.send().is_err() {
+                pipe.close();
+            }
+        }
+    }
+
+    /// Waits until something arrives, at most for `timeout`, and reads it.
+    pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let now = Instant::now();
+        for event in &self.events {
+            let pipe = &mut self.all[event.token().0];
+            if event.is_error() || event.is_read_closed() || (event.is_readable() && pipe.receive().is_err())
+            {
+                pipe.close();
+            } else if pipe.stream.is_some() {
+                (pipe.connected, pipe.since) = (true, now);
+            }
+        }
+        for (index, pipe) in self.all.iter_mut().enumerate() {
+            let (quiet, idle) = (now.saturating_duration_since(pipe.since), pipe.waiting.is_empty());
+            let due = idle && (pipe.openings == 0 || quiet > RECONNECT_AFTER);
+            if pipe.connected && idle {
+                pipe.since = now;
+            } else if pipe.stream.is_some() && quiet > SILENCE {
+                pipe.close();
+            } else if pipe.stream.is_none() && due {
+                pipe.open(&self.poll, Token(index)).unwrap_or_else(|_| pipe.close());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,121 @@
+//! Reports as text.
+
+use std::fmt;
+use std::time::Duration;
+
+use super::tally::NEVER;
+use super::{Report, Tally};
+use crate::targets::Process;
+use crate::workload::READS_PER_RENDER;
+
+/// A generator thread that is busier than this may be what limits the rate.
+const BUSY: f64 = 0.85;
+
+impl Report {
+    pub fn one_line(&self) -> String {
+        let (summary, total) = (self.summary(), self.total());
+        format!(
+            "{:>9.0} renders/s: {:>7.3}% on time in the worst region, p99 {} ms, {:.2} server cores, \
+             generator {:.0}% busy: {}",
+            summary.renders_per_s,
+            100.0 * summary.on_time_worst_region,
+            millis(total.latency.quantile(0.99)),
+            summary.server_cores,
+            100.0 * total.busiest_thread_cpu_seconds / self.seconds,
+            self.shortfall().unwrap_or("passed"),
+        )
+    }
+
+    fn row(&self, out: &mut fmt::Formatter, region: Option<&str>, tally: &Tally) -> fmt::Result {
+        let sum = |counter: fn(&Process) -> f64| self.servers_sum(region, counter);
+        let worst_second = tally.seconds.iter().map(|second| second.share_on_time()).fold(1.0, f64::min);
+        let cells = [
+            format!("{:.0}", tally.overall().renders as f64 / self.seconds),
+            format!("{:.3}%", 100.0 * tally.overall().share_on_time()),
+            format!("{:.1}%", 100.0 * worst_second),
+            millis(tally.latency.quantile(0.5)),
+            millis(tally.latency.quantile(0.99)),
+            millis(tally.latency.quantile(0.999)),
+            hit_rate(sum(|p| p.misses), sum(|p| p.hits + p.misses)),
+            hit_rate(sum(|p| p.store_reads), sum(|p| p.fills)),
+            millis(tally.write_latency.quantile(0.5)),
+            millis(tally.write_latency.quantile(0.99)),
+            format!("{:.2}", sum(|p| p.cpu_seconds) / self.seconds),
+        ];
+        line(out, region.unwrap_or("all"), &cells)
+    }
+
+    fn footer(&self, out: &mut fmt::Formatter, total: &Tally) -> fmt::Result {
+        let mebibytes = |counter: fn(&Process) -> f64| self.servers_sum(None, counter) / f64::from(1 << 20);
+        let (renders, busiest) = (total.overall().renders, total.busiest_thread_cpu_seconds / self.seconds);
+        writeln!(
+            out,
+            "renders:   {renders} in {} s, {} failed, {} rounds retried; {} writes, {} failed",
+            self.seconds,
+            total.failed,
+            total.retried_rounds,
+            total.writes,
+            total.failed_writes(),
+        )?;
+        if let Some(error) = &total.first_error {
+            writeln!(out, "           the first error: {error}")?;
+        }
+        writeln!(
+            out,
+            "answers:   {} wrong; {} stale ({:.4}% of reads), by {:.3} s at most",
+            total.wrong,
+            total.stale_reads,
+            100.0 * total.stale_reads as f64 / (renders * u64::from(READS_PER_RENDER)).max(1) as f64,
+            total.stalest_seconds,
+        )?;
+        writeln!(
+            out,
+            "servers:   {} of {} answered; {:.2} cores, {:.0} MiB resident, {:.0} MiB in caches",
+            self.servers.values().flatten().count(),
+            self.servers.len(),
+            self.server_cores(),
+            mebibytes(|p| p.resident_bytes),
+            mebibytes(|p| p.cache_bytes),
+        )?;
+        write!(
+            out,
+            "generator: {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",
+            total.generator_cpu_seconds / self.seconds,
+            100.0 * busiest,
+            millis(total.start_delay.quantile(0.999)),
+            if busiest > BUSY { "\n           it may be the limit: give it more --threads" } else { "" },
+        )
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        line(
+            out,
+            "",
+            &["", "", "worst", "p50", "p99", "p99.9", "follower", "leader", "write", "write", "server"],
+        )?;
+        let units =
+            ["renders/s", "on time", "second", "ms", "ms", "ms", "hits", "hits", "p50 ms", "p99 ms", "cores"];
+        line(out, "region", &units)?;
+        self.regions.iter().try_for_each(|(region, tally)| self.row(out, Some(region), tally))?;
+        let total = self.total();
+        self.row(out, None, &total)?;
+        self.footer(out, &total)
+    }
+}
+
+fn line(out: &mut fmt::Formatter, name: &str, cells: &[impl fmt::Display; 11]) -> fmt::Result {
+    const WIDTHS: [usize; 11] = [9, 9, 7, 7, 7, 7, 9, 7, 7, 7, 7];
+    write!(out, "{name:<12}")?;
+    cells.iter().zip(WIDTHS).try_for_each(|(cell, width)| write!(out, " {cell:>width$}"))?;
+    writeln!(out)
+}
+
+fn millis(latency: Duration) -> String {
+    if latency >= NEVER { "failed".into() } else { format!("{:.1}", latency.as_secs_f64() * 1e3) }
+}
+
+fn hit_rate(misses: f64, all: f64) -> String {
+    if all > 0.0 { format!("{:.1}%", 100.0 * (1.0 - misses / all)) } else { "-".into() }
+}

@@ -1,0 +1,151 @@
+//! What the generator saw in one region. Tallies add up, across threads and machines.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
+
+use crate::check::{CONVERGENCE, Staleness};
+use crate::targets::Failure;
+
+pub const DEADLINE: Duration = Duration::from_millis(100);
+/// The latency of a render that failed, so that percentiles count it as the slowest.
+pub const NEVER: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// From the time that a render was due to its last answer.
+    pub latency: Latencies,
+    /// For each second, of the renders that were due in it.
+    pub seconds: Vec<Second>,
+    pub failed: u64,
+    pub first_error: Option<String>,
+    pub retried_rounds: u64,
+    pub wrong: u64,
+    pub first_wrong: Option<String>,
+    pub stale_reads: u64,
+    pub stalest_seconds: f64,
+    /// Rounds that were staler than the target promises to be, faults aside.
+    pub overdue: u64,
+    /// Writes offered. Those that were acknowledged are in `write_latency`.
+    pub writes: u64,
+    pub write_latency: Latencies,
+    /// How late the generator was in starting each render. It is part of `latency`.
+    pub start_delay: Latencies,
+    pub generator_cpu_seconds: f64,
+    pub busiest_thread_cpu_seconds: f64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub renders: u64,
+    pub on_time: u64,
+}
+
+impl Second {
+    pub fn share_on_time(self) -> f64 {
+        self.on_time as f64 / self.renders.max(1) as f64
+    }
+
+    fn plus(self, other: Second) -> Second {
+        Second { renders: self.renders + other.renders, on_time: self.on_time + other.on_time }
+    }
+}
+
+impl Tally {
+    pub fn record_render(&mut self, due: Duration, latency: Result<Duration, Failure>) {
+        let latency = latency.unwrap_or_else(|failure| {
+            self.failed += 1;
+            self.note_error(failure);
+            NEVER
+        });
+        self.latency.record(latency);
+        self.add_second(due.as_secs() as usize, Second { renders: 1, on_time: (latency <= DEADLINE).into() });
+    }
+
+    pub fn note_error(&mut self, failure: Failure) {
+        self.first_error.get_or_insert_with(|| failure.message());
+    }
+
+    pub fn record_wrong(&mut self, describe: impl FnOnce() -> String) {
+        self.wrong += 1;
+        self.first_wrong.get_or_insert_with(describe);
+    }
+
+    pub fn record_staleness(&mut self, staleness: Staleness, promised: bool) {
+        if staleness.reads > 0 {
+            self.overdue += u64::from(promised && staleness.worst > CONVERGENCE);
+            self.stale_reads += staleness.reads;
+            self.stalest_seconds = self.stalest_seconds.max(staleness.worst.as_secs_f64());
+        }
+    }
+
+    pub fn overall(&self) -> Second {
+        self.seconds.iter().copied().fold(Second::default(), Second::plus)
+    }
+
+    pub fn failed_writes(&self) -> u64 {
+        self.writes.saturating_sub(self.write_latency.0.len())
+    }
+
+    pub fn add(&mut self, other: &Tally) {
+        self.latency.0 += &other.latency.0;
+        (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
+        self.failed += other.failed;
+        self.first_error = self.first_error.take().or(other.first_error.clone());
+        self.retried_rounds += other.retried_rounds;
+        self.wrong += other.wrong;
+        self.first_wrong = self.first_wrong.take().or(other.first_wrong.clone());
+        self.stale_reads += other.stale_reads;
+        self.stalest_seconds = self.stalest_seconds.max(other.stalest_seconds);
+        self.overdue += other.overdue;
+        self.writes += other.writes;
+        self.write_latency.0 += &other.write_latency.0;
+        self.start_delay.0 += &other.start_delay.0;
+        self.generator_cpu_seconds += other.generator_cpu_seconds;
+        self.busiest_thread_cpu_seconds =
+            self.busiest_thread_cpu_seconds.max(other.busiest_thread_cpu_seconds);
+    }
+
+    fn add_second(&mut self, index: usize, second: Second) {
+        if self.seconds.len() <= index {
+            self.seconds.resize(index + 1, Second::default());
+        }
+        self.seconds[index] = self.seconds[index].plus(second);
+    }
+}
+
+/// A histogram, written to JSON as pairs of microseconds and count.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Latencies(Histogram<u64>);
+
+impl Latencies {
+    pub fn record(&mut self, latency: Duration) {
+        self.0.saturating_record(latency.min(NEVER).as_micros() as u64);
+    }
+
+    pub fn quantile(&self, quantile: f64) -> Duration {
+        Duration::from_micros(self.0.value_at_quantile(quantile))
+    }
+}
+
+impl Default for Latencies {
+    fn default() -> Latencies {
+        Latencies(Histogram::new_with_max(2 * NEVER.as_micros() as u64, 2).expect("valid bounds"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Latencies {
+    fn from(pairs: Vec<(u64, u64)>) -> Latencies {
+        let mut latencies = Latencies::default();
+        pairs.into_iter().for_each(|(micros, count)| latencies.0.saturating_record_n(micros, count));
+        latencies
+    }
+}
+
+impl From<Latencies> for Vec<(u64, u64)> {
+    fn from(latencies: Latencies) -> Self {
+        latencies.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}

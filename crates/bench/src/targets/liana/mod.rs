@@ -1,0 +1,127 @@
+//! A Liana cluster, found through `TOPOLOGY` and watched through `/metrics`.
+
+mod client;
+pub mod protocol;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use super::{Process, Target};
+use crate::check::CONVERGENCE;
+use crate::graph::{LinkType, Payloads};
+use crate::net::resp::{self, Parsed, Reader};
+use client::LianaClient;
+
+struct Node {
+    name: String,
+    region: String,
+    client: Option<String>,
+    http: String,
+}
+
+pub struct Liana {
+    entry: SocketAddr,
+    nodes: Vec<Node>,
+    regions: Vec<String>,
+    read_connections: usize,
+}
+
+impl Liana {
+    /// Asks the follower at `entry` for the others. No `regions` means all that have a follower.
+    pub fn discover(entry: SocketAddr, regions: &[String], read_connections: usize) -> anyhow::Result<Liana> {
+        let nodes = resp::call(entry, &["TOPOLOGY"], parse_topology)?;
+        let served: BTreeSet<_> = nodes.iter().filter(|n| n.client.is_some()).map(|n| &n.region).collect();
+        for region in regions {
+            ensure!(served.contains(region), "the cluster has no follower in {region}, only in {served:?}");
+        }
+        let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
+        let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
+        ensure!(!regions.is_empty(), "the cluster has no followers");
+        Ok(Liana { entry, nodes, regions, read_connections })
+    }
+}
+
+impl Target for Liana {
+    type Client<'a> = LianaClient<'a>;
+    const CONSISTENT: bool = true;
+
+    fn regions(&self) -> Vec<String> {
+        self.regions.clone()
+    }
+
+    fn prepare(&self) -> anyhow::Result<()> {
+        LinkType::FORWARD.iter().try_for_each(|link_type| {
+            let mut words = vec!["LINK.DEFINE", link_type.name()];
+            words.extend(link_type.inverse().into_iter().flat_map(|inverse| ["INVERSE", inverse.name()]));
+            resp::call(self.entry, &words, |reply| reply.line().map(drop))
+        })
+    }
+
+    fn settle(&self) {
+        thread::sleep(CONVERGENCE);
+    }
+
+    fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
+        let here = self.nodes.iter().filter(|node| node.region == region);
+        let followers = here.filter_map(|node| node.client.as_deref()).map(resolve);
+        LianaClient::connect(&followers.collect::<Result<Vec<_>, _>>()?, self.read_connections, payloads)
+    }
+
+    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+        // Nodes that share an HTTP address are one process.
+        let processes: BTreeMap<_, _> = self.nodes.iter().map(|node| (&node.http, node)).collect();
+        thread::scope(|scope| {
+            let scrapes: Vec<_> =
+                processes.values().map(|node| (node, scope.spawn(|| scrape(node)))).collect();
+            scrapes
+                .into_iter()
+                .map(|(node, scrape)| (node.name.clone(), scrape.join().ok().flatten()))
+                .collect()
+        })
+    }
+}
+
+pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
+    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
+    found.with_context(|| format!("cannot resolve {address}; it should be host:port"))
+}
+
+fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {
+    let text = |reply: &mut Reader| reply.bulk().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
+    let nodes = (0..reply.array()?).map(|_| {
+        reply.array_of(5)?;
+        let (name, _role, region) = (text(reply)?, text(reply)?, text(reply)?);
+        let client = if reply.nil()? { None } else { Some(text(reply)?) };
+        Ok(Node { name, region, client, http: text(reply)? })
+    });
+    nodes.collect()
+}
+
+fn scrape(node: &Node) -> Option<Process> {
+    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
+    let response = config.build().new_agent().get(format!("http://{}/metrics", node.http)).call();
+    let text = response.ok()?.body_mut().read_to_string().ok()?;
+    let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
+    Some(Process {
+        region: node.region.clone(),
+        cpu_seconds: total(&text, "process_cpu_seconds_total", "")?,
+        hits: counter("liana_reads_total", "\"hit\""),
+        misses: counter("liana_reads_total", "\"miss\""),
+        fills: counter("liana_fills_total", ""),
+        store_reads: counter("liana_store_reads_total", ""),
+        resident_bytes: counter("process_resident_memory_bytes", ""),
+        cache_bytes: counter("liana_cache_bytes", ""),
+        cache_entries: counter("liana_cache_entries", ""),
+    })
+}
+
+/// The sum of a metric's series whose labels contain `label`.
+fn total(metrics: &str, name: &str, label: &str) -> Option<f64> {
+    let series = metrics.lines().filter_map(|line| line.strip_prefix(name));
+    let series = series.filter(|rest| rest.starts_with([' ', '{']) && rest.contains(label));
+    series.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).reduce(|sum, value| sum + value)
+}

@@ -1,0 +1,126 @@
+//! Liana's commands and replies.
+
+use crate::graph::{Id, List, Payloads, Position};
+use crate::net::resp::{Command, Parsed, Reader, Unreadable};
+use crate::op::{Answer, Answers, Link, Query, Read, Write};
+use crate::targets::{Failure, WriteReply, WriteSession};
+
+pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8]) {
+    let words = |read: &Read| match read {
+        Read::Object(_) => 2,
+        Read::List(_, Query::Count) => 3,
+        Read::List(_, Query::Link(_)) => 4,
+        Read::List(_, Query::Range { .. }) => 5,
+        Read::List(_, Query::Since { .. } | Query::Page { .. }) => 6,
+    };
+    let options = if token.is_empty() { 0 } else { 2 };
+    let command = &mut Command::new(out, 1 + reads.iter().map(words).sum::<usize>() + options);
+    command.word("READ");
+    for read in reads {
+        match *read {
+            Read::Object(id) => command.word("OBJ").number(id.0),
+            Read::List(list, Query::Count) => on_list(command, "COUNT", list),
+            Read::List(list, Query::Link(id2)) => on_list(command, "LINK", list).number(id2.0),
+            Read::List(list, Query::Range { offset, limit }) => {
+                on_list(command, "RANGE", list).number(offset).number(limit)
+            }
+            Read::List(list, Query::Since { low, limit }) => {
+                on_list(command, "TIMERANGE", list).number(i64::MAX as u64).number(low).number(limit)
+            }
+            Read::List(list, Query::Page { after, limit }) => {
+                on_list(command, "PAGE", list).number(after.time).number(after.id2.0).number(limit)
+            }
+        };
+    }
+    if !token.is_empty() {
+        command.word("SESSION").word(token);
+    }
+}
+
+pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSession>, payloads: &Payloads) {
+    let words = match write {
+        Write::DeleteObject(_) => 2,
+        Write::UpdateObject { .. } => 3,
+        Write::PutObject { .. } | Write::DeleteLink(..) => 4,
+        Write::RetypeLink(..) => 5,
+        Write::AddLink(..) => 8,
+    };
+    let command = &mut Command::new(out, words + session.map_or(0, |_| 4));
+    match write {
+        Write::PutObject { id, stamp } => {
+            let (stamp, body) = payloads.object(id, stamp);
+            command.word("OBJ.PUT").number(id.0).word(id.kind().name()).joined(&[&stamp, body])
+        }
+        Write::UpdateObject { id, stamp } => {
+            let (stamp, body) = payloads.object(id, stamp);
+            command.word("OBJ.UPDATE").number(id.0).joined(&[&stamp, body])
+        }
+        Write::DeleteObject(id) => command.word("OBJ.DEL").number(id.0),
+        Write::AddLink(list, link) => {
+            on_list(command, "LINK.ADD", list).number(link.id2.0).word("TIME").number(link.time);
+            command.word("DATA").word(payloads.link(list.id1, link))
+        }
+        Write::DeleteLink(list, id2) => on_list(command, "LINK.DEL", list).number(id2.0),
+        Write::RetypeLink(list, id2, to) => {
+            on_list(command, "LINK.RETYPE", list).number(id2.0).word(to.name())
+        }
+    };
+    if let Some(session) = session {
+        command.word("SESSION").word(session.token).word("ONCE").number(session.once);
+    }
+}
+
+#[inline]
+fn on_list<'c, 'o>(command: &'c mut Command<'o>, word: &str, list: List) -> &'c mut Command<'o> {
+    command.word(word).number(list.id1.0).word(list.link_type.name())
+}
+
+/// Reads the reply to `READ` into `answers`. An error in any item fails the round.
+pub fn parse_reads<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
+    if let Some(message) = reply.error()? {
+        return Ok(Err(Failure::Refused(message)));
+    }
+    answers.clear();
+    let mut outcome = Ok(());
+    for _ in 0..reply.array()? {
+        match reply.error()? {
+            Some(message) => outcome = Err(Failure::Refused(message)),
+            None => {
+                let answer = parse_answer(reply, &mut answers.links)?;
+                answers.items.push(answer);
+            }
+        }
+    }
+    Ok(outcome)
+}
+
+fn parse_answer(reply: &mut Reader, links: &mut Vec<Link>) -> Parsed<Answer> {
+    if reply.nil()? {
+        return Ok(Answer::Absent);
+    }
+    let (fields, version) = (reply.array()?, reply.integer()?);
+    if fields == 3 && reply.bytes.get(reply.at) == Some(&b'$') {
+        return Ok(Answer::Object { version, kind: reply.span()?, data: reply.span()? });
+    }
+    let (count, first) = (reply.integer()?, links.len());
+    let returned = match fields {
+        2 => 0,
+        3 => reply.array()?,
+        _ => return Err(Unreadable::Malformed),
+    };
+    for _ in 0..returned {
+        reply.array_of(3)?;
+        let position = Position { id2: Id(reply.integer()?), time: reply.integer()? };
+        links.push(Link { position, data: reply.span()? });
+    }
+    Ok(Answer::List { version, count, links: first..links.len() })
+}
+
+pub fn parse_write<'a>(reply: &mut Reader<'a>) -> Parsed<Result<WriteReply<'a>, Failure<'a>>> {
+    if let Some(message) = reply.error()? {
+        return Ok(Err(Failure::Refused(message)));
+    }
+    reply.array_of(3)?;
+    reply.integer()?;
+    Ok(Ok(WriteReply { version: reply.integer()?, token: reply.bulk()? }))
+}

@@ -1,0 +1,120 @@
+//! The systems that can be driven, behind one interface.
+
+pub mod liana;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use liana::{Liana, resolve};
+
+use crate::graph::Payloads;
+use crate::op::{Answers, Read, Write};
+
+/// Names a round or a write while it is in flight.
+pub type Ticket = usize;
+
+/// A running system.
+pub trait Target: Sync {
+    type Client<'a>: Client;
+
+    /// Whether it makes Liana's promises: sessions see their writes, a reply is of one version, no
+    /// version goes back on a connection, and copies converge.
+    const CONSISTENT: bool;
+
+    /// The regions to offer load in.
+    fn regions(&self) -> Vec<String>;
+
+    /// Makes it ready to be loaded.
+    fn prepare(&self) -> anyhow::Result<()>;
+
+    /// Returns once every region must have what was loaded.
+    fn settle(&self);
+
+    fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<Self::Client<'a>>;
+
+    /// The counters of every server process, by name; nothing for one that does not answer.
+    fn sample(&self) -> BTreeMap<String, Option<Process>>;
+}
+
+/// One thread's connections to one region. Requests are queued, and leave together.
+pub trait Client {
+    /// Queues a round at the server that `route` picks. Returns false if none is up.
+    fn read(&mut self, ticket: Ticket, route: usize, reads: &[Read], token: &[u8]) -> bool;
+
+    /// Queues a write. Returns false if no server is up.
+    fn write(&mut self, ticket: Ticket, write: Write, session: Option<WriteSession>) -> bool;
+
+    fn send(&mut self);
+
+    /// Hands over what has arrived, after waiting at most `timeout` for the first of it.
+    fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()>;
+}
+
+#[derive(Clone, Copy)]
+pub struct WriteSession<'a> {
+    pub token: &'a [u8],
+    pub once: u64,
+}
+
+pub trait Replies {
+    fn read(&mut self, ticket: Ticket, reply: Result<ReadReply, Failure>);
+    fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>);
+}
+
+pub struct ReadReply<'a> {
+    pub answers: &'a Answers,
+    pub bytes: &'a [u8],
+    pub connection: u64,
+}
+
+pub struct WriteReply<'a> {
+    pub version: u64,
+    pub token: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub enum Failure<'a> {
+    /// The connection broke.
+    Lost,
+    /// The server's error message.
+    Refused(&'a [u8]),
+}
+
+impl Failure<'_> {
+    pub fn message(&self) -> String {
+        match self {
+            Failure::Lost => "the connection was lost".into(),
+            Failure::Refused(message) => String::from_utf8_lossy(message).into(),
+        }
+    }
+}
+
+/// One server process's counters, or their growth during a run.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Process {
+    pub region: String,
+    pub cpu_seconds: f64,
+    pub hits: f64,
+    pub misses: f64,
+    pub fills: f64,
+    pub store_reads: f64,
+    pub resident_bytes: f64,
+    pub cache_bytes: f64,
+    pub cache_entries: f64,
+}
+
+impl Process {
+    /// Counters become differences, and sizes stay. A process that restarted counts from zero.
+    pub fn since(mut self, before: &Process) -> Process {
+        if self.cpu_seconds >= before.cpu_seconds {
+            self.cpu_seconds -= before.cpu_seconds;
+            self.hits -= before.hits;
+            self.misses -= before.misses;
+            self.fills -= before.fills;
+            self.store_reads -= before.store_reads;
+        }
+        self
+    }
+}

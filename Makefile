@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build test
+.PHONY: build test bench
 
 build:
 	@scripts/install.sh build
@@ -15,3 +15,6 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 	@scripts/conformance.sh
+
+bench: build
+	@scripts/bench.sh

@@ -3,11 +3,15 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build test bench
+.PHONY: build demo test bench
 
 build:
 	@scripts/install.sh build
 	cargo build $(CARGO_FLAGS)
+
+demo: build
+	@scripts/install.sh demo
+	@scripts/demo.sh
 
 test: build
 	@scripts/install.sh test

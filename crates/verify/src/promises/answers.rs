@@ -1,0 +1,74 @@
+//! Every command gets an answer within five seconds, in the contract's form.
+
+use super::{FIVE_SECONDS, Verdict};
+use crate::history::{Call, Code, Exchange, FaultKind, History, MILLISECOND, Micros, seconds};
+
+/// The way to a follower on another continent and back, which is not the follower's time.
+const TRAVEL: Micros = 500 * MILLISECOND;
+const LONGEST_TOKEN: usize = 1024;
+
+pub fn on_time(history: &History) -> Verdict {
+    let mut verdict = Verdict::new("every command answered in 5 s");
+    let mut slowest = 0;
+    for call in history.calls.iter().filter(|call| follower_ran(history, call)) {
+        let wait = call.answered.saturating_sub(call.sent);
+        slowest = slowest.max(wait);
+        verdict.case(match call.failure() {
+            Some(failure) if matches!(failure.code, Code::Broken | Code::Silent) => {
+                Some(format!("{call} got no answer: {}", failure.text))
+            }
+            _ => (wait > FIVE_SECONDS + TRAVEL).then(|| format!("{call} took {}", seconds(wait))),
+        });
+    }
+    let crashes = history.faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
+    verdict.extend(crashes.map(|crash| format!("{crash}: nobody struck it; see its log")));
+    verdict.figures.push(format!("slowest: {}", seconds(slowest)));
+    verdict
+}
+
+/// A kill breaks a connection at once, but its client finds out only with the next command.
+fn follower_ran(history: &History, call: &Call) -> bool {
+    let broke = call.failure().is_some_and(|failure| matches!(failure.code, Code::Broken | Code::Silent));
+    let from = if broke { opened(history, call) } else { call.sent };
+    let mut stops =
+        history.faults.iter().filter(|fault| fault.kind.stops() && fault.touches(from, call.answered));
+    !stops.any(|fault| history.setup.struck(fault, &call.follower))
+}
+
+fn opened(history: &History, call: &Call) -> Micros {
+    history
+        .calls
+        .iter()
+        .find(|first| first.connection == call.connection)
+        .map_or(call.sent, |first| first.sent)
+}
+
+/// The recorder sends no bad input, so `ERR` is never the right answer.
+pub fn well_formed(history: &History) -> Verdict {
+    let mut verdict = Verdict::new("replies have the contract's form");
+    for call in &history.calls {
+        let write = match &call.exchange {
+            Exchange::Write(write, _) => Some(write),
+            Exchange::Read(..) => None,
+        };
+        let wrong_failure = call.failure().filter(|failure| match failure.code {
+            Code::Err | Code::Garbled => true,
+            Code::Unknown => write.is_none(),
+            Code::Conflict => write.is_none_or(|write| write.if_version.is_none()),
+            _ => false,
+        });
+        let wrong_ack = call.ack().filter(|ack| {
+            let is_flag = write.is_some_and(|write| write.change.target().is_some());
+            is_flag && ack.result > 1 || !is_token(&ack.token)
+        });
+        let wrong =
+            wrong_failure.map(|failure| failure.text.clone()).or(wrong_ack.map(|ack| format!("{ack:?}")));
+        verdict.case(wrong.map(|reply| format!("{call} got `{reply}`")));
+    }
+    verdict
+}
+
+fn is_token(text: &str) -> bool {
+    text.len() <= LONGEST_TOKEN
+        && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte))
+}

@@ -1,0 +1,76 @@
+//! As much RESP2 as a client needs. A stock client would hide what a history depends on: the order
+//! of sending, the moment of each pipelined reply, and whether anything was sent again.
+
+use std::io::{self, Write};
+
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+
+const LONGEST: usize = 1 << 24;
+const DEEPEST: usize = 8;
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Value {
+    Nil,
+    Number(u64),
+    Text(String),
+    Error(String),
+    Array(Vec<Value>),
+}
+
+pub fn encode(words: &[String], into: &mut Vec<u8>) {
+    // Writing to memory cannot fail.
+    let _ = write!(into, "*{}\r\n", words.len());
+    for word in words {
+        let _ = write!(into, "${}\r\n{word}\r\n", word.len());
+    }
+}
+
+pub async fn decode(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Value> {
+    // The arrays that are still being filled, each with its length.
+    let mut open: Vec<(Vec<Value>, usize)> = Vec::new();
+    loop {
+        let line = line(from).await?;
+        let mut value = match line.split_at_checked(1).ok_or_else(|| garbled(&line))? {
+            ("$" | "*", "-1") => Value::Nil,
+            ("+", text) => Value::Text(text.into()),
+            ("-", text) => Value::Error(text.into()),
+            (":", number) => Value::Number(number.parse().map_err(|_| garbled(&line))?),
+            ("$", length) => bulk(from, size(length)?).await?,
+            ("*", "0") => Value::Array(Vec::new()),
+            ("*", length) if open.len() < DEEPEST => {
+                open.push((Vec::new(), size(length)?));
+                continue;
+            }
+            _ => return Err(garbled(&line)),
+        };
+        loop {
+            let Some((mut items, length)) = open.pop() else { return Ok(value) };
+            items.push(value);
+            if items.len() < length {
+                open.push((items, length));
+                break;
+            }
+            value = Value::Array(items);
+        }
+    }
+}
+
+async fn line(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<String> {
+    let mut line = String::new();
+    from.take(LONGEST as u64).read_line(&mut line).await?;
+    line.strip_suffix("\r\n").map(String::from).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
+}
+
+async fn bulk(from: &mut (impl AsyncBufRead + Unpin), length: usize) -> io::Result<Value> {
+    let mut bytes = vec![0; length + 2];
+    from.read_exact(&mut bytes).await?;
+    Ok(Value::Text(String::from_utf8_lossy(&bytes[..length]).into()))
+}
+
+fn size(text: &str) -> io::Result<usize> {
+    text.parse().ok().filter(|&size| size <= LONGEST).ok_or_else(|| garbled(text))
+}
+
+fn garbled(text: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("`{text}` is not RESP"))
+}

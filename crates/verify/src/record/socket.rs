@@ -1,0 +1,59 @@
+//! A TCP connection to a follower, with a limit on every wait.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::resp::{self, Value};
+use crate::history::{Code, Failure};
+
+/// Long enough to see by how much an answer misses its five seconds.
+const PATIENCE: Duration = Duration::from_secs(7);
+const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Socket {
+    stream: BufReader<TcpStream>,
+    deadline: Instant,
+    /// Once set, it is the reply to everything.
+    failure: Option<Failure>,
+}
+
+impl Socket {
+    pub async fn open(address: &str) -> io::Result<Self> {
+        let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
+        stream.set_nodelay(true)?;
+        Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None })
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub async fn send(&mut self, commands: &[Vec<String>]) {
+        let mut bytes = Vec::new();
+        commands.iter().for_each(|words| resp::encode(words, &mut bytes));
+        self.deadline = Instant::now() + PATIENCE;
+        let sent = timeout_at(self.deadline, self.stream.write_all(&bytes)).await;
+        self.failure = self.failure.take().or(settle(sent).err());
+    }
+
+    pub async fn receive(&mut self) -> Result<Value, Failure> {
+        if let Some(failure) = &self.failure {
+            return Err(failure.clone());
+        }
+        let reply = settle(timeout_at(self.deadline, resp::decode(&mut self.stream)).await);
+        self.failure = reply.as_ref().err().cloned();
+        reply
+    }
+}
+
+fn settle<T>(outcome: Result<io::Result<T>, tokio::time::error::Elapsed>) -> Result<T, Failure> {
+    let silent = |_| Failure { code: Code::Silent, text: format!("no reply in {PATIENCE:?}") };
+    outcome.map_err(silent)?.map_err(|error| Failure {
+        code: if error.kind() == io::ErrorKind::InvalidData { Code::Garbled } else { Code::Broken },
+        text: error.to_string(),
+    })
+}

@@ -1,0 +1,52 @@
+# A checker that knows only the contract
+
+A cache's worst bugs leave little behind: a stale fill is usually overwritten or evicted before anyone looks. So a
+comparison at rest is not enough, and every read has to be checked. The checker was also written without reading the
+server, and depends on none of its crates, so that the two cannot share a misunderstanding.
+
+## How to check every read
+
+| Option | Verdict |
+|---|---|
+| Search for a linearization, as Knossos and Porcupine do | Not tried. Plain reads are allowed to be stale, so they are not linearizable, and each write with an unknown fate doubles the search. |
+| Replay the acknowledged writes by version | Not enough. Three kinds of write never tell their version: one that ended in `UNKNOWN`, the mirror of a link, and the list that a link is moved to. Those are where the bugs would be. |
+| Replay by version, with bounds for the writes that do not tell theirs | Chosen. |
+
+Each write carries a unique mark in its data. An item is a set of cells, one for each id2; an object is recorded as a
+list of two (its body, and its last merge), so one model serves both. The checker climbs through an item's versions and
+keeps, for each cell, the writes that can be the last to have changed it. Mostly that is one write, and the comparison
+is exact: the links shown, the links left out of the window, the offset and the count.
+
+A write without a version comes after every version that any client knew when it was sent, and, if it was acknowledged,
+before every write sent later. Each right answer then narrows the doubt: a mark that was seen has landed, and a value
+that was replaced cannot come back. A wrong answer teaches nothing, so it does not make the right ones after it look
+wrong.
+
+That gives every acknowledged write a lowest possible version in each item that it touches. Tokens, `FRESH`, `MAXAGE`,
+convergence and durability all come down to comparing a read's version with such a floor, so each has a file of a few
+dozen lines.
+
+## Can it fail, and does it cry wolf?
+
+`cargo test -p liana-verify` runs both kinds of test:
+
+- Hand-made histories, at least one for each verdict: a late fill, a lost write, a refused write that appears, an
+  ignored token, a torn count, a dropped change, a lost mirror, `ONCE` twice, two orders, a slow failover and so on.
+- A model store that keeps the contract as awkwardly as it can, with a fifth of its answers lost, trailing mirrors and
+  stale reads. 500 seeds raise no alarm. With one count in such a history off by one, 196 of 200 are caught; the
+  checker does not try to combine doubts across cells, so an unknown write can explain the rest.
+
+## Timing a failover
+
+Replies on a connection come in order, so one write that hangs for five seconds would hide the news that the next one
+went through. Each probe therefore has a connection to itself, and goes out on a fixed beat, from every region to each
+of ten shards. The figure is the longest pause between two acknowledgments, which does not depend on knowing exactly
+when the fault struck.
+
+The recorder has its own small RESP client for a similar reason. A history depends on the order of sending, the moment
+of each pipelined reply and the certainty that nothing was sent twice, which stock clients hide.
+
+## What it does not check
+
+Clock faults and lost unsynced writes, which `liana fault` cannot cause; that a `LINK.RETYPE` is one step, since no read
+of two lists is promised one moment; `ONCE` after minutes; and bad input, which is the conformance suite's job.

@@ -101,6 +101,26 @@ impl ClusterSpec {
         (4 * leaders).next_multiple_of(regions.max(1)).min(4096) as u16
     }
 
+    /// Like regions in a row, 40 ms apart, with made-up addresses: a cluster for tests.
+    pub fn uniform(regions: usize, leaders: usize, followers: usize, survive: Survive) -> ClusterSpec {
+        let names: Vec<_> = (0..regions).map(|region| format!("r{region}")).collect();
+        let mut nodes = Vec::new();
+        for region in &names {
+            for (role, count) in [(Role::Leader, leaders), (Role::Follower, followers)] {
+                nodes.extend((1..=count).map(|number| {
+                    let name = format!("{region}-{}-{number}", role.as_str());
+                    let address = |owner| (role == owner).then(|| format!("{name}:1"));
+                    let (peer, client) = (address(Role::Leader), address(Role::Follower));
+                    let (region, http) = (region.clone(), format!("{name}:2"));
+                    NodeSpec { name, role, region, peer, peer_listen: None, client, http }
+                }));
+            }
+        }
+        let row = |from: usize| (0..regions).map(|to| 40.0 * from.abs_diff(to) as f64).collect();
+        let (shards, rtt_ms) = (regions as u16, (0..regions).map(row).collect());
+        ClusterSpec { id: "uniform".into(), survive, shards, copies: 1, regions: names, rtt_ms, nodes }
+    }
+
     pub fn validate(&self) -> Result<(), InvalidCluster> {
         require!(name::parse(self.id.as_bytes()).is_some(), "the cluster's id must be {}", name::RULE);
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);

@@ -1,0 +1,166 @@
+//! The memory that entries live in: two queues of segments.
+//!
+//! An entry is `id, link type, generation, length, state`, and then padding if it is large.
+
+use std::collections::VecDeque;
+
+use liana_graph::Key;
+
+const HEADER: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queue {
+    Probation,
+    Main,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    pub segment: u32,
+    pub offset: u32,
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub key: Key,
+    pub generation: u16,
+    pub state: &'a [u8],
+}
+
+/// A segment that has left its queue. Its number is not used again until it is released.
+pub struct Taken {
+    number: u32,
+    bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Oldest first.
+    segments: VecDeque<u32>,
+    /// The one that small entries are appended to.
+    open: Option<u32>,
+    bytes: usize,
+}
+
+pub struct Arena {
+    segment_size: usize,
+    segments: Vec<Vec<u8>>,
+    queue_of: Vec<Queue>,
+    unused: Vec<u32>,
+    lines: [Line; 2],
+}
+
+impl Arena {
+    pub fn new(limit: usize) -> Arena {
+        let segment_size = (limit / 256).clamp(128, 256 << 10);
+        Arena { segment_size, segments: vec![], queue_of: vec![], unused: vec![], lines: Default::default() }
+    }
+
+    pub fn bytes(&self, queue: Queue) -> usize {
+        self.lines[queue as usize].bytes
+    }
+
+    #[inline]
+    pub fn entry(&self, at: Location) -> Entry<'_> {
+        Entry::decode(&self.segments[at.segment as usize][at.offset as usize..])
+    }
+
+    pub fn append(&mut self, queue: Queue, entry: Entry) -> Location {
+        let size = entry.size();
+        let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
+        let segment = match self.lines[queue as usize].open.filter(fits) {
+            Some(open) => open,
+            // A large entry gets a segment to itself, so little is ever left over at the end of one.
+            None if size > self.segment_size / 8 => self.allocate(queue, size),
+            None => {
+                let open = self.allocate(queue, self.segment_size);
+                *self.lines[queue as usize].open.insert(open)
+            }
+        };
+        let bytes = &mut self.segments[segment as usize];
+        let offset = bytes.len();
+        bytes.extend_from_slice(&entry.header());
+        bytes.extend_from_slice(entry.state);
+        bytes.resize(offset + size, 0);
+        Location { segment, offset: offset as u32 }
+    }
+
+    /// Overwrites the entry if the new one takes the same room. Otherwise the old bytes lie dead until
+    /// their segment is evicted.
+    pub fn replace(&mut self, at: Location, entry: Entry) -> Location {
+        if self.entry(at).size() != entry.size() {
+            return self.append(self.queue_of[at.segment as usize], entry);
+        }
+        let (header, rest) = self.segments[at.segment as usize][at.offset as usize..].split_at_mut(HEADER);
+        header.copy_from_slice(&entry.header());
+        rest[..entry.state.len()].copy_from_slice(entry.state);
+        at
+    }
+
+    pub fn take_oldest(&mut self, queue: Queue) -> Option<Taken> {
+        let line = &mut self.lines[queue as usize];
+        let number = line.segments.pop_front()?;
+        line.open.take_if(|open| *open == number);
+        let bytes = std::mem::take(&mut self.segments[number as usize]);
+        line.bytes -= bytes.capacity();
+        Some(Taken { number, bytes })
+    }
+
+    /// Returns the segment's size.
+    pub fn release(&mut self, taken: Taken) -> usize {
+        self.unused.push(taken.number);
+        taken.bytes.capacity()
+    }
+
+    fn allocate(&mut self, queue: Queue, size: usize) -> u32 {
+        let number = self.unused.pop().unwrap_or_else(|| {
+            self.segments.push(Vec::new());
+            self.queue_of.push(queue);
+            self.segments.len() as u32 - 1
+        });
+        let bytes = Vec::with_capacity(size);
+        let line = &mut self.lines[queue as usize];
+        line.segments.push_back(number);
+        line.bytes += bytes.capacity();
+        self.segments[number as usize] = bytes;
+        self.queue_of[number as usize] = queue;
+        number
+    }
+}
+
+impl Taken {
+    /// Dead entries too.
+    pub fn entries(&self) -> impl Iterator<Item = (Location, Entry<'_>)> {
+        let mut offset = 0;
+        std::iter::from_fn(move || {
+            let entry = Entry::decode(self.bytes.get(offset..).filter(|rest| !rest.is_empty())?);
+            let at = Location { segment: self.number, offset: offset as u32 };
+            offset += entry.size();
+            Some((at, entry))
+        })
+    }
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    fn decode(bytes: &'a [u8]) -> Self {
+        let (header, rest) = bytes.split_first_chunk::<HEADER>().expect("a location names an entry");
+        let header = u128::from_le_bytes(*header);
+        let key = Key { id: header as u64, kind: (header >> 64) as u16 };
+        Entry { key, generation: (header >> 80) as u16, state: &rest[..(header >> 96) as usize] }
+    }
+
+    fn header(&self) -> [u8; HEADER] {
+        let Entry { key, generation, state } = *self;
+        let high = u64::from(key.kind) | u64::from(generation) << 16 | (state.len() as u64) << 32;
+        (u128::from(key.id) | u128::from(high) << 64).to_le_bytes()
+    }
+
+    /// A large state is padded by up to a sixteenth, so that most changes to it are made in place.
+    fn size(&self) -> usize {
+        match self.state.len() {
+            length @ ..1024 => HEADER + length,
+            length => HEADER + length.next_multiple_of(1 << (length.ilog2() - 4)),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Items' states in bounded memory, for both tiers.
+//!
+//! Entries are appended to [segments](arena), and memory is won back a segment at a time, so the
+//! limit is exact and nothing fragments. Eviction is S3-FIFO: a new entry waits in a short
+//! *probation* queue, and moves to the *main* queue only if it is read there, or was evicted not long
+//! ago. A sweep over everything therefore displaces little.
+//!
+//! A hit takes `&self`, and writes nothing once an entry is known to be popular, so threads that read
+//! one hot entry do not contend.
+
+mod arena;
+mod ghosts;
+mod index;
+
+use liana_graph::change::Change;
+use liana_graph::list::Capacity;
+use liana_graph::{Key, ShardId};
+
+use crate::arena::{Arena, Entry, Queue};
+use crate::ghosts::Ghosts;
+use crate::index::Index;
+
+/// Probation gets one part in this many.
+const PROBATION_SHARE: usize = 10;
+/// After going through this many bytes, an insert stops sparing entries, to bound its pause.
+const PATIENCE: usize = 4 << 20;
+
+pub struct Cache {
+    limit: usize,
+    index: Index,
+    arena: Arena,
+    ghosts: Ghosts,
+    /// An entry counts only while its generation is its shard's.
+    generations: Vec<u16>,
+}
+
+impl Cache {
+    /// `seed` keeps clients from choosing ids that collide.
+    pub fn new(limit: usize, shards: usize, seed: u64) -> Cache {
+        let (index, arena, ghosts) = (Index::new(seed), Arena::new(limit), Ghosts::default());
+        Cache { limit, index, arena, ghosts, generations: vec![0; shards] }
+    }
+
+    #[inline]
+    pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
+        let (slot, entry) = self.index.find(key, &self.arena)?;
+        (entry.generation == self.generations[usize::from(shard)]).then(|| {
+            slot.count_read();
+            entry.state
+        })
+    }
+
+    pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
+        if state.len() > self.limit / PROBATION_SHARE {
+            return self.remove(key);
+        }
+        let entry = Entry { key, generation: self.generations[usize::from(shard)], state };
+        match self.index.find(key, &self.arena) {
+            Some((slot, _)) => {
+                let at = self.arena.replace(slot.location(), entry);
+                slot.move_to(at);
+            }
+            None => {
+                let returning = self.ghosts.contains(self.index.hash(key));
+                let at = self.arena.append(if returning { Queue::Main } else { Queue::Probation }, entry);
+                self.index.insert(key, at, &self.arena);
+            }
+        }
+        self.make_room();
+    }
+
+    /// Brings the item's entry up to date, if there is one. An entry that the change does not follow
+    /// is dropped, never patched.
+    pub fn apply(&mut self, shard: ShardId, change: &Change) {
+        let Some((_, entry)) = self.index.find(change.key, &self.arena) else { return };
+        let trusted = entry.generation == self.generations[usize::from(shard)];
+        match trusted.then(|| change.patch(entry.state, Capacity::CACHE)).flatten() {
+            Some(state) => self.insert(shard, change.key, &state),
+            None => self.remove(change.key),
+        }
+    }
+
+    /// Stops trusting all of a shard's entries, at once. Eviction collects them later.
+    pub fn distrust(&mut self, shard: ShardId) {
+        let generation = &mut self.generations[usize::from(shard)];
+        *generation = generation.wrapping_add(1);
+        if *generation == 0 {
+            *self = Cache::new(self.limit, self.generations.len(), self.index.hash(Key::CATALOG));
+        }
+    }
+
+    pub fn entries(&self) -> usize {
+        self.index.len()
+    }
+
+    /// All the memory in use, the index included.
+    pub fn bytes(&self) -> usize {
+        self.arena.bytes(Queue::Probation) + self.arena.bytes(Queue::Main) + self.index.bytes() + self.ghosts.bytes()
+    }
+
+    fn remove(&mut self, key: Key) {
+        if let Some((slot, _)) = self.index.find(key, &self.arena) {
+            self.index.remove(key, slot.location());
+        }
+    }
+
+    fn make_room(&mut self) {
+        let mut evicted = 0;
+        while self.bytes() > self.limit {
+            let crowded = self.arena.bytes(Queue::Probation) > self.limit / PROBATION_SHARE;
+            let queue = if crowded || self.arena.bytes(Queue::Main) == 0 { Queue::Probation } else { Queue::Main };
+            let Some(size) = self.evict_oldest(queue, evicted < PATIENCE) else { break };
+            evicted += size;
+        }
+    }
+
+    /// Frees the queue's oldest segment, and returns its size. If `sparing`, the entries that were read
+    /// go round again.
+    fn evict_oldest(&mut self, queue: Queue, sparing: bool) -> Option<usize> {
+        let segment = self.arena.take_oldest(queue)?;
+        self.ghosts.fit(self.index.len());
+        let mut spared = Vec::new();
+        for (at, entry) in segment.entries() {
+            let Some(slot) = self.index.at(entry.key, at) else { continue };
+            if sparing && slot.spend_read() {
+                spared.push((at, entry));
+                continue;
+            }
+            self.index.remove(entry.key, at);
+            if queue == Queue::Probation {
+                self.ghosts.insert(self.index.hash(entry.key));
+            }
+        }
+        for (at, entry) in spared {
+            let slot = self.index.at(entry.key, at).expect("it was spared");
+            slot.move_to(self.arena.append(Queue::Main, entry));
+        }
+        Some(self.arena.release(segment))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,190 @@
+//! Joins the parts, and hands each input to the one that it concerns. It runs in turns: any number of
+//! inputs, and then one [`Follower::flush`].
+
+use std::collections::BTreeSet;
+
+use liana_graph::command::Outcome;
+use liana_graph::{Key, Millis, NodeId, Now, ShardId};
+use liana_wire::client::Code;
+use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
+
+use crate::job::{Answer, Job, Read, Tally, Work};
+use crate::reads::{Gate, Misses};
+use crate::source::Source;
+use crate::uplink::Uplink;
+use crate::view::View;
+use crate::writes::Writes;
+
+/// How often the follower must be ticked.
+pub const TICK: Millis = 50;
+/// With this many reads waiting for fills, or for one shard's watermark, further ones are shed.
+const MAX_MISSES: usize = 65_536;
+const MAX_GATED: usize = 16_384;
+
+pub struct Follower {
+    uplink: Uplink,
+    gates: Vec<Gate>,
+    /// The gates that the next flush must look at.
+    stirred: BTreeSet<ShardId>,
+    misses: Misses,
+    writes: Writes,
+    /// The view's catalog has been filled, and no change to it missed since.
+    has_catalog: bool,
+}
+
+impl Follower {
+    /// `nonce` must be random, and new at every start.
+    pub fn new(view: &View, nonce: u64, now: Now) -> Follower {
+        let (me, topology) = (view.me, &view.topology);
+        let uplink = Uplink {
+            me,
+            links: Links::new(topology.nodes().len()),
+            sources: topology.shards().map(|shard| Source::new(topology, shard, me, now)).collect(),
+            answers: Vec::new(),
+            answer_bytes: 0,
+            tally: Tally::default(),
+            requests: nonce >> 8..nonce >> 8,
+        };
+        let gates = topology.shards().map(|_| Gate::default()).collect();
+        let writes = Writes::new(view, nonce);
+        Follower { uplink, gates, stirred: BTreeSet::new(), misses: Misses::default(), writes, has_catalog: false }
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.uplink.links
+    }
+
+    /// Counts the reads that came as jobs, since the last call.
+    pub fn take_tally(&mut self) -> Tally {
+        std::mem::take(&mut self.uplink.tally)
+    }
+
+    /// Whether every shard streams from the nearest replica, and is led from its home.
+    pub fn is_ready(&self, view: &View, now: Now) -> bool {
+        let topology = &view.topology;
+        let well = |shard| {
+            let source = self.uplink.source(shard);
+            source.is_ideal(now) && source.lead().is_some_and(|lead| topology.region_of(lead.node) == topology.home(shard))
+        };
+        self.has_catalog && topology.shards().all(well)
+    }
+
+    pub fn submit(&mut self, job: Job, view: &View) {
+        match job.0 {
+            Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
+            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view),
+            Work::Read(read) if self.gates[usize::from(read.shard)].len() < MAX_GATED => {
+                self.stirred.insert(read.shard);
+                self.gates[usize::from(read.shard)].hold(read, &self.uplink);
+            }
+            Work::Read(read) => self.shed(&read),
+        }
+    }
+
+    pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
+        match event {
+            LinkEvent::Up => self.uplink.links.set_up(peer, true),
+            LinkEvent::Down => {
+                self.uplink.links.set_up(peer, false);
+                self.uplink.sources.iter_mut().for_each(|source| source.lose(peer, &mut self.uplink.links, now));
+                self.writes.link_down(peer, &mut self.uplink);
+                view.leads.iter_mut().zip(&self.uplink.sources).for_each(|(lead, source)| *lead = source.lead());
+            }
+            LinkEvent::Message(message) => self.receive(peer, message, view, now),
+        }
+    }
+
+    /// To be called every [`TICK`].
+    pub fn tick(&mut self, view: &View, now: Now) {
+        for shard in view.topology.shards() {
+            self.uplink.sources[usize::from(shard)].tick(&mut self.uplink.links, now);
+            self.gates[usize::from(shard)].expire(&mut self.uplink, now);
+            self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
+        }
+        if !self.has_catalog {
+            self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
+        }
+        self.misses.tick(view, &mut self.uplink, now);
+        self.writes.tick(view, &mut self.uplink, now);
+    }
+
+    /// Ends a turn. The answers must reach each session in this order.
+    pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
+        for shard in std::mem::take(&mut self.stirred) {
+            for read in self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now) {
+                self.read(read, view);
+            }
+        }
+        self.writes.flush(view, &mut self.uplink, now);
+        self.uplink.answer_bytes = 0;
+        self.uplink.answers.drain(..)
+    }
+
+    fn read(&mut self, read: Read, view: &View) {
+        match self.misses.len() {
+            ..MAX_MISSES => self.misses.read(read, view, &mut self.uplink),
+            _ => self.shed(&read),
+        }
+    }
+
+    fn shed(&mut self, read: &Read) {
+        read.fail(&Code::Overloaded.because("this follower has too many reads waiting; try again later"), &mut self.uplink);
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
+        let shards = view.topology.shards();
+        match message {
+            Message::Stream { shard, event } if shards.contains(&shard) => self.hear(shard, from, event, view, now),
+            Message::Offer { shard, watermark, health } if shards.contains(&shard) => {
+                let source = &mut self.uplink.sources[usize::from(shard)];
+                source.offered(from, watermark, health, now);
+                source.choose(view.watermark(shard).version, &mut self.uplink.links, now);
+            }
+            Message::Outcome { shard, request, outcome, .. } if shards.contains(&shard) && self.uplink.requests.contains(&request) => {
+                if let Outcome::Done(receipt) = &outcome {
+                    self.gates[usize::from(shard)].committed(request, receipt.watermark, &view.watermark(shard));
+                    self.stirred.insert(shard);
+                }
+                self.writes.decided(shard, request, outcome, &mut self.uplink);
+            }
+            _ => {}
+        }
+    }
+
+    fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
+        let (source, have) = (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
+        match event {
+            StreamEvent::Opened { stream, watermark, missed, health } => {
+                if watermark.version < have || !source.opened(from, stream, health, now) {
+                    return;
+                }
+                tracing::debug!(shard, from = view.topology.node(from).name, resumed = missed.is_some(), "opened a stream");
+                if missed.is_none() {
+                    view.cache.distrust(shard);
+                    self.has_catalog &= shard != view.topology.catalog_shard();
+                }
+                view.advance(shard, watermark, &missed.unwrap_or_default(), now);
+                self.misses.resume(shard, &mut self.uplink);
+                self.stirred.insert(shard);
+            }
+            _ if source.peer() != Some(from) => {}
+            StreamEvent::Advance { follows, watermark, changes, health } if follows == have && watermark.version > have => {
+                source.advanced(health, now);
+                view.advance(shard, watermark, &changes, now);
+                self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
+            }
+            StreamEvent::Advance { .. } | StreamEvent::Closed => source.lose(from, &mut self.uplink.links, now),
+            StreamEvent::Lead(lead) => {
+                source.set_lead(lead.filter(|lead| usize::from(lead.node) < view.topology.nodes().len()));
+                view.leads[usize::from(shard)] = source.lead();
+            }
+            StreamEvent::Fill { key, depth, state } => {
+                view.fill(shard, key, &state);
+                self.has_catalog |= key == Key::CATALOG;
+                self.misses.filled(key, depth, &state, &mut self.uplink);
+            }
+            StreamEvent::Answer { request, states } => self.misses.answered(request, &states, &mut self.uplink),
+            StreamEvent::Busy { key, request } => self.misses.shed(key, request),
+        }
+    }
+}

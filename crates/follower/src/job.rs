@@ -1,0 +1,93 @@
+//! What passes between sessions and the follower.
+
+use liana_graph::query::Query;
+use liana_graph::{Key, Millis, ShardId, Version, Watermark};
+use liana_wire::client::{Error, Protocol, Reply, WriteRequest};
+use smallvec::SmallVec;
+
+/// Names a session. It is never used twice.
+pub type ClientId = u64;
+/// Names a gap in a session's replies.
+pub(crate) type Hole = u64;
+
+/// Every command is answered within five seconds. A write gives up first, so that a read pipelined
+/// behind it still has time for a miss.
+pub(crate) const WRITE_TIME: Millis = 4200;
+pub(crate) const READ_TIME: Millis = 4600;
+
+pub struct Job(pub(crate) Work);
+
+pub(crate) enum Work {
+    Read(Read),
+    Write(Write),
+}
+
+/// All that one command asks of one item. It is answered from one version.
+pub(crate) struct Read {
+    pub client: ClientId,
+    pub protocol: Protocol,
+    pub shard: ShardId,
+    pub key: Key,
+    /// None, for a check of the catalog.
+    pub parts: SmallVec<[(Hole, Query); 1]>,
+    pub need: Need,
+    pub deadline: Millis,
+}
+
+pub(crate) struct Write {
+    pub client: ClientId,
+    pub hole: Hole,
+    pub request: Box<WriteRequest>,
+    pub deadline: Millis,
+}
+
+/// How fresh a copy of one shard must be for a read.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Need {
+    /// A version that the shard has committed. Nothing will do but a watermark that has reached it.
+    pub version: Version,
+    /// These are met by a watermark that has reached them, or else by a barrier, which covers every
+    /// acknowledged write whatever the clocks say.
+    pub floor: Version,
+    pub wall_us: u64,
+}
+
+impl Need {
+    /// A floor that no watermark reaches, so that only a barrier meets it.
+    pub const FRESH: Version = Version::MAX;
+
+    #[inline]
+    pub fn is_met(&self, watermark: &Watermark) -> bool {
+        self.version <= watermark.version && !self.wants_barrier(watermark)
+    }
+
+    #[inline]
+    pub fn wants_barrier(&self, watermark: &Watermark) -> bool {
+        self.floor > watermark.version || self.wall_us > watermark.wall_us
+    }
+}
+
+pub struct Answer {
+    pub client: ClientId,
+    pub(crate) content: Content,
+}
+
+pub(crate) enum Content {
+    Read(Hole, Vec<u8>),
+    Write(Hole, Vec<u8>),
+    /// The view's catalog now has every type defined before the check began; or why that is unknown.
+    Catalog(Result<(), Error>),
+}
+
+/// Counts items read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub hits: u64,
+    pub misses: u64,
+}
+
+pub(crate) fn error_reply(error: &Error) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Reply::new(&mut bytes, Protocol::Resp2).error(error);
+    bytes
+}

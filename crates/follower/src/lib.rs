@@ -1,0 +1,22 @@
+//! The follower tier, free of I/O: a cache that streams keep true, and the clients that read it.
+//!
+//! It is in three parts, so that hits can be served on many threads at once:
+//!
+//! - the [`View`]: the cache, the watermarks and the catalog. A hit needs only `&View`.
+//! - a [`Session`] for each connection. It answers what it can from the view, and turns the rest into
+//!   [`Job`]s.
+//! - the one [`Follower`], which does those jobs with the leaders' help, and alone changes the view.
+
+mod follower;
+mod job;
+mod reads;
+mod session;
+mod source;
+mod uplink;
+mod view;
+mod writes;
+
+pub use follower::{Follower, TICK};
+pub use job::{Answer, ClientId, Job, Tally};
+pub use session::{Desk, Session};
+pub use view::View;

@@ -1,0 +1,60 @@
+//! Holds a shard's reads until its watermark is fresh enough for them.
+//!
+//! A token names a committed version, so it only has to be waited for. `FRESH` names none, so the
+//! follower commits a *barrier*, an empty command, and waits for that command's version. A barrier goes
+//! through the log like a write, so a deposed leader cannot grant one.
+
+use liana_graph::command::Command;
+use liana_graph::{Millis, Now, ShardId, Version, Watermark};
+use liana_wire::client::Code;
+
+use crate::job::{Need, Read};
+use crate::uplink::Uplink;
+
+/// A barrier changes nothing, so one that may have been lost is simply sent again.
+const RESEND_AFTER: Millis = 500;
+
+#[derive(Default)]
+pub struct Gate {
+    /// Each with the first request made after it came. No earlier barrier is of use to it.
+    waiting: Vec<(u64, Read)>,
+    /// The last barrier's request, and when it was sent.
+    last_barrier: Option<(u64, Millis)>,
+}
+
+impl Gate {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn hold(&mut self, read: Read, uplink: &Uplink) {
+        self.waiting.push((uplink.requests.end, read));
+    }
+
+    /// The command of that request was committed, at or before that version.
+    pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
+        for (after, read) in &mut self.waiting {
+            if *after <= request && read.need.wants_barrier(watermark) {
+                read.need = Need { version: version.max(read.need.version), ..Need::default() };
+            }
+        }
+    }
+
+    /// Returns the reads that may go on, and sends one barrier for all the rest that need one.
+    pub fn release(&mut self, shard: ShardId, watermark: &Watermark, uplink: &mut Uplink, now: Now) -> Vec<Read> {
+        let released = self.waiting.extract_if(.., |(_, read)| read.need.is_met(watermark)).map(|(_, read)| read).collect();
+        let newest = self.waiting.iter().rfind(|(_, read)| read.need.wants_barrier(watermark));
+        let covered = |after| self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < RESEND_AFTER);
+        if newest.is_some_and(|&(after, _)| !covered(after)) && uplink.source(shard).route(now).is_some() {
+            self.last_barrier = Some((uplink.propose(shard, None, Command::Barrier), now.steady));
+        }
+        released
+    }
+
+    pub fn expire(&mut self, uplink: &mut Uplink, now: Now) {
+        for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
+            let reason = format!("no copy of shard {} that is fresh enough can be reached; try again", read.shard);
+            read.fail(&Code::Unavailable.because(reason), uplink);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! Gets what the cache lacks.
+//!
+//! Reads of one item share one fetch. That is safe for any of them that has passed its gate, because a
+//! fill is true at the point of the stream where it arrives, however long ago it was asked for. Links
+//! that lie too deep to cache are *asked* for instead, and those answers are neither shared nor kept.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use bytes::Bytes;
+use liana_graph::list::List;
+use liana_graph::{Key, Map, Now, ShardId};
+use liana_wire::client::Code;
+use liana_wire::peer::Message;
+use smallvec::SmallVec;
+
+use crate::job::Read;
+use crate::uplink::Uplink;
+use crate::view::View;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    Sent,
+    /// There was no stream to send it on.
+    Unsent,
+    Shed,
+}
+
+struct Fetch {
+    shard: ShardId,
+    depth: u64,
+    progress: Progress,
+    readers: SmallVec<[Read; 1]>,
+}
+
+#[derive(Default)]
+pub struct Misses {
+    fetches: Map<Key, Fetch>,
+    asks: BTreeMap<u64, (Progress, Read)>,
+    /// Put off to the next tick, because too much was answered in one turn.
+    deferred: Vec<Read>,
+    waiting: usize,
+}
+
+impl Misses {
+    pub fn len(&self) -> usize {
+        self.waiting + self.asks.len() + self.deferred.len()
+    }
+
+    /// The read must have passed its gate.
+    pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
+        match view.cache.get(read.shard, read.key) {
+            Some(state) => self.answer_or_dig(read, state, None, uplink),
+            None => self.fetch(depth(&read, None).unwrap_or(0), read, uplink),
+        }
+    }
+
+    pub fn filled(&mut self, key: Key, depth: u64, state: &[u8], uplink: &mut Uplink) {
+        let Some(fetch) = self.fetches.remove(&key) else { return };
+        self.waiting -= fetch.readers.len();
+        fetch.readers.into_iter().for_each(|read| self.answer_or_dig(read, state, Some(depth), uplink));
+    }
+
+    pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) {
+        if let Some((_, read)) = self.asks.remove(&request) {
+            read.answer_each(states, uplink);
+        }
+    }
+
+    pub fn shed(&mut self, key: Key, request: Option<u64>) {
+        let progress = match request {
+            Some(request) => self.asks.get_mut(&request).map(|ask| &mut ask.0),
+            None => self.fetches.get_mut(&key).map(|fetch| &mut fetch.progress),
+        };
+        progress.into_iter().for_each(|progress| *progress = Progress::Shed);
+    }
+
+    /// Whatever was sent on the shard's earlier stream will not be answered on the new one.
+    pub fn resume(&mut self, shard: ShardId, uplink: &mut Uplink) {
+        self.resend(uplink, |of, _| of == shard);
+    }
+
+    pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        self.fetches.retain(|_, fetch| {
+            let before = fetch.readers.len();
+            fetch.readers.retain(|read| !expire(read, fetch.progress, uplink, now));
+            self.waiting -= before - fetch.readers.len();
+            !fetch.readers.is_empty()
+        });
+        self.fetches.shrink_to(1024);
+        self.asks.retain(|_, (progress, read)| !expire(read, *progress, uplink, now));
+        self.resend(uplink, |_, progress| progress == Progress::Shed);
+        for read in std::mem::take(&mut self.deferred) {
+            if !expire(&read, Progress::Shed, uplink, now) {
+                self.read(read, view, uplink);
+            }
+        }
+    }
+
+    /// `fetched` is the depth of the fill that brought the state, if one just did.
+    fn answer_or_dig(&mut self, read: Read, state: &[u8], fetched: Option<u64>, uplink: &mut Uplink) {
+        if uplink.has_answered_enough() {
+            return self.deferred.push(read);
+        }
+        if !read.answer_from(state, fetched.is_none(), uplink) {
+            match depth(&read, Some(&List::decode(state))) {
+                Some(depth) if Some(depth) > fetched => self.fetch(depth, read, uplink),
+                _ => self.ask(read, uplink),
+            }
+        }
+    }
+
+    fn fetch(&mut self, depth: u64, read: Read, uplink: &mut Uplink) {
+        self.waiting += 1;
+        match self.fetches.entry(read.key) {
+            Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
+            Entry::Vacant(place) => {
+                let progress = send(read.shard, &Message::Fetch { key: read.key, depth }, uplink);
+                place.insert(Fetch { shard: read.shard, depth, progress, readers: smallvec::smallvec![read] });
+            }
+        }
+    }
+
+    fn ask(&mut self, read: Read, uplink: &mut Uplink) {
+        let (request, queries) = (uplink.next_request(), read.parts.iter().map(|part| part.1.clone()).collect());
+        let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
+        self.asks.insert(request, (progress, read));
+    }
+
+    fn resend(&mut self, uplink: &mut Uplink, wanted: impl Fn(ShardId, Progress) -> bool) {
+        for (&key, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| wanted(fetch.shard, fetch.progress)) {
+            fetch.progress = send(fetch.shard, &Message::Fetch { key, depth: fetch.depth }, uplink);
+        }
+        // Under new numbers, so that a late answer to the old question is not taken for the new.
+        let asks = self.asks.iter().filter(|(_, (progress, read))| wanted(read.shard, *progress));
+        for request in asks.map(|(&request, _)| request).collect::<Vec<_>>() {
+            let (_, read) = self.asks.remove(&request).expect("it was just listed");
+            self.ask(read, uplink);
+        }
+    }
+}
+
+/// How deep a fill would serve every part of the read, if any would.
+fn depth(read: &Read, known: Option<&List>) -> Option<u64> {
+    let mut unanswered = read.parts.iter().filter(|(_, query)| known.is_none_or(|list| query.select(list).is_none()));
+    unanswered.try_fold(0, |depth, (_, query)| Some(query.depth(known)?.max(depth)))
+}
+
+fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
+    if uplink.send(shard, message) { Progress::Sent } else { Progress::Unsent }
+}
+
+/// Fails the read if its time is up.
+fn expire(read: &Read, progress: Progress, uplink: &mut Uplink, now: Now) -> bool {
+    if now.steady < read.deadline {
+        return false;
+    }
+    let error = if progress != Progress::Unsent && uplink.source(read.shard).peer().is_some() {
+        Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
+    } else {
+        Code::Unavailable.because(format!("no copy of shard {} can be reached; try again", read.shard))
+    };
+    read.fail(&error, uplink);
+    true
+}

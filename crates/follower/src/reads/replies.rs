@@ -1,0 +1,55 @@
+//! Ends a read, well or badly.
+
+use liana_graph::Key;
+use liana_graph::query::{MAX_ANSWER, Query};
+use liana_wire::client::{Code, Error, Reply};
+
+use crate::job::{Content, Read, error_reply};
+use crate::uplink::Uplink;
+
+impl Read {
+    /// Answers every part from the one state, or none. `hit` says whether the cache had it.
+    pub fn answer_from(&self, state: &[u8], hit: bool, uplink: &mut Uplink) -> bool {
+        self.answer_with(hit, uplink, |_, query, reply| reply.answer(query, state))
+    }
+
+    /// `states` holds a leader's answer to each part.
+    pub fn answer_each(&self, states: &[bytes::Bytes], uplink: &mut Uplink) {
+        let write = |part: usize, query: &Query, reply: &mut Reply| states.get(part).map(|state| reply.selected(query, state)).is_some();
+        if !self.answer_with(false, uplink, write) {
+            self.fail(&too_large(), uplink);
+        }
+    }
+
+    pub fn fail(&self, error: &Error, uplink: &mut Uplink) {
+        if self.key == Key::CATALOG {
+            uplink.answer(self.client, Content::Catalog(Err(error.clone())));
+        }
+        uplink.tally.misses += self.parts.len() as u64;
+        self.parts.iter().for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
+    }
+
+    fn answer_with(&self, hit: bool, uplink: &mut Uplink, write: impl Fn(usize, &Query, &mut Reply) -> bool) -> bool {
+        let (mark, mut size) = (uplink.answers.len(), 0);
+        for (part, (hole, query)) in self.parts.iter().enumerate() {
+            let mut bytes = Vec::with_capacity(512);
+            if size > MAX_ANSWER {
+                bytes = error_reply(&too_large());
+            } else if !write(part, query, &mut Reply::new(&mut bytes, self.protocol)) {
+                uplink.answers.truncate(mark);
+                return false;
+            }
+            size += bytes.len();
+            uplink.answer(self.client, Content::Read(*hole, bytes));
+        }
+        if self.key == Key::CATALOG {
+            uplink.answer(self.client, Content::Catalog(Ok(())));
+        }
+        *(if hit { &mut uplink.tally.hits } else { &mut uplink.tally.misses }) += self.parts.len() as u64;
+        true
+    }
+}
+
+fn too_large() -> Error {
+    Code::Err.because("the answer would be over 64 MiB; ask for less at a time")
+}

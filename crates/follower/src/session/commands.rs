@@ -1,0 +1,145 @@
+//! Takes a session's commands in order, and its answers as they come.
+
+use liana_graph::Key;
+use liana_graph::command::Operation;
+use liana_wire::client::{Code, Frame, Framing, ParseError, Request, WriteRequest};
+
+use super::reads::not_reading;
+use super::state::{CatalogCheck, Desk, MAX_BYTES, PAUSE_BYTES, PAUSE_HOLES, Session};
+use crate::job::{Answer, Content, Job, Need, READ_TIME, Read, WRITE_TIME, Work, Write, error_reply};
+use crate::view::View;
+
+impl Session {
+    pub fn receive(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
+        if self.ended {
+            return;
+        }
+        self.arrived_at = desk.now.steady;
+        self.catalog_check = match self.catalog_check {
+            CatalogCheck::Running { .. } => CatalogCheck::Running { outdated: true },
+            _ => CatalogCheck::None,
+        };
+        if self.input.is_empty() {
+            let taken = self.take_commands(bytes, view, desk);
+            self.input.extend_from_slice(&bytes[taken..]);
+        } else {
+            self.input.extend_from_slice(bytes);
+            self.resume(view, desk);
+        }
+    }
+
+    pub fn resume(&mut self, view: &View, desk: &mut Desk) {
+        if self.input.len() >= self.needed {
+            let mut input = std::mem::take(&mut self.input);
+            input.drain(..self.take_commands(&input, view, desk));
+            input.shrink_to(self.needed.max(4096));
+            self.input = input;
+        }
+    }
+
+    pub fn deliver(&mut self, answer: Answer, desk: &mut Desk) {
+        match answer.content {
+            Content::Read(hole, _) if self.output.bytes() > MAX_BYTES => self.output.fill(hole, error_reply(&not_reading())),
+            Content::Read(hole, bytes) => self.output.fill(hole, bytes),
+            Content::Write(hole, bytes) => {
+                self.output.fill(hole, bytes);
+                self.defines.remove(&hole);
+                self.own_writes.remove(&hole);
+                let oldest = self.own_writes.first();
+                while self.parked.front().is_some_and(|read| oldest.is_none_or(|&write| read.parts[0].0 < write)) {
+                    desk.jobs.extend(self.parked.pop_front().map(|read| Job(Work::Read(read))));
+                }
+            }
+            Content::Catalog(result) => {
+                let outdated = matches!(self.catalog_check, CatalogCheck::Running { outdated: true });
+                self.catalog_check = if outdated { CatalogCheck::None } else { CatalogCheck::Done(result) };
+            }
+        }
+    }
+
+    /// Returns how many bytes it took.
+    fn take_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
+        let (mut frame, mut taken) = (Frame::new(), 0);
+        (self.paused, self.needed) = (false, 0);
+        loop {
+            let length = match Framing::split(&input[taken..], &mut frame) {
+                Ok(length) => length,
+                Err(Framing::Incomplete(needed)) => {
+                    self.needed = needed;
+                    return taken;
+                }
+                Err(Framing::Broken(reason)) => {
+                    self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
+                    self.ended = true;
+                    return input.len();
+                }
+            };
+            let was_ended = self.ended;
+            if !frame.is_empty() && !self.take_command(&frame, view, desk) {
+                self.paused = true;
+                return taken;
+            }
+            if self.ended != was_ended {
+                return input.len();
+            }
+            taken += length;
+        }
+    }
+
+    /// Returns false if the command must wait.
+    #[inline]
+    fn take_command(&mut self, words: &[&[u8]], view: &View, desk: &mut Desk) -> bool {
+        if self.output.bytes() > PAUSE_BYTES {
+            // Time that the client loses by not reading is not counted against its commands.
+            self.arrived_at = desk.now.steady;
+            return false;
+        }
+        if self.output.holes() > PAUSE_HOLES || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE")) {
+            return false;
+        }
+        self.output.begin();
+        match Request::parse(words, &view.catalog, &view.topology, &mut desk.read) {
+            Ok(Request::Read) => self.read(view, desk),
+            Ok(Request::Write(request)) => self.write(request, desk),
+            Ok(Request::Control(control)) => self.control(control, view),
+            Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
+            Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, desk),
+        }
+        true
+    }
+
+    fn write(&mut self, request: Box<WriteRequest>, desk: &mut Desk) {
+        let hole = self.output.hole();
+        if matches!(request.operation, Operation::Define { .. }) {
+            self.defines.insert(hole);
+        } else if request.session.is_none() {
+            self.own_writes.insert(hole);
+        }
+        desk.jobs.push(Job(Work::Write(Write { client: self.client, hole, request, deadline: self.arrived_at + WRITE_TIME })));
+    }
+
+    /// The type may have been defined in another region a moment ago, so it is an error only after a
+    /// fresh read of the catalog.
+    fn undefined_type(&mut self, name: &str, view: &View, desk: &mut Desk) -> bool {
+        let error = match &self.catalog_check {
+            CatalogCheck::Done(Ok(())) => Code::Err.because(format!("the link type '{name}' is not defined; see LINK.DEFINE")),
+            CatalogCheck::Done(Err(error)) => error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message)),
+            CatalogCheck::Running { .. } => return false,
+            CatalogCheck::None => {
+                self.catalog_check = CatalogCheck::Running { outdated: false };
+                desk.jobs.push(Job(Work::Read(Read {
+                    client: self.client,
+                    protocol: self.protocol,
+                    shard: view.topology.catalog_shard(),
+                    key: Key::CATALOG,
+                    parts: Default::default(),
+                    need: Need { floor: Need::FRESH, ..Need::default() },
+                    deadline: self.arrived_at + READ_TIME,
+                })));
+                return false;
+            }
+        };
+        self.reply().error(&error);
+        true
+    }
+}

@@ -1,0 +1,75 @@
+//! Commands about the connection and the cluster.
+
+use liana_graph::Id;
+use liana_graph::cluster::Survive;
+use liana_wire::client::{Control, Protocol, Reply};
+
+use super::state::Session;
+use crate::view::View;
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+impl Session {
+    pub(super) fn control(&mut self, control: Control, view: &View) {
+        if let Control::Hello(Some(protocol)) = control {
+            self.protocol = protocol;
+        }
+        self.ended |= control == Control::Quit;
+        let (client, protocol) = (self.client, self.protocol);
+        let reply = &mut self.reply();
+        match control {
+            Control::Ping => _ = reply.status("PONG"),
+            Control::Echo(message) => _ = reply.bulk(message),
+            Control::Courtesy | Control::Quit => _ = reply.status("OK"),
+            Control::Command { docs: true } => _ = reply.map(0),
+            Control::Command { docs: false } => _ = reply.array(0),
+            Control::Hello(_) => hello(reply, client, protocol),
+            Control::Info => _ = reply.bulk(info(view)),
+            Control::LinkTypes => link_types(reply, view),
+            Control::Topology => topology(reply, view),
+            Control::Locate(id) => locate(reply, id, view),
+        }
+    }
+}
+
+fn hello(reply: &mut Reply, client: u64, protocol: Protocol) {
+    reply.map(7).bulk("server").bulk("liana").bulk("version").bulk(VERSION);
+    reply.bulk("proto").integer(if protocol == Protocol::Resp3 { 3 } else { 2 }).bulk("id").integer(client);
+    reply.bulk("mode").bulk("standalone").bulk("role").bulk("master").bulk("modules").array(0);
+}
+
+fn info(view: &View) -> String {
+    let (spec, node) = (view.topology.spec(), view.topology.node(view.me));
+    let survive = match spec.survive {
+        Survive::Region => "region",
+        Survive::Node => "node",
+        Survive::Nothing => "nothing",
+    };
+    let lines = [
+        format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
+        format!("node:{}\r\nregion:{}", node.name, node.region),
+        format!("# Cluster\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
+        format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
+        format!("# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n", view.cache.bytes(), view.cache.entries()),
+    ];
+    lines.join("\r\n")
+}
+
+fn link_types(reply: &mut Reply, view: &View) {
+    reply.array(view.catalog.names().len());
+    view.catalog.names().for_each(|(name, inverse)| _ = reply.array(2).bulk(name).bulk_or_nil(inverse));
+}
+
+fn topology(reply: &mut Reply, view: &View) {
+    reply.array(view.topology.nodes().len());
+    for node in view.topology.nodes() {
+        reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
+        reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
+    }
+}
+
+fn locate(reply: &mut Reply, id: Id, view: &View) {
+    let (topology, shard) = (&view.topology, view.topology.shard_of(id));
+    let lead = view.leads[usize::from(shard)].map(|lead| topology.node(lead.node).name.as_str());
+    reply.array(3).integer(shard.into()).bulk(&topology.regions()[usize::from(topology.home(shard))]).bulk_or_nil(lead);
+}

@@ -1,0 +1,9 @@
+//! One client's connection: bytes in, bytes out, and jobs for whatever the view cannot answer.
+
+mod commands;
+mod control;
+mod output;
+mod reads;
+mod state;
+
+pub use state::{Desk, Session};

@@ -1,0 +1,90 @@
+//! The hit path.
+
+use liana_graph::query::Query;
+use liana_graph::{Key, Now, ShardId};
+use liana_wire::client::{Code, Error, Freshness, ReadRequest};
+use smallvec::{SmallVec, smallvec};
+
+use super::state::{Desk, MAX_BYTES, Session};
+use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::view::View;
+
+/// The items of one command that must go to the follower.
+type Deferred = SmallVec<[Read; 4]>;
+
+impl Session {
+    /// Answers the read that was parsed into the desk.
+    #[inline]
+    pub(super) fn read(&mut self, view: &View, desk: &mut Desk) {
+        let Desk { now, jobs, tally, read: request } = desk;
+        let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
+        let mut deferred = Deferred::new();
+        while let Some(key) = self.answer_items(request, parked, &mut deferred, view, *now) {
+            self.output.rewind();
+            deferred.iter_mut().for_each(|read| read.parts.clear());
+            deferred.push(self.defer(key, &request.freshness, view, *now));
+        }
+        tally.hits += (request.items.len() - deferred.iter().map(|read| read.parts.len()).sum::<usize>()) as u64;
+        deferred.retain(|read| !read.parts.is_empty());
+        if parked {
+            self.parked.extend(deferred);
+        } else {
+            jobs.extend(deferred.into_iter().map(|read| Job(Work::Read(read))));
+        }
+    }
+
+    /// Writes each item's answer, or a hole for it. Items of one list must be of one version, so if an
+    /// entry answers one of them and then proves too short for another, it stops and returns that key.
+    #[inline]
+    fn answer_items(&mut self, request: &ReadRequest, parked: bool, deferred: &mut Deferred, view: &View, now: Now) -> Option<Key> {
+        if request.as_array {
+            self.reply().array(request.items.len());
+        }
+        for (position, &(key, ref query)) in request.items.iter().enumerate() {
+            if let Some(read) = deferred.iter_mut().find(|read| read.key == key) {
+                read.parts.push((self.output.hole(), query.clone()));
+            } else if self.output.bytes() > MAX_BYTES {
+                self.reply().error(&not_reading());
+            } else if parked || !self.answer_item(key, query, &request.freshness, view, now) {
+                if !parked && request.items[..position].iter().any(|item| item.0 == key) {
+                    return Some(key);
+                }
+                let parts = smallvec![(self.output.hole(), query.clone())];
+                deferred.push(Read { parts, ..self.defer(key, &request.freshness, view, now) });
+            }
+        }
+        None
+    }
+
+    #[inline]
+    fn answer_item(&mut self, key: Key, query: &Query, freshness: &Freshness, view: &View, now: Now) -> bool {
+        let shard = view.topology.shard_of(key.id);
+        need(freshness, shard, view, now).is_met(&view.watermark(shard))
+            && view.cache.get(shard, key).is_some_and(|state| self.reply().answer(query, state))
+    }
+
+    fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {
+        let shard = view.topology.shard_of(key.id);
+        let (need, deadline) = (need(freshness, shard, view, now), self.arrived_at + READ_TIME);
+        Read { client: self.client, protocol: self.protocol, shard, key, parts: SmallVec::new(), need, deadline }
+    }
+}
+
+#[inline]
+fn need(freshness: &Freshness, shard: ShardId, view: &View, now: Now) -> Need {
+    let mut need = Need::default();
+    if let Some(token) = &freshness.session {
+        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology.home(shard)));
+    }
+    if let Some(age) = freshness.max_age {
+        need.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));
+    }
+    if freshness.fresh {
+        need.floor = Need::FRESH;
+    }
+    need
+}
+
+pub(super) fn not_reading() -> Error {
+    Code::Overloaded.because("this connection has too many replies unread; read them, or ask for less at a time")
+}

@@ -1,0 +1,105 @@
+//! One client's connection. Its behaviour is in the sibling modules.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use liana_graph::{Millis, Now};
+use liana_wire::client::{Error, Protocol, ReadRequest, Reply};
+
+use super::output::Output;
+use crate::job::{ClientId, Hole, Job, Read, Tally};
+
+/// With this much unsent, or this many holes, a session takes no more commands.
+pub(super) const PAUSE_BYTES: usize = 32 << 20;
+pub(super) const PAUSE_HOLES: usize = 32_768;
+/// With this much unsent, even the reads that it has taken are answered with an error.
+pub(super) const MAX_BYTES: usize = 96 << 20;
+
+/// What the sessions of one thread share.
+#[derive(Default)]
+pub struct Desk {
+    pub now: Now,
+    /// For the follower, in this order.
+    pub jobs: Vec<Job>,
+    pub tally: Tally,
+    pub(super) read: ReadRequest,
+}
+
+/// Whether a link type that the view's catalog lacks is known to be undefined.
+pub(super) enum CatalogCheck {
+    None,
+    /// It speaks for the input that had come when it began, unless more has come since.
+    Running { outdated: bool },
+    Done(Result<(), Error>),
+}
+
+pub struct Session {
+    pub(super) client: ClientId,
+    pub(super) protocol: Protocol,
+    /// Commands not yet taken, and how long this must be before it is worth looking at again.
+    pub(super) input: Vec<u8>,
+    pub(super) needed: usize,
+    pub(super) arrived_at: Millis,
+    /// There is a whole command in `input` that cannot be taken yet.
+    pub(super) paused: bool,
+    /// No more input will come, or be looked at.
+    pub(super) ended: bool,
+    pub(super) output: Output,
+    /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
+    pub(super) own_writes: BTreeSet<Hole>,
+    pub(super) parked: VecDeque<Read>,
+    /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
+    pub(super) defines: BTreeSet<Hole>,
+    pub(super) catalog_check: CatalogCheck,
+}
+
+impl Session {
+    pub fn new(client: ClientId) -> Session {
+        Session {
+            client,
+            protocol: Protocol::default(),
+            input: Vec::new(),
+            needed: 0,
+            arrived_at: 0,
+            paused: false,
+            ended: false,
+            output: Output::default(),
+            own_writes: BTreeSet::new(),
+            parked: VecDeque::new(),
+            defines: BTreeSet::new(),
+            catalog_check: CatalogCheck::None,
+        }
+    }
+
+    /// While this is false, the client's bytes should be left in its socket.
+    pub fn wants_input(&self) -> bool {
+        !self.paused && !self.ended
+    }
+
+    /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.
+    pub fn is_paused(&self) -> bool {
+        self.paused
+    }
+
+    /// The client has stopped sending. What it sent before is still answered.
+    pub fn end_input(&mut self) {
+        self.ended = true;
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.ended && !self.paused && self.output.holes() == 0 && self.output.bytes() == 0
+    }
+
+    pub fn sendable(&mut self) -> &[u8] {
+        self.output.sendable()
+    }
+
+    /// The first `count` sendable bytes have gone.
+    pub fn consume(&mut self, count: usize) {
+        self.output.consume(count);
+    }
+
+    #[inline]
+    pub(super) fn reply(&mut self) -> Reply<'_> {
+        Reply::new(self.output.buffer(), self.protocol)
+    }
+}

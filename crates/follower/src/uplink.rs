@@ -1,0 +1,57 @@
+//! What the follower's parts share: the way to the leaders, and the way back to the sessions.
+
+use liana_graph::command::Command;
+use liana_graph::{NodeId, ShardId};
+use liana_wire::peer::{Links, Message, Proposal};
+
+use crate::job::{Answer, ClientId, Content, Tally};
+use crate::source::Source;
+
+/// Once this much has been answered in a turn, further reads wait for the next tick.
+const ANSWER_BYTES_PER_TURN: usize = 64 << 20;
+
+pub struct Uplink {
+    pub me: NodeId,
+    pub links: Links,
+    pub sources: Vec<Source>,
+    pub answers: Vec<Answer>,
+    pub answer_bytes: usize,
+    pub tally: Tally,
+    /// The numbers of the requests made so far. They start at random, so that an outcome meant for an
+    /// earlier run of this node matches none.
+    pub requests: std::ops::Range<u64>,
+}
+
+impl Uplink {
+    pub fn source(&self, shard: ShardId) -> &Source {
+        &self.sources[usize::from(shard)]
+    }
+
+    pub fn next_request(&mut self) -> u64 {
+        self.requests.end += 1;
+        self.requests.end - 1
+    }
+
+    /// Sends to the shard's source, if it has one.
+    pub fn send(&mut self, shard: ShardId, message: &Message) -> bool {
+        self.source(shard).peer().is_some_and(|peer| self.links.send(peer, message))
+    }
+
+    /// Returns the request's number.
+    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, command: Command) -> u64 {
+        let request = self.next_request();
+        self.send(shard, &Message::Propose(Proposal { shard, origin: self.me, request, term, command }));
+        request
+    }
+
+    pub fn answer(&mut self, client: ClientId, content: Content) {
+        if let Content::Read(_, bytes) = &content {
+            self.answer_bytes += bytes.len();
+        }
+        self.answers.push(Answer { client, content });
+    }
+
+    pub fn has_answered_enough(&self) -> bool {
+        self.answer_bytes > ANSWER_BYTES_PER_TURN
+    }
+}

@@ -1,0 +1,62 @@
+//! What a follower knows of the graph.
+
+use std::sync::Arc;
+
+use liana_cache::Cache;
+use liana_graph::catalog::Catalog;
+use liana_graph::change::{Change, Effect};
+use liana_graph::cluster::Topology;
+use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
+use liana_wire::peer::Lead;
+
+/// Every entry that the cache returns is its item's state at the shard's watermark. Watermarks never
+/// fall, so no reader goes back.
+pub struct View {
+    pub(crate) me: NodeId,
+    pub(crate) topology: Arc<Topology>,
+    pub(crate) cache: Cache,
+    /// Kept apart from the cache, since it must never be evicted.
+    pub(crate) catalog: Catalog,
+    watermarks: Vec<Watermark>,
+    pub(crate) leads: Vec<Option<Lead>>,
+}
+
+impl View {
+    pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, seed: u64) -> View {
+        let shards = topology.shards().len();
+        let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
+        View { me, topology, cache, catalog, watermarks: vec![Watermark::default(); shards], leads: vec![None; shards] }
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
+    #[inline]
+    pub fn watermark(&self, shard: ShardId) -> Watermark {
+        self.watermarks[usize::from(shard)]
+    }
+
+    /// `changes` are all those since the last watermark.
+    pub(crate) fn advance(&mut self, shard: ShardId, watermark: Watermark, changes: &[Change], now: Now) {
+        for change in changes {
+            self.cache.apply(shard, change);
+            if let Effect::Object(state) = &change.effect {
+                self.note_catalog(change.key, state);
+            }
+        }
+        // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
+        self.watermarks[usize::from(shard)] = Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
+    }
+
+    pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
+        self.cache.insert(shard, key, state);
+        self.note_catalog(key, state);
+    }
+
+    fn note_catalog(&mut self, key: Key, state: &[u8]) {
+        if key == Key::CATALOG {
+            self.catalog = Catalog::decode(state);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Writes, from a session's hands to their acknowledgment.
+//!
+//! A write waits its turn in its shard's [`Lane`]. Once it is committed, it waits here until this
+//! follower's own watermarks cover it. So whoever is told of a write can read it in their region, even
+//! if that is cut off a moment later, and a connection needs no token to see its own writes.
+
+mod lane;
+mod pending;
+
+use std::collections::BTreeSet;
+
+use liana_graph::command::{Outcome, Receipt};
+use liana_graph::{NodeId, Now, ShardId};
+use liana_wire::client::{Code, Place};
+
+use self::lane::Lane;
+use self::pending::Pending;
+use crate::job::Write;
+use crate::uplink::Uplink;
+use crate::view::View;
+
+/// With this much unanswered, further writes are shed.
+const MAX_BYTES: usize = 256 << 20;
+const MAX_WRITES: usize = 200_000;
+
+pub struct Writes {
+    lanes: Vec<Lane>,
+    /// The lanes that may have something to send.
+    due: BTreeSet<ShardId>,
+    committed: Vec<(Pending, Receipt)>,
+    /// Spreads new objects over their home's shards.
+    added: u64,
+    /// As of the last tick, plus what has come since.
+    load: (usize, usize),
+}
+
+impl Writes {
+    pub fn new(view: &View, seed: u64) -> Writes {
+        let lanes = view.topology.shards().map(Lane::new).collect();
+        Writes { lanes, due: BTreeSet::new(), committed: Vec::new(), added: seed, load: (0, 0) }
+    }
+
+    pub fn submit(&mut self, write: Write, view: &View, uplink: &mut Uplink) {
+        let shards = view.topology.shards_for(&write.request.operation);
+        let (shard, far) = shards.unwrap_or_else(|| (self.place(&write, view), None));
+        let write = Pending::new(write, shard, far);
+        if self.load.0 >= MAX_WRITES || self.load.1 >= MAX_BYTES {
+            return write.fail(&Code::Overloaded.because("this follower has too many writes waiting; try again later"), uplink);
+        }
+        self.load = (self.load.0 + 1, self.load.1 + write.size());
+        self.lanes[usize::from(shard)].push(write);
+        self.due.insert(shard);
+    }
+
+    pub fn decided(&mut self, shard: ShardId, request: u64, outcome: Outcome, uplink: &mut Uplink) {
+        self.committed.extend(self.lanes[usize::from(shard)].decided(request, outcome, uplink));
+        self.due.insert(shard);
+    }
+
+    pub fn link_down(&mut self, peer: NodeId, uplink: &mut Uplink) {
+        self.lanes.iter_mut().for_each(|lane| lane.link_down(peer, uplink));
+    }
+
+    pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        self.load = (self.committed.len(), 0);
+        for (shard, lane) in (0..).zip(&mut self.lanes).filter(|(_, lane)| !lane.is_empty()) {
+            lane.tick(view, uplink, now);
+            self.load = lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));
+            self.due.insert(shard);
+        }
+        for (write, _) in self.committed.extract_if(.., |(write, _)| write.deadline() <= now.steady) {
+            write.give_up(uplink);
+        }
+    }
+
+    pub fn flush(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        for shard in std::mem::take(&mut self.due) {
+            self.lanes[usize::from(shard)].send(view, uplink, now);
+        }
+        let visible = |(write, _): &mut (Pending, Receipt), receipt: Receipt| {
+            write.marks(&receipt).all(|(shard, version)| view.watermark(shard).version >= version)
+        };
+        for (write, receipt) in self.committed.extract_if(.., |entry| visible(entry, entry.1)) {
+            write.acknowledge(&receipt, &view.topology, uplink);
+        }
+    }
+
+    /// A retry must meet its first attempt, so with `ONCE` the key picks the shard.
+    fn place(&mut self, write: &Write, view: &View) -> ShardId {
+        let home = match write.request.place {
+            Some(Place::Near(id)) => return view.topology.shard_of(id),
+            Some(Place::Home(region)) => region,
+            None => view.topology.region_of(view.me),
+        };
+        self.added = self.added.wrapping_add(1);
+        view.topology.shard_in(home, write.request.once.map_or(self.added, |digest| u128::from_le_bytes(digest) as u64))
+    }
+}

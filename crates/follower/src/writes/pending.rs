@@ -1,0 +1,78 @@
+//! One write, and the ways in which it can end.
+
+use liana_graph::cluster::Topology;
+use liana_graph::command::{self, Command, Operation, Receipt};
+use liana_graph::{Id, Millis, ShardId, Version, Watermark};
+use liana_wire::client::{Code, Error, Protocol, Reply};
+
+use crate::job::{ClientId, Content, Write, error_reply};
+use crate::uplink::Uplink;
+
+/// How long, in the shard's age, a write stays good after it is sent.
+const LIFE: Millis = 60_000;
+
+pub struct Pending {
+    write: Write,
+    pub shard: ShardId,
+    /// The shard that must mirror it.
+    pub far: Option<ShardId>,
+    pub sent_at: Millis,
+}
+
+/// Writes of one client that may name the same object or link.
+#[derive(PartialEq, Eq)]
+pub struct Subject(ClientId, Id, Option<Id>);
+
+impl Pending {
+    pub fn new(write: Write, shard: ShardId, far: Option<ShardId>) -> Pending {
+        Pending { write, shard, far, sent_at: 0 }
+    }
+
+    pub fn deadline(&self) -> Millis {
+        self.write.deadline
+    }
+
+    pub fn size(&self) -> usize {
+        self.write.request.operation.size()
+    }
+
+    pub fn subject(&self) -> Option<Subject> {
+        match self.write.request.operation {
+            Operation::Object { id, .. } => Some(Subject(self.write.client, id, None)),
+            Operation::Link { id1, id2, .. } => Some(Subject(self.write.client, id1.min(id2), Some(id1.max(id2)))),
+            Operation::Add { .. } | Operation::Define { .. } => None,
+        }
+    }
+
+    pub fn command(&self, watermark: Watermark) -> Command {
+        let (operation, once) = (self.write.request.operation.clone(), self.write.request.once);
+        Command::Write(command::Write { operation, once, expires: watermark.age.saturating_add(LIFE) })
+    }
+
+    /// The watermarks that cover the write.
+    pub fn marks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
+        let far = self.far;
+        std::iter::once((self.shard, receipt.watermark)).chain(receipt.mirror.filter(|mirror| Some(mirror.0) == far))
+    }
+
+    pub fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
+        let mut bytes = Vec::with_capacity(96);
+        let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
+        if matches!(self.write.request.operation, Operation::Define { .. }) {
+            reply.status("OK");
+        } else {
+            let mut token = self.write.request.session.take().unwrap_or_default();
+            self.marks(receipt).for_each(|(shard, version)| token.cover(shard, version));
+            reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
+        }
+        uplink.answer(self.write.client, Content::Write(self.write.hole, bytes));
+    }
+
+    pub fn fail(self, error: &Error, uplink: &mut Uplink) {
+        uplink.answer(self.write.client, Content::Write(self.write.hole, error_reply(error)));
+    }
+
+    pub fn give_up(self, uplink: &mut Uplink) {
+        self.fail(&Code::Unknown.because("the write may or may not take effect; send it again with the same ONCE key"), uplink);
+    }
+}

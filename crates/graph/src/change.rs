@@ -1,0 +1,45 @@
+//! What a committed write did to one item, in the form that caches are patched with.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::list::{Capacity, Link, List, Position};
+use crate::{Key, Version};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub key: Key,
+    pub version: Version,
+    pub effect: Effect,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    /// The object's whole new state.
+    Object(Bytes),
+    /// Replacing a link both removes and adds.
+    List { follows: Version, removed: Option<Position>, added: Option<(Position, Bytes)> },
+}
+
+impl Change {
+    /// The state after this change, or `None` if `state` is not the one that the change follows.
+    pub fn patch(&self, state: &[u8], capacity: Capacity) -> Option<Bytes> {
+        match &self.effect {
+            Effect::Object(state) => Some(state.clone()),
+            Effect::List { follows, removed, added } => {
+                let list = List::decode(state);
+                let added = added.as_ref().map(|(position, data)| Link { position: *position, data });
+                (list.version == *follows).then(|| list.patched(self.version, *removed, added, capacity).into())
+            }
+        }
+    }
+
+    /// About how much memory it takes.
+    pub fn size(&self) -> usize {
+        size_of::<Change>()
+            + match &self.effect {
+                Effect::Object(data) | Effect::List { added: Some((_, data)), .. } => data.len(),
+                Effect::List { .. } => 0,
+            }
+    }
+}

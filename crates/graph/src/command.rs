@@ -1,0 +1,140 @@
+//! What can be put in a shard's log, and what comes of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::catalog::LinkType;
+use crate::{Id, Key, Millis, ShardId, Version};
+
+/// Stands for a `ONCE` key together with the command that carried it.
+pub type Digest = [u8; 16];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Write(Write),
+    /// Changes nothing. Its outcome names a version that covers every write acknowledged before it.
+    Barrier,
+    /// Duties that the shard `from` owes to this one, numbered from `first`.
+    Mirror { from: ShardId, first: u64, duties: Vec<Duty> },
+    /// This shard's duties to the shard `to` are done, up to and including `through`.
+    Settle { to: ShardId, through: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub operation: Operation,
+    pub once: Option<Digest>,
+    /// The shard's age after which the write is refused. Without it, a retry that was held up for
+    /// long enough would outlive the memory of its `ONCE` key.
+    pub expires: Millis,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates an object, with an id that the shard chooses.
+    Add { kind: String, data: Bytes },
+    Object { id: Id, if_version: Option<Version>, edit: ObjectEdit },
+    Link { id1: Id, kind: LinkType, id2: Id, edit: LinkEdit },
+    Define { name: String, inverse: Option<String> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectEdit {
+    Put { kind: String, data: Bytes },
+    Update(Bytes),
+    Merge(Bytes),
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkEdit {
+    Add { time: Option<u64>, data: Bytes },
+    Delete,
+    Retype(LinkType),
+}
+
+/// Sets the link to `id2` in one list to a time and data, or removes it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub list: Key,
+    pub id2: Id,
+    pub value: Option<(u64, Bytes)>,
+}
+
+/// The half of a write that falls on another shard. A write that changed nothing still leaves an
+/// empty duty, and so waits for the duties before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    pub assignments: SmallVec<[Assignment; 1]>,
+    /// Set when the list that the client named is on the far shard, which then supplies the version.
+    pub report: Option<Report>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Report {
+    /// The list's version after the duty, to be remembered under the digest.
+    Version { list: Key, once: Option<Digest> },
+    /// The version that was remembered.
+    Replay(Digest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done(Receipt),
+    /// `IFVERSION` did not match this, the object's version.
+    Conflict(Version),
+    Invalid(String),
+    /// Did not take effect, and never will. It is safe to send again.
+    Refused(Refusal),
+    Unknown,
+    /// Answers [`Command::Mirror`]: every duty up to `through` is saved, at or before `watermark`.
+    /// `reports` has a version for each numbered duty that asked for one, and was new.
+    Mirrored { through: u64, watermark: Version, reports: Vec<(u64, Version)> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub result: u64,
+    pub version: Version,
+    /// A copy of the ordering shard has the write once its watermark is here.
+    pub watermark: Version,
+    /// The same for the shard of the inverse link.
+    pub mirror: Option<(ShardId, Version)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    NoLeader,
+    Overloaded,
+    Expired,
+}
+
+impl Operation {
+    /// About how many bytes it takes in a message or a log.
+    pub fn size(&self) -> usize {
+        use ObjectEdit::{Merge, Put, Update};
+        64 + match self {
+            Operation::Add { data, .. }
+            | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
+            | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl Duty {
+    pub fn size(&self) -> usize {
+        64 + self.assignments.iter().flat_map(|a| &a.value).map(|(_, data)| data.len()).sum::<usize>()
+    }
+}
+
+impl Command {
+    pub fn size(&self) -> usize {
+        match self {
+            Command::Write(write) => write.operation.size(),
+            Command::Mirror { duties, .. } => 16 + duties.iter().map(Duty::size).sum::<usize>(),
+            Command::Barrier | Command::Settle { .. } => 16,
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Joins the parts, and hands each input to the one that it concerns.
+
+use std::sync::Arc;
+
+use liana_graph::cluster::{Role, Topology};
+use liana_graph::{NodeId, Now, ShardId};
+use liana_store::disk::{Engine, Result};
+use liana_store::{Event, Store, Verdict};
+use liana_wire::peer::{Health, LinkEvent, Links, Message};
+
+use crate::fills::Fills;
+use crate::mirrors::Mirrors;
+use crate::reads::{ReadBatch, ReadResults};
+use crate::routing::Router;
+use crate::streams::Streams;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub cache_bytes: usize,
+    /// For recent changes, from which a follower that was away for a moment can resume.
+    pub replay_bytes: usize,
+    pub store: liana_store::Settings,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub fills: u64,
+    pub store_reads: u64,
+    pub cache_bytes: usize,
+    pub cache_entries: usize,
+    pub replicas: usize,
+    pub replicas_current: usize,
+    pub replicas_leading: usize,
+}
+
+pub struct Leader {
+    topology: Arc<Topology>,
+    router: Router,
+    streams: Streams,
+    fills: Fills,
+    mirrors: Mirrors,
+}
+
+impl Leader {
+    /// `nonce` must be random, and new at every start.
+    pub fn open(engine: Arc<dyn Engine>, topology: Arc<Topology>, me: NodeId, nonce: u64, settings: Settings) -> Result<Leader> {
+        let store = Store::open(engine, topology.clone(), me, nonce, settings.store)?;
+        Ok(Leader {
+            streams: Streams::new(&store, settings.replay_bytes),
+            fills: Fills::new(settings.cache_bytes, topology.shards().len(), nonce),
+            mirrors: Mirrors::default(),
+            router: Router::new(me, topology.clone(), store),
+            topology,
+        })
+    }
+
+    pub fn links(&mut self) -> &mut Links {
+        &mut self.router.links
+    }
+
+    pub fn store(&self) -> &Store {
+        &self.router.store
+    }
+
+    pub fn handle(&mut self, peer: NodeId, event: LinkEvent, now: Now) -> Result<()> {
+        match event {
+            LinkEvent::Message(message) => return self.receive(peer, message, now),
+            LinkEvent::Up => self.link_changed(peer, true),
+            LinkEvent::Down => self.link_changed(peer, false),
+        }
+        Ok(())
+    }
+
+    /// To be called every [`liana_store::TICK`].
+    pub fn tick(&mut self, now: Now) {
+        let beat = self.router.store.tick(&mut self.router.links, now);
+        self.mirrors.tick(beat, &mut self.router, now);
+    }
+
+    /// See [`Store::sync_wanted`].
+    pub fn synced(&mut self, sync: u64) {
+        self.router.store.synced(sync, &mut self.router.links);
+    }
+
+    pub fn read_done(&mut self, results: ReadResults) {
+        self.fills.finish(results, &self.streams, &mut self.router.links);
+    }
+
+    /// Ends a turn. Returns reads of the store, to be run on any thread, and in any order. If
+    /// [`Store::is_busy`] afterwards, the next turn should not wait for input.
+    pub fn flush(&mut self, now: Now) -> Result<Vec<ReadBatch>> {
+        for event in self.router.store.flush(&mut self.router.links, now)? {
+            self.publish(event, now);
+        }
+        self.mirrors.deliver(&mut self.router, now)?;
+        Ok(self.fills.start_reads(&self.router.store))
+    }
+
+    pub fn stats(&self, now: Now) -> Stats {
+        let replicas = || self.store().replicas();
+        Stats {
+            fills: self.fills.asked,
+            store_reads: self.fills.store_reads,
+            cache_bytes: self.fills.cache.bytes(),
+            cache_entries: self.fills.cache.entries(),
+            replicas: replicas().count(),
+            replicas_current: replicas().filter(|replica| replica.health(now) == Health::Current).count(),
+            replicas_leading: replicas().filter(|replica| replica.leads()).count(),
+        }
+    }
+
+    fn link_changed(&mut self, peer: NodeId, up: bool) {
+        self.router.links.set_up(peer, up);
+        self.router.store.link_changed(peer);
+        match self.topology.node(peer).role {
+            Role::Follower => self.streams.forget(peer),
+            Role::Leader => self.topology.shards().for_each(|shard| self.announce_lead(shard)),
+        }
+    }
+
+    fn receive(&mut self, from: NodeId, message: Message, now: Now) -> Result<()> {
+        let Router { store, links, .. } = &mut self.router;
+        match message {
+            Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
+            Message::Probe { shard } => {
+                if let Some(replica) = store.replica(shard) {
+                    let (watermark, health) = (replica.watermark().version, replica.health(now));
+                    links.send(from, &Message::Offer { shard, watermark, health });
+                }
+            }
+            Message::Subscribe { shard, stream, from: version } => {
+                self.streams.subscribe(shard, from, stream, version);
+                self.admit_subscribers(shard, now);
+            }
+            Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
+            Message::Fetch { key, depth } => {
+                let shard = self.topology.shard_of(key.id);
+                if self.streams.has(shard, from) {
+                    self.fills.fetch(shard, from, key, depth, links);
+                }
+            }
+            Message::Ask { request, key, queries } => {
+                let shard = self.topology.shard_of(key.id);
+                if self.streams.has(shard, from) {
+                    self.fills.ask(shard, from, request, key, queries, links);
+                }
+            }
+            Message::Propose(proposal) => self.router.propose(from, proposal),
+            Message::Outcome { shard, origin, request, outcome } => self.router.pass_back(shard, origin, request, outcome),
+            Message::Ping | Message::Offer { .. } | Message::Stream { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// The cache and the streams learn of a change in one step, so a fill from the cache is always
+    /// true at the point of the stream where it is sent.
+    fn publish(&mut self, event: Event, now: Now) {
+        match event {
+            Event::Advanced { shard, follows, changes } => {
+                changes.iter().for_each(|change| self.fills.apply(shard, change));
+                let replica = self.router.store.replica(shard).expect("it advanced");
+                self.streams.advance(replica, follows, changes, &mut self.router.links, now);
+                self.admit_subscribers(shard, now);
+            }
+            Event::Replaced { shard } => {
+                self.fills.distrust(shard);
+                let replica = self.router.store.replica(shard).expect("it was replaced");
+                self.streams.restart(replica, &mut self.router.links);
+                self.admit_subscribers(shard, now);
+            }
+            Event::Elected { shard } => self.announce_lead(shard),
+            Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => self.router.answer(shard, ticket, outcome),
+            Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => self.mirrors.hold(shard, ticket, write, now),
+        }
+    }
+
+    fn admit_subscribers(&mut self, shard: ShardId, now: Now) {
+        let lead = self.router.reachable_lead(shard);
+        if let Some(replica) = self.router.store.replica(shard) {
+            self.streams.admit(replica, lead, &mut self.router.links, now);
+        }
+    }
+
+    fn announce_lead(&mut self, shard: ShardId) {
+        self.streams.announce(shard, self.router.reachable_lead(shard), &mut self.router.links);
+    }
+}

@@ -1,0 +1,18 @@
+//! The leader tier, free of I/O: a node's replicas, and all that it does for followers.
+//!
+//! - `streams`: tells each follower of a shard's changes and watermarks, in order.
+//! - `fills`: answers misses from the leader cache or the store, on those same streams.
+//! - `routing`: carries proposals to the replica that leads, and outcomes back.
+//! - `mirrors`: delivers the other half of each write that has an inverse.
+//!
+//! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
+
+mod fills;
+mod leader;
+mod mirrors;
+mod reads;
+mod routing;
+mod streams;
+
+pub use leader::{Leader, Settings, Stats};
+pub use reads::{ReadBatch, ReadResults};

@@ -1,0 +1,171 @@
+//! Delivers duties to the shards that must mirror them, and holds each write's answer until then.
+//!
+//! Duties are numbered, so delivering one twice, or from two nodes at once, does no harm. The shard's
+//! leader delivers them; so does a deposed one, while it still has writers to answer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use liana_graph::command::{Command, Outcome, Receipt};
+use liana_graph::{Millis, Now, ShardId, Version};
+use liana_store::disk::Result;
+use liana_store::{Account, Ticket, Waiting};
+use liana_wire::peer::{Health, Message, Proposal};
+
+use crate::routing::Router;
+
+/// How many duties may be unconfirmed, and how many bytes of them go in one proposal.
+const WINDOW: u64 = 8192;
+const BATCH_BYTES: usize = 256 << 10;
+/// With no progress for this long, delivery starts again from the last confirmed duty.
+const RESEND_AFTER: Millis = 1200;
+/// By now the follower has stopped waiting.
+const GIVE_UP_AFTER: Millis = 5000;
+
+/// The shard that owes the duties, and the shard that is owed.
+type Pair = (ShardId, ShardId);
+
+#[derive(Default)]
+struct Channel {
+    sent: u64,
+    confirmed: u64,
+    progress_at: Millis,
+    /// Counts the restarts. It picks the way to go, and tells a new refusal from an old one.
+    attempt: u16,
+    /// Refused a moment ago, so nothing is sent before the next tick.
+    resting: bool,
+    writers: VecDeque<(Ticket, Waiting, Millis)>,
+}
+
+#[derive(Default)]
+pub struct Mirrors {
+    channels: BTreeMap<Pair, Channel>,
+    /// The channels that may have something to send.
+    due: BTreeSet<Pair>,
+}
+
+impl Mirrors {
+    pub fn hold(&mut self, shard: ShardId, ticket: Ticket, write: Waiting, now: Now) {
+        self.due.insert((shard, write.to));
+        self.channels.entry((shard, write.to)).or_default().writers.push_back((ticket, write, now.steady));
+    }
+
+    pub fn tick(&mut self, beat: bool, router: &mut Router, now: Now) {
+        if beat {
+            self.adopt_unsettled(router);
+        }
+        self.channels.retain(|&pair, channel| {
+            channel.expire(pair.0, router, now);
+            let leads = router.store.replica(pair.0).is_some_and(|replica| replica.leads());
+            let account = account(router, pair);
+            // Settling can wait for the beat, when it shares an entry with the tick.
+            if beat && leads && channel.confirmed > account.settled {
+                _ = router.store.propose(pair.0, None, None, Command::Settle { to: pair.1, through: channel.confirmed });
+            }
+            (leads && account.settled < account.issued) || !channel.writers.is_empty()
+        });
+        self.due.extend(self.channels.keys());
+    }
+
+    /// Must come after the store's flush.
+    pub fn deliver(&mut self, router: &mut Router, now: Now) -> Result<()> {
+        for (to, request, outcome) in std::mem::take(&mut router.outcomes) {
+            let (pair, attempt) = ((request as ShardId, to), (request >> 16) as u16);
+            let Some(channel) = self.channels.get_mut(&pair) else { continue };
+            match outcome {
+                Outcome::Mirrored { through, watermark, reports } => {
+                    channel.confirm(pair, through, watermark, &reports, router, now);
+                    self.due.insert(pair);
+                }
+                _ if attempt == channel.attempt => channel.restart(),
+                _ => {}
+            }
+        }
+        for pair in std::mem::take(&mut self.due) {
+            if let Some(channel) = self.channels.get_mut(&pair).filter(|channel| !channel.resting) {
+                channel.send(pair, router, now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes on the duties that an earlier leader left.
+    fn adopt_unsettled(&mut self, router: &Router) {
+        for replica in router.store.replicas().filter(|replica| replica.leads()) {
+            for (&to, _) in replica.accounts().iter().filter(|(_, account)| account.settled < account.issued) {
+                self.channels.entry((replica.shard(), to)).or_default();
+            }
+        }
+    }
+}
+
+fn account(router: &Router, (shard, to): Pair) -> Account {
+    router.store.replica(shard).and_then(|replica| replica.accounts().get(&to).copied()).unwrap_or_default()
+}
+
+impl Channel {
+    fn send(&mut self, pair: Pair, router: &mut Router, now: Now) -> Result<()> {
+        let Account { issued, settled, .. } = account(router, pair);
+        self.confirmed = self.confirmed.max(settled);
+        self.sent = self.sent.max(self.confirmed);
+        let (first, last) = (self.sent + 1, issued.min(self.confirmed + WINDOW));
+        let Some(replica) = router.store.replica(pair.0).filter(|_| first <= last) else { return Ok(()) };
+        if self.sent == self.confirmed {
+            self.progress_at = now.steady;
+        }
+        let (mut duties, mut bytes) = (Vec::new(), 0);
+        while self.sent < last && bytes < BATCH_BYTES {
+            self.sent += 1;
+            let duty = router.store.duty(replica, pair.1, self.sent)?;
+            bytes += duty.size();
+            duties.push(duty);
+        }
+        let (request, command) = (u64::from(self.attempt) << 16 | u64::from(pair.0), Command::Mirror { from: pair.0, first, duties });
+        self.route(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, router, now);
+        Ok(())
+    }
+
+    /// Goes by this node's own replica of the far shard if that is well, and else tries each other in turn.
+    fn route(&mut self, proposal: Proposal, router: &mut Router, now: Now) {
+        let well = router.store.replica(proposal.shard).is_some_and(|replica| replica.health(now) == Health::Current);
+        if well && router.reachable_lead(proposal.shard).is_some() {
+            return router.propose(router.me, proposal);
+        }
+        let mut others = router.topology.replicas_near(proposal.shard, router.me);
+        others.retain(|&node| node != router.me);
+        let via = usize::from(self.attempt).checked_rem(others.len()).map(|turn| others[turn]);
+        let open = via.filter(|&via| !router.links.is_congested(via));
+        if !open.is_some_and(|via| router.links.send(via, &Message::Propose(proposal))) {
+            self.restart();
+        }
+    }
+
+    fn confirm(&mut self, pair: Pair, through: u64, watermark: Version, reports: &[(u64, Version)], router: &mut Router, now: Now) {
+        let through = through.min(account(router, pair).issued);
+        if through > self.confirmed {
+            (self.confirmed, self.progress_at) = (through, now.steady);
+        }
+        while self.writers.front().is_some_and(|(_, write, _)| write.duty <= through) {
+            let (ticket, Waiting { receipt, duty, needs_report, .. }, _) = self.writers.pop_front().expect("there is a front");
+            // A duty reports only to the delivery that does it, and that answer may have been lost.
+            let report = reports.binary_search_by_key(&duty, |report| report.0).ok().map(|at| reports[at].1);
+            let version = if needs_report { report } else { Some(receipt.version) };
+            let done = |version| Outcome::Done(Receipt { version, mirror: Some((pair.1, watermark)), ..receipt });
+            router.answer(pair.0, ticket, version.map_or(Outcome::Unknown, done));
+        }
+    }
+
+    fn restart(&mut self) {
+        (self.sent, self.attempt, self.resting) = (self.confirmed, self.attempt.wrapping_add(1), true);
+    }
+
+    fn expire(&mut self, shard: ShardId, router: &mut Router, now: Now) {
+        if self.sent > self.confirmed && now.since(self.progress_at) > RESEND_AFTER {
+            self.restart();
+        }
+        self.resting = false;
+        // A duty that another leader has delivered will never be confirmed to this one.
+        let hopeless = |(_, write, since): &(Ticket, Waiting, Millis)| write.duty <= self.confirmed || now.since(*since) > GIVE_UP_AFTER;
+        let count = self.writers.iter().take_while(|writer| hopeless(writer)).count();
+        self.writers.drain(..count).for_each(|(ticket, ..)| router.answer(shard, ticket, Outcome::Unknown));
+    }
+}

@@ -1,0 +1,71 @@
+//! Carries a proposal to the replica that leads its shard, and the outcome back the same way.
+//!
+//! A proposal is passed on at most once, and never sent twice, so a refusal from here is final.
+
+use std::sync::Arc;
+
+use liana_graph::cluster::Topology;
+use liana_graph::command::{Command, Outcome, Refusal};
+use liana_graph::{NodeId, ShardId};
+use liana_store::{Store, Ticket};
+use liana_wire::peer::{Lead, Links, Message, Proposal};
+
+/// A shard takes no more writes whose mirrors would join a backlog this long.
+const MAX_UNSETTLED: u64 = 50_000;
+
+pub struct Router {
+    pub me: NodeId,
+    pub topology: Arc<Topology>,
+    pub store: Store,
+    pub links: Links,
+    /// The outcomes of this node's own proposals, with the shard and the request.
+    pub outcomes: Vec<(ShardId, u64, Outcome)>,
+}
+
+impl Router {
+    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
+        Router { me, links: Links::new(topology.nodes().len()), topology, store, outcomes: Vec::new() }
+    }
+
+    pub fn reachable_lead(&self, shard: ShardId) -> Option<Lead> {
+        self.store.replica(shard)?.lead().filter(|lead| lead.node == self.me || self.links.is_up(lead.node))
+    }
+
+    /// `via` is the node that delivered it, which may be this one.
+    pub fn propose(&mut self, via: NodeId, proposal: Proposal) {
+        let (shard, ticket) = (proposal.shard, Ticket { via, origin: proposal.origin, request: proposal.request });
+        let lead = self.reachable_lead(shard).filter(|lead| proposal.term.is_none_or(|term| term == lead.term));
+        let result = match lead.map(|lead| lead.node) {
+            Some(node) if node == self.me && self.owes_too_much(&proposal) => Err(Refusal::Overloaded),
+            Some(node) if node == self.me => self.store.propose(shard, proposal.term, Some(ticket), proposal.command),
+            Some(node) if via == proposal.origin && self.links.is_congested(node) => Err(Refusal::Overloaded),
+            Some(node) if via == proposal.origin => {
+                self.links.send(node, &Message::Propose(proposal));
+                Ok(())
+            }
+            _ => Err(Refusal::NoLeader),
+        };
+        if let Err(refusal) = result {
+            self.answer(shard, ticket, Outcome::Refused(refusal));
+        }
+    }
+
+    pub fn answer(&mut self, shard: ShardId, Ticket { via, origin, request }: Ticket, outcome: Outcome) {
+        if via == self.me {
+            self.outcomes.push((shard, request, outcome));
+        } else if self.links.is_up(via) {
+            self.links.send(via, &Message::Outcome { shard, origin, request, outcome });
+        }
+    }
+
+    pub fn pass_back(&mut self, shard: ShardId, origin: NodeId, request: u64, outcome: Outcome) {
+        self.answer(shard, Ticket { via: origin, origin, request }, outcome);
+    }
+
+    fn owes_too_much(&self, proposal: &Proposal) -> bool {
+        let Command::Write(write) = &proposal.command else { return false };
+        let Some((_, Some(far))) = self.topology.shards_for(&write.operation) else { return false };
+        let account = self.store.replica(proposal.shard).and_then(|replica| replica.accounts().get(&far));
+        account.is_some_and(|account| account.issued - account.settled > MAX_UNSETTLED)
+    }
+}

@@ -1,0 +1,64 @@
+//! The writes of one turn, readable before they reach the engine. A key that is written many times in
+//! a turn, such as the head of a hot list, reaches it once.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::engine::{Batch, DiskError, Engine, Result, Space};
+use super::keys::RawKey;
+
+pub struct Draft {
+    engine: Arc<dyn Engine>,
+    batch: Batch,
+}
+
+impl Draft {
+    pub fn new(engine: Arc<dyn Engine>) -> Draft {
+        Draft { engine, batch: Batch::default() }
+    }
+
+    pub fn engine(&self) -> &Arc<dyn Engine> {
+        &self.engine
+    }
+
+    /// Does not see this turn's [`Draft::clear`]: nothing reads a range again once it has cleared it.
+    pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
+        let key = (Space::Graph, key);
+        self.batch.values.get(&key).cloned().map_or_else(|| self.engine.get(key.0, &key.1), Ok)
+    }
+
+    pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
+        self.get(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn put(&mut self, space: Space, key: RawKey, value: impl Into<Bytes>) {
+        self.batch.values.insert((space, key), Some(value.into()));
+    }
+
+    pub fn save(&mut self, space: Space, key: RawKey, value: &impl Serialize) {
+        self.put(space, key, postcard::to_stdvec(value).expect("a record always encodes"));
+    }
+
+    pub fn delete(&mut self, space: Space, key: RawKey) {
+        self.batch.values.insert((space, key), None);
+    }
+
+    pub fn clear(&mut self, space: Space, range: Range<RawKey>) {
+        self.batch.values.retain(|(other, key), _| *other != space || !range.contains(key));
+        self.batch.cleared.push((space, range));
+    }
+
+    pub fn write(&mut self) -> Result<()> {
+        let batch = std::mem::take(&mut self.batch);
+        if batch.is_empty() { Ok(()) } else { self.engine.write(&batch) }
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let what = std::any::type_name::<T>();
+    postcard::from_bytes(bytes).map_err(|error| DiskError::Damaged(format!("a record of {what}: {error}")))
+}

@@ -1,0 +1,61 @@
+//! What the store needs of an engine.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::keys::RawKey;
+
+/// After either, the store must be dropped: what it holds in memory is ahead of its disk.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("the disk failed: {0}")]
+    Failed(String),
+    #[error("the data on disk is damaged: {0}")]
+    Damaged(String),
+}
+
+pub type Result<T> = std::result::Result<T, DiskError>;
+
+/// The log is written once and soon deleted, and the graph is read for ever, so they are kept apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Space {
+    Graph,
+    Log,
+}
+
+/// Sees a key and its value, and returns whether to go on.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
+
+pub trait Read: Send + Sync {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>>;
+
+    /// Visits keys in ascending order.
+    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
+}
+
+/// Syncing is missing here on purpose: the store asks for it, and carries on while it is done.
+pub trait Engine: Read {
+    /// Makes the batch visible at once. A crash may lose the batches since the last sync, but only
+    /// whole ones, and never an earlier one without the later ones.
+    fn write(&self, batch: &Batch) -> Result<()>;
+
+    /// A view that later writes do not change.
+    fn snapshot(&self) -> Arc<dyn Read>;
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Batch {
+    /// Deleted first.
+    pub cleared: Vec<(Space, Range<RawKey>)>,
+    /// `None` deletes the key.
+    pub values: BTreeMap<(Space, RawKey), Option<Bytes>>,
+}
+
+impl Batch {
+    pub fn is_empty(&self) -> bool {
+        self.cleared.is_empty() && self.values.is_empty()
+    }
+}

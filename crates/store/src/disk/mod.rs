@@ -1,0 +1,11 @@
+//! The key-value engine under all of a node's shards, and how the shards are laid out in it.
+
+mod draft;
+mod engine;
+pub(crate) mod keys;
+mod memory;
+
+pub(crate) use draft::{Draft, decode};
+pub use engine::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+pub use keys::Area;
+pub use memory::MemoryEngine;

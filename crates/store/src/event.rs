@@ -1,0 +1,26 @@
+//! What the store tells its owner.
+
+use liana_graph::change::Change;
+use liana_graph::{NodeId, ShardId, Version};
+
+use crate::machine::Verdict;
+
+/// Says where a proposal's outcome must go. The store only hands it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ticket {
+    /// The node that delivered the proposal.
+    pub via: NodeId,
+    pub origin: NodeId,
+    pub request: u64,
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// The replica's watermark has moved on from `follows`, with these changes.
+    Advanced { shard: ShardId, follows: Version, changes: Vec<Change> },
+    /// The replica's state was replaced by a snapshot, so there is no telling what changed.
+    Replaced { shard: ShardId },
+    Decided { shard: ShardId, ticket: Ticket, verdict: Verdict },
+    /// Who leads the group may have changed.
+    Elected { shard: ShardId },
+}

@@ -1,0 +1,24 @@
+//! Replicated shards: one Raft group for each, and one engine and one group commit for all of a node's.
+//!
+//! The store runs in *turns*. Its owner feeds it messages, proposals, ticks and finished syncs, and
+//! then calls [`Store::flush`], which makes one write to the engine and returns what happened.
+//!
+//! - [`disk`]: the engine, and where everything lies in it.
+//! - `machine`: applies committed entries.
+//! - `replica`: Raft, and what must be added to it: doubt, ticks, handover and snapshots.
+
+pub mod disk;
+
+mod event;
+mod machine;
+mod reader;
+mod replica;
+mod settings;
+mod store;
+
+pub use event::{Event, Ticket};
+pub use machine::{Account, Verdict, Waiting};
+pub use reader::Reader;
+pub use replica::{Replica, TICK};
+pub use settings::{Settings, Start};
+pub use store::Store;

@@ -1,0 +1,62 @@
+//! Duties between shards: numbered when issued, and done in that order, each once, however often and
+//! by whichever leader they are delivered.
+
+use liana_graph::command::{Duty, Outcome, Receipt, Report};
+use liana_graph::{ShardId, Version};
+
+use super::writer::{Account, Verdict, Waiting, Writer};
+use crate::disk::{Result, Space};
+
+impl Writer<'_> {
+    pub fn issue(&mut self, to: ShardId, duty: Duty, receipt: Receipt) -> Verdict {
+        let number = self.update_account(to, |account| account.issued += 1).issued;
+        self.draft.save(Space::Graph, self.area.duty(to, number), &duty);
+        Verdict::Mirroring(Waiting { receipt, to, duty: number, needs_report: duty.report.is_some() })
+    }
+
+    /// Skips the duties that are done already, and does none if some before `first` are missing.
+    pub fn mirror(&mut self, from: ShardId, first: u64, duties: Vec<Duty>) -> Result<Outcome> {
+        let mut through = self.accounts.get(&from).map_or(0, |account| account.received);
+        let mut reports = Vec::new();
+        if let Some(done) = (through + 1).checked_sub(first) {
+            for duty in duties.into_iter().skip(done as usize) {
+                through += 1;
+                reports.extend(self.perform(duty)?.map(|version| (through, version)));
+            }
+            self.update_account(from, |account| account.received = through);
+        }
+        Ok(Outcome::Mirrored { through, watermark: self.progress.watermark.version, reports })
+    }
+
+    pub fn settle(&mut self, to: ShardId, through: u64) {
+        let Some(&Account { issued, settled, .. }) = self.accounts.get(&to) else { return };
+        let through = through.clamp(settled, issued);
+        for number in settled + 1..=through {
+            self.draft.delete(Space::Graph, self.area.duty(to, number));
+        }
+        self.update_account(to, |account| account.settled = through);
+    }
+
+    fn perform(&mut self, duty: Duty) -> Result<Option<Version>> {
+        let version = self.next_version();
+        for assignment in duty.assignments {
+            self.assign(assignment, version)?;
+        }
+        Ok(match duty.report {
+            None => None,
+            Some(Report::Replay(digest)) => self.recall(Some(digest))?.map(|(_, (_, version))| version),
+            Some(Report::Version { list, once }) => {
+                let version = self.list_version(list)?;
+                self.remember(once, 0, version);
+                Some(version)
+            }
+        })
+    }
+
+    fn update_account(&mut self, with: ShardId, update: impl FnOnce(&mut Account)) -> Account {
+        let account = self.accounts.entry(with).or_default();
+        update(account);
+        self.draft.save(Space::Graph, self.area.account(with), account);
+        *account
+    }
+}

@@ -1,0 +1,139 @@
+//! A shard's state machine: turns committed log entries into rows, changes and outcomes.
+//!
+//! It depends on nothing but the log, so every replica gives each write the same version.
+
+mod links;
+mod lists;
+mod mirrors;
+mod objects;
+mod once;
+mod writer;
+
+use std::collections::BTreeMap;
+
+use liana_graph::change::Change;
+use liana_graph::cluster::Topology;
+use liana_graph::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
+use liana_graph::{Millis, ShardId, Watermark};
+use serde::{Deserialize, Serialize};
+
+use self::writer::{Progress, Writer};
+pub use self::writer::{Account, Verdict, Waiting};
+use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
+
+/// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Entry {
+    pub wall_us: u64,
+    /// The steady time since the proposer's last entry of this term.
+    pub passed: Millis,
+    /// The boot nonces of the replicas that the proposer knew to be in doubt.
+    pub vouches: Vec<u64>,
+    pub commands: Vec<Command>,
+}
+
+pub struct Machine {
+    area: Area,
+    progress: Progress,
+    accounts: BTreeMap<ShardId, Account>,
+}
+
+impl Machine {
+    pub fn open(engine: &dyn Read, area: Area) -> Result<Machine> {
+        let progress = engine.get(Space::Graph, &area.progress())?.map(|bytes| decode(&bytes)).transpose()?;
+        let (range, mut accounts) = (area.accounts(), Vec::new());
+        engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, value| {
+            accounts.push(decode(value).map(|account| (keys::shard_of_account(key), account)));
+            true
+        })?;
+        let accounts = accounts.into_iter().collect::<Result<_>>()?;
+        Ok(Machine { area, progress: progress.unwrap_or_default(), accounts })
+    }
+
+    pub fn area(&self) -> Area {
+        self.area
+    }
+
+    /// The index and term of the last entry applied.
+    pub fn applied(&self) -> (u64, u64) {
+        (self.progress.index, self.progress.term)
+    }
+
+    pub fn watermark(&self) -> Watermark {
+        self.progress.watermark
+    }
+
+    pub fn accounts(&self) -> &BTreeMap<ShardId, Account> {
+        &self.accounts
+    }
+
+    /// Returns a verdict for each of the entry's commands. `entry` is `None` for the empty one with
+    /// which Raft opens a term.
+    pub fn apply(
+        &mut self,
+        (index, term): (u64, u64),
+        entry: Option<Entry>,
+        topology: &Topology,
+        draft: &mut Draft,
+        changes: &mut Vec<Change>,
+    ) -> Result<Vec<Verdict>> {
+        (self.progress.index, self.progress.term) = (index, term);
+        let mut verdicts = Vec::new();
+        if let Some(entry) = entry {
+            let (area, progress, accounts) = (self.area, &mut self.progress, &mut self.accounts);
+            let mut writer = Writer { area, progress, accounts, topology, draft, changes };
+            writer.advance_clocks(&entry);
+            for command in entry.commands {
+                verdicts.push(writer.execute(command)?);
+            }
+        }
+        // In the same batch as the data, so that a crash keeps both or neither.
+        draft.save(Space::Graph, self.area.progress(), &self.progress);
+        Ok(verdicts)
+    }
+}
+
+impl Writer<'_> {
+    fn advance_clocks(&mut self, entry: &Entry) {
+        let Watermark { version, age, .. } = self.progress.watermark;
+        let version = entry.wall_us.max(version.saturating_add(1));
+        self.progress.watermark = Watermark { version, wall_us: entry.wall_us, age: age.saturating_add(entry.passed) };
+        self.forget_old_keys(age);
+    }
+
+    fn execute(&mut self, command: Command) -> Result<Verdict> {
+        Ok(match command {
+            Command::Write(write) => return self.write(write),
+            Command::Mirror { from, first, duties } => self.mirror(from, first, duties)?.into(),
+            Command::Barrier => self.receipt(0, 0).into(),
+            Command::Settle { to, through } => {
+                self.settle(to, through);
+                self.receipt(0, 0).into()
+            }
+        })
+    }
+
+    fn write(&mut self, Write { operation, once, expires }: Write) -> Result<Verdict> {
+        if self.progress.watermark.age > expires {
+            return Ok(Outcome::Refused(Refusal::Expired).into());
+        }
+        let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
+        if shard != self.area.shard {
+            return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
+        }
+        if let Some((digest, (result, version))) = self.recall(once)? {
+            return Ok(self.replay(self.receipt(result, version), &operation, far, digest));
+        }
+        let verdict = match operation {
+            Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
+            Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
+            Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
+            Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
+        };
+        if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict {
+            let Receipt { result, version, .. } = *receipt;
+            self.remember(once, result, version);
+        }
+        Ok(verdict)
+    }
+}

@@ -1,0 +1,42 @@
+//! The memory of `ONCE` keys.
+//!
+//! Keys are filed by *era* of the shard's age, which no jump of a clock can hasten. A key lasts to the
+//! end of the era after its own, and then a whole era is dropped at once.
+
+use liana_graph::command::Digest;
+use liana_graph::{Millis, Version};
+
+use super::writer::Writer;
+use crate::disk::{Result, Space};
+
+/// The five minutes in which a retry may be sent, the minute that it may take to expire, and slack.
+const ERA: Millis = 7 * 60_000;
+
+impl Writer<'_> {
+    /// The first attempt's result and version, if there was one.
+    pub fn recall(&self, once: Option<Digest>) -> Result<Option<(Digest, (u64, Version))>> {
+        let (Some(digest), era) = (once, self.era()) else { return Ok(None) };
+        for era in (era.saturating_sub(1)..=era).rev() {
+            if let Some(first) = self.draft.load(self.area.once(era, &digest))? {
+                return Ok(Some((digest, first)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn remember(&mut self, once: Option<Digest>, result: u64, version: Version) {
+        if let Some(digest) = once {
+            self.draft.save(Space::Graph, self.area.once(self.era(), &digest), &(result, version));
+        }
+    }
+
+    pub fn forget_old_keys(&mut self, age_before: Millis) {
+        if self.era() > (age_before / ERA).max(1) {
+            self.draft.clear(Space::Graph, self.area.once_before(self.era() - 1));
+        }
+    }
+
+    fn era(&self) -> u64 {
+        self.progress.watermark.age / ERA
+    }
+}

@@ -1,0 +1,83 @@
+//! What the parts of the state machine share while they apply one entry.
+
+use std::collections::BTreeMap;
+
+use liana_graph::change::Change;
+use liana_graph::cluster::Topology;
+use liana_graph::command::{Outcome, Receipt};
+use liana_graph::{Id, ShardId, Version, Watermark};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Area, Draft};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub index: u64,
+    pub term: u64,
+    pub watermark: Watermark,
+    /// The last id that `OBJ.ADD` handed out.
+    pub last_id: Id,
+}
+
+/// The duties between this shard and another. Each direction numbers them from 1.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Account {
+    pub issued: u64,
+    /// Known to be saved by the other shard.
+    pub settled: u64,
+    pub received: u64,
+}
+
+/// What came of a command on the shard that ordered it.
+#[derive(Debug)]
+pub enum Verdict {
+    Final(Outcome),
+    Mirroring(Waiting),
+}
+
+/// A write that is saved here, and may be acknowledged once another shard has done its duty.
+#[derive(Debug)]
+pub struct Waiting {
+    pub receipt: Receipt,
+    pub to: ShardId,
+    pub duty: u64,
+    /// The receipt's version must come from the other shard's report.
+    pub needs_report: bool,
+}
+
+pub struct Writer<'a> {
+    pub area: Area,
+    pub progress: &'a mut Progress,
+    pub accounts: &'a mut BTreeMap<ShardId, Account>,
+    pub topology: &'a Topology,
+    pub draft: &'a mut Draft,
+    pub changes: &'a mut Vec<Change>,
+}
+
+impl Writer<'_> {
+    pub fn next_version(&mut self) -> Version {
+        let version = &mut self.progress.watermark.version;
+        *version = version.saturating_add(1);
+        *version
+    }
+
+    pub fn receipt(&self, result: u64, version: Version) -> Receipt {
+        Receipt { result, version, watermark: self.progress.watermark.version, mirror: None }
+    }
+
+    pub fn is_local(&self, id: Id) -> bool {
+        self.topology.shard_of(id) == self.area.shard
+    }
+}
+
+impl From<Outcome> for Verdict {
+    fn from(outcome: Outcome) -> Verdict {
+        Verdict::Final(outcome)
+    }
+}
+
+impl From<Receipt> for Verdict {
+    fn from(receipt: Receipt) -> Verdict {
+        Verdict::Final(Outcome::Done(receipt))
+    }
+}

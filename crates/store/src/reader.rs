@@ -1,0 +1,111 @@
+//! Reads items from a snapshot of the engine, on any thread.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_graph::list::{Capacity, Link, Links, List, Position};
+use liana_graph::query::{MAX_ANSWER, Query};
+use liana_graph::{Id, Key};
+
+use crate::disk::{Area, Read, Result, Space, decode, keys};
+
+/// The store as it was at the end of one turn.
+#[derive(Clone)]
+pub struct Reader(pub(crate) Arc<dyn Read>);
+
+/// Links on their way into a state.
+#[derive(Default)]
+struct Found {
+    count: u64,
+    bytes: Vec<u8>,
+}
+
+impl Found {
+    fn push(&mut self, link: Link) {
+        self.count += 1;
+        link.encode(&mut self.bytes);
+    }
+
+    fn as_part_of(&self, list: &List) -> Bytes {
+        List { held: self.count, links: Links(&self.bytes), ..*list }.encode().into()
+    }
+}
+
+impl Reader {
+    /// The item's state. A list's holds `depth` links or more, if it has them and a cache can.
+    pub fn fill(&self, area: Area, key: Key, depth: u64) -> Result<Bytes> {
+        let head = self.head(area, key)?;
+        let list = List::decode(&head);
+        let depth = depth.min(list.count).min(Capacity::CACHE.links);
+        if key.is_object() || list.held >= depth {
+            return Ok(head);
+        }
+        let mut found = Found::default();
+        self.rows(area, key, Position::TOP, |link| {
+            let fits = found.bytes.len() + link.data.len() < Capacity::CACHE.bytes;
+            fits.then(|| found.push(link)).is_some() && found.count < depth
+        })?;
+        Ok(found.as_part_of(&list))
+    }
+
+    /// For each query, a state that holds exactly its answer; or none, if they would be too large.
+    pub fn answer(&self, area: Area, key: Key, queries: &[Query]) -> Result<Vec<Bytes>> {
+        let head = self.head(area, key)?;
+        let (list, mut states, mut room) = (List::decode(&head), Vec::new(), MAX_ANSWER);
+        for query in queries {
+            let mut found = Found::default();
+            match query.select(&list) {
+                Some(selection) => selection.links().for_each(|link| found.push(link)),
+                None => self.search(area, key, query, &mut found, room)?,
+            }
+            let Some(left) = room.checked_sub(found.bytes.len()) else { return Ok(Vec::new()) };
+            room = left;
+            states.push(found.as_part_of(&list));
+        }
+        Ok(states)
+    }
+
+    /// Stops early once `found` is larger than `room`.
+    fn search(&self, area: Area, key: Key, query: &Query, found: &mut Found, room: usize) -> Result<()> {
+        let (position, low, mut skip, limit) = match *query {
+            Query::Range { offset, limit } => (Position::TOP, 0, offset, limit),
+            Query::After { position, low, limit } => (position, low, 0, limit),
+            Query::Pick(ref ids) => return self.pick(area, key, ids, found),
+            Query::Object | Query::Count => return Ok(()),
+        };
+        self.rows(area, key, position, |link| {
+            match skip.checked_sub(1) {
+                Some(left) => skip = left,
+                None if link.position.time >= low => found.push(link),
+                None => return false,
+            }
+            found.count < limit && found.bytes.len() <= room
+        })
+    }
+
+    fn pick(&self, area: Area, key: Key, ids: &[Id], found: &mut Found) -> Result<()> {
+        let mut positions = Vec::new();
+        for &id2 in ids {
+            if let Some(time) = self.0.get(Space::Graph, &area.time(key, id2))? {
+                positions.push(Position { time: decode(&time)?, id2 });
+            }
+        }
+        positions.sort_unstable();
+        for position in positions {
+            let data = self.0.get(Space::Graph, &area.row(key, position))?.unwrap_or_default();
+            found.push(Link { position, data: &data });
+        }
+        Ok(())
+    }
+
+    fn head(&self, area: Area, key: Key) -> Result<Bytes> {
+        Ok(self.0.get(Space::Graph, &area.item(key))?.unwrap_or_default())
+    }
+
+    fn rows(&self, area: Area, key: Key, after: Position, mut visit: impl FnMut(Link) -> bool) -> Result<()> {
+        let range = area.rows_after(key, after);
+        self.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, data| {
+            visit(Link { position: keys::position_of_row(row), data })
+        })
+    }
+}

@@ -1,0 +1,36 @@
+//! Whether a replica is keeping up, judged without comparing any two nodes' clocks.
+
+use liana_graph::{Millis, Now};
+
+/// A healthy group commits several times a second, even when idle.
+const STALE_AFTER: Millis = 1500;
+
+#[derive(Default)]
+pub struct Currency {
+    /// The highest commit index heard of, and when it was news.
+    latest: (u64, Millis),
+    /// An earlier such pair, which the replica is working towards.
+    goal: Option<(u64, Millis)>,
+    /// The replica has all that was committed at this time.
+    as_of: Option<Millis>,
+}
+
+impl Currency {
+    pub fn hear(&mut self, commit: u64, now: Now) {
+        if commit > self.latest.0 {
+            self.latest = (commit, now.steady);
+            self.goal.get_or_insert(self.latest);
+        }
+    }
+
+    pub fn applied(&mut self, index: u64) {
+        while let Some(goal) = self.goal.filter(|goal| goal.0 <= index) {
+            self.as_of = Some(goal.1);
+            self.goal = (self.latest != goal).then_some(self.latest);
+        }
+    }
+
+    pub fn is_current(&self, now: Now) -> bool {
+        self.as_of.is_some_and(|at| now.since(at) < STALE_AFTER)
+    }
+}

@@ -1,0 +1,59 @@
+//! Converts between Raft's messages and the wire's.
+
+use liana_graph::NodeId;
+use liana_wire::peer::raft::{Kind, RaftMessage};
+use raft::CAMPAIGN_TRANSFER;
+use raft::eraftpb::{Entry, Message, MessageType};
+
+const KINDS: [(Kind, MessageType); 10] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::AppendResponse, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (Kind::PreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (Kind::Vote, MessageType::MsgRequestVote),
+    (Kind::HandoverVote, MessageType::MsgRequestVote),
+    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
+];
+
+/// Raft keeps 0 for "nobody".
+pub fn raft_id(node: NodeId) -> u64 {
+    u64::from(node) + 1
+}
+
+pub fn node_id(id: u64) -> Option<NodeId> {
+    id.checked_sub(1).map(|node| node as NodeId)
+}
+
+/// Returns `None` for the kinds that never cross the wire.
+pub fn wrap(message: Message, doubt: Option<u64>) -> Option<RaftMessage> {
+    let kind = match KINDS.iter().find(|(_, other)| *other == message.msg_type)?.0 {
+        Kind::Vote if message.context == CAMPAIGN_TRANSFER => Kind::HandoverVote,
+        kind => kind,
+    };
+    let Message { term, log_term, index, commit, .. } = message;
+    let reject = message.reject.then_some(message.reject_hint);
+    let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
+    Some(RaftMessage { kind, doubt, term, log_term, index, commit, entries, reject })
+}
+
+pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {
+    let RaftMessage { kind, term, log_term, index, commit, entries, reject, .. } = message;
+    let entry = |(n, (term, data))| Entry { index: index + n, term, data, ..Entry::default() };
+    Message {
+        msg_type: KINDS.iter().find(|(other, _)| *other == kind).expect("every kind is listed").1,
+        from: raft_id(from),
+        to: raft_id(to),
+        term,
+        log_term,
+        index,
+        commit,
+        entries: (1..).zip(entries).map(entry).collect(),
+        reject: reject.is_some(),
+        reject_hint: reject.unwrap_or_default(),
+        context: if kind == Kind::HandoverVote { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+        ..Message::default()
+    }
+}

@@ -1,0 +1,158 @@
+//! The end of a turn: new entries go to the log, committed ones to the state machine, and messages to
+//! the peers. Nothing here waits for the disk. Whatever needs a sync is set aside until one has covered
+//! it, and meanwhile later turns add to the next.
+
+use liana_graph::command::{Outcome, Refusal};
+use liana_graph::{NodeId, Now};
+use liana_wire::peer::Links;
+use liana_wire::peer::raft::{GroupMessage, RaftMessage};
+use raft::eraftpb::{self, MessageType};
+
+use super::envelope::{self, node_id, raft_id};
+use super::proposals::Bundle;
+use super::state::{Context, Replica, Unsynced};
+use crate::disk::{Result, decode};
+use crate::event::{Event, Ticket};
+use crate::machine::{Entry, Verdict};
+
+impl Replica {
+    /// Returns whether it now waits for the sync numbered `sync`.
+    pub(crate) fn flush(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
+        self.log_proposals(context);
+        if self.leads() {
+            self.currency.hear(self.raft.raft.raft_log.committed, context.now);
+        }
+        let needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
+        self.currency.applied(self.machine.applied().0);
+        if self.announced != self.lead() {
+            self.announced = self.lead();
+            context.events.push(Event::Elected { shard: self.shard });
+        }
+        self.raft.store().take_failure().map(|()| needs_sync)
+    }
+
+    /// Whether another flush would find work at once.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.raft.has_ready()
+    }
+
+    /// Returns whether it still waits for a later sync.
+    pub(crate) fn synced(&mut self, sync: u64, links: &mut Links) -> bool {
+        while self.unsynced.front().is_some_and(|unsynced| unsynced.sync <= sync) {
+            let Unsynced { ready, messages, .. } = self.unsynced.pop_front().expect("there is a front");
+            self.raft.on_persist_ready(ready);
+            self.send_all(messages, links);
+        }
+        self.credit_doubted();
+        !self.unsynced.is_empty()
+    }
+
+    fn log_proposals(&mut self, context: &mut Context) {
+        while let Some((term, bundle)) = self.proposals.next_bundle() {
+            if let Err(bundle) = self.log_entry(term, bundle, context.now) {
+                let refusal = Outcome::Refused(Refusal::NoLeader);
+                self.conclude(bundle.tickets.into_iter().flatten(), &refusal, context);
+            }
+        }
+        if let Some(term) = self.office.as_ref().filter(|office| office.tick_due).map(|office| office.term) {
+            _ = self.log_entry(term, Bundle::default(), context.now);
+        }
+    }
+
+    /// Gives the bundle back if this replica no longer leads in that term, or is handing over.
+    fn log_entry(&mut self, term: u64, mut bundle: Bundle, now: Now) -> std::result::Result<(), Bundle> {
+        let Some(office) = self.office.as_mut().filter(|office| office.term == term) else { return Err(bundle) };
+        let entry = Entry {
+            wall_us: now.wall_us,
+            passed: office.last_entry_at.map_or(0, |at| now.since(at)),
+            vouches: office.doubted.nonces(),
+            commands: std::mem::take(&mut bundle.commands),
+        };
+        if self.raft.propose(Vec::new(), postcard::to_stdvec(&entry).expect("an entry always encodes")).is_err() {
+            return Err(bundle);
+        }
+        (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
+        self.proposals.logged((self.raft.raft.raft_log.last_index(), term), bundle);
+        Ok(())
+    }
+
+    fn handle_ready(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
+        let mut ready = self.raft.ready();
+        // Wrapped first, so that they carry the doubt in which they were made.
+        let at_once = self.wrap(ready.take_messages(), context);
+        let messages = self.wrap(ready.take_persisted_messages(), context);
+        self.send_all(at_once, context.links);
+
+        if !ready.snapshot().is_empty() {
+            self.install_snapshot(context)?;
+        }
+        if let Some(state) = ready.hs() {
+            self.raft.mut_store().save_vote(state, context.draft);
+        }
+        self.raft.mut_store().append(ready.take_entries(), context.draft);
+        self.apply(ready.take_committed_entries(), context)?;
+
+        let (needs_sync, number) = (ready.must_sync(), ready.number());
+        self.raft.advance_append_async(ready);
+        self.raft.advance_apply();
+        match if needs_sync { Some(sync) } else { self.unsynced.back().map(|earlier| earlier.sync) } {
+            Some(sync) => self.unsynced.push_back(Unsynced { sync, ready: number, messages }),
+            None => {
+                self.raft.on_persist_ready(number);
+                self.send_all(messages, context.links);
+            }
+        }
+        Ok(needs_sync)
+    }
+
+    pub(crate) fn awaits_sync(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &Context) -> Vec<(NodeId, RaftMessage)> {
+        let doubt = self.in_doubt.then_some(self.host.nonce);
+        let mut wrapped = Vec::with_capacity(messages.len());
+        for message in messages {
+            let Some(to) = node_id(message.to) else { continue };
+            if message.msg_type == MessageType::MsgSnapshot {
+                self.begin_transfer(to, context.now);
+            } else {
+                wrapped.extend(envelope::wrap(message, doubt).map(|message| (to, message)));
+            }
+        }
+        wrapped
+    }
+
+    fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+        for (to, message) in messages {
+            let can_wait = !message.entries.is_empty() && links.is_congested(to);
+            if can_wait || !self.send(to, GroupMessage::Raft(message), links) {
+                self.raft.report_unreachable(raft_id(to));
+            }
+        }
+    }
+
+    fn apply(&mut self, entries: Vec<eraftpb::Entry>, context: &mut Context) -> Result<()> {
+        let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
+        let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
+        for eraftpb::Entry { index, term, data, .. } in entries {
+            let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
+            self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
+            let verdicts = self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
+            let (ours, lost) = self.proposals.decide((index, term));
+            decided.extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
+            decided.extend(ours.into_iter().zip(verdicts).filter_map(|(ticket, verdict)| Some((ticket?, verdict))));
+        }
+        self.raft.mut_store().set_applied(self.machine.applied());
+        if self.watermark().version != follows {
+            context.events.push(Event::Advanced { shard, follows, changes });
+        }
+        context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided { shard, ticket, verdict }));
+        Ok(())
+    }
+
+    pub(super) fn conclude(&self, tickets: impl IntoIterator<Item = Ticket>, outcome: &Outcome, context: &mut Context) {
+        let decided = |ticket| Event::Decided { shard: self.shard, ticket, verdict: outcome.clone().into() };
+        context.events.extend(tickets.into_iter().map(decided));
+    }
+}

@@ -1,0 +1,139 @@
+//! What a replica does with what it is sent.
+
+use liana_graph::command::{Command, Refusal};
+use liana_graph::{NodeId, Now};
+use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
+use raft::Progress;
+use raft::eraftpb::{Message, MessageType};
+
+use super::envelope::{self, raft_id};
+use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
+use crate::disk::Result;
+use crate::event::Ticket;
+
+/// No honest term or index comes near this, and below it Raft's sums cannot overflow.
+const MAX_COUNTER: u64 = 1 << 62;
+
+impl Replica {
+    /// Takes a command for the next entry, if this replica leads, and in `term` if that is given.
+    pub(crate) fn propose(&mut self, term: Option<u64>, ticket: Option<Ticket>, command: Command) -> std::result::Result<(), Refusal> {
+        let office = self.office.as_ref().filter(|office| term.is_none_or(|term| term == office.term));
+        let office = office.ok_or(Refusal::NoLeader)?;
+        // Only new writes are turned away. The rest finish work that has already begun.
+        if matches!(command, Command::Write(_)) && office.handover.is_some() {
+            return Err(Refusal::NoLeader);
+        }
+        if self.proposals.is_full() {
+            return Err(Refusal::Overloaded);
+        }
+        self.proposals.push(office.term, ticket, command);
+        Ok(())
+    }
+
+    pub(crate) fn receive(&mut self, from: NodeId, message: GroupMessage, context: &mut Context) -> Result<()> {
+        if !self.group().replicas().any(|replica| replica == from) {
+            return Ok(());
+        }
+        match message {
+            GroupMessage::Raft(message) if self.is_plausible(from, &message) => self.filter(from, message, context.now),
+            GroupMessage::Raft(message) => tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message"),
+            GroupMessage::Claim => self.consider_claim(from, context.now),
+            GroupMessage::Snapshot(chunk) if chunk.term < MAX_COUNTER => self.receive_chunk(from, chunk, context)?,
+            GroupMessage::Snapshot(_) => {}
+            GroupMessage::Received { transfer, chunks } => self.chunks_received(from, transfer, chunks, context.now),
+        }
+        Ok(())
+    }
+
+    /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
+    /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
+    pub(crate) fn link_changed(&mut self, peer: NodeId) {
+        let raft = &mut self.raft.raft;
+        raft.msgs.retain(|message| message.to != raft_id(peer));
+        for unsynced in &mut self.unsynced {
+            unsynced.messages.retain(|(to, _)| *to != peer);
+        }
+        let next = raft.raft_log.last_index() + 1;
+        if let (Some(office), Some(progress)) = (&mut self.office, raft.mut_prs().get_mut(raft_id(peer))) {
+            *progress = Progress { recent_active: progress.recent_active, ..Progress::new(next, MAX_APPENDS_IN_FLIGHT) };
+            office.doubted.forget(peer);
+            office.transfers.remove(&peer);
+        }
+    }
+
+    /// Raft panics on some messages that no correct peer sends.
+    fn is_plausible(&self, from: NodeId, message: &RaftMessage) -> bool {
+        let (raft, is_voter) = (&self.raft.raft, self.group().rank(from).is_some());
+        let counters = [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
+        let (stale, last) = (message.term < raft.term, raft.raft_log.last_index());
+        let terms = || message.entries.iter().map(|entry| entry.0);
+        let in_order = || [message.log_term.max(1)].into_iter().chain(terms()).chain([message.term]).is_sorted();
+        message.term > 0
+            && counters.iter().all(|&counter| counter < MAX_COUNTER)
+            && match message.kind {
+                Kind::Append => is_voter && in_order() && (message.log_term > 0 || message.index == 0),
+                Kind::Heartbeat => is_voter && (stale || message.commit <= last),
+                Kind::AppendResponse => message.term != raft.term || !self.leads() || message.index <= last,
+                Kind::HeartbeatResponse => true,
+                _ => is_voter && self.group().rank(self.host.me).is_some(),
+            }
+    }
+
+    /// Applies the rules of [`super::doubt`] before Raft sees the message.
+    fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
+        let (term, granted) = (self.raft.raft.term, message.reject.is_none());
+        match message.kind {
+            Kind::PreVoteResponse | Kind::VoteResponse if granted => {
+                if message.term == term + u64::from(message.kind == Kind::PreVoteResponse) {
+                    let voters = self.group().voters.len();
+                    for (from, grant) in self.ballot.cast(from, message, voters, self.in_doubt) {
+                        self.step(envelope::unwrap(grant, from, self.host.me));
+                    }
+                }
+                return;
+            }
+            Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
+                let Some(office) = &mut self.office else { return };
+                office.tick_due |= office.doubted.hear(from, &message);
+                if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
+                    message.index = 0;
+                }
+            }
+            // Raft would grant this to the candidate that it voted for. But that candidate may have led
+            // this very term and forgotten it, so it is refused, and learns the term instead.
+            Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
+            Kind::TimeoutNow if self.in_doubt => return,
+            Kind::Append if message.term >= term => self.currency.hear(message.commit, now),
+            _ => {}
+        }
+        self.step(envelope::unwrap(message, from, self.host.me));
+        self.credit_doubted();
+    }
+
+    fn refuse_pre_vote(&mut self, candidate: NodeId) {
+        let raft = &mut self.raft.raft;
+        let (msg_type, to) = (MessageType::MsgRequestPreVoteResponse, raft_id(candidate));
+        raft.msgs.push(Message { msg_type, to, term: raft.term, reject: true, ..Message::default() });
+    }
+
+    /// Tells Raft of as much of the doubted peers' acknowledgments as is safe.
+    pub(super) fn credit_doubted(&mut self) {
+        let Some(office) = self.office.as_ref().filter(|office| !office.doubted.is_empty()) else { return };
+        let raft = &self.raft.raft;
+        let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
+        let voters = self.group().voters.iter().map(|&voter| (voter, matched(voter)));
+        let mut credits = office.doubted.credits(raft.raft_log.committed, voters);
+        credits.retain(|&(peer, index)| index > matched(peer));
+        let (msg_type, term, to) = (MessageType::MsgAppendResponse, raft.term, raft.id);
+        for (peer, index) in credits {
+            self.step(Message { msg_type, from: raft_id(peer), to, term, index, ..Message::default() });
+        }
+    }
+
+    pub(super) fn step(&mut self, message: Message) {
+        if let Err(error) = self.raft.step(message) {
+            tracing::debug!(self.shard, %error, "Raft dropped a message");
+        }
+        self.note_role();
+    }
+}

@@ -1,0 +1,213 @@
+//! A replica's Raft log, term and vote, on the engine.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_graph::ShardId;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Area, DiskError, Draft, Engine, Result, Space, decode, keys};
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Header {
+    term: u64,
+    vote: u64,
+    /// The index and term of the last entry that was truncated away.
+    base: (u64, u64),
+    second_area: bool,
+}
+
+pub struct Log {
+    shard: ShardId,
+    engine: Arc<dyn Engine>,
+    members: ConfState,
+    header: Header,
+    /// The term and size of each entry after the base.
+    outline: VecDeque<(u64, usize)>,
+    bytes: usize,
+    /// The index and term of the last entry applied.
+    applied: (u64, u64),
+    /// The entries after that. Raft asks for older ones only on behalf of a peer that is behind.
+    unapplied: VecDeque<Entry>,
+    /// Raft would panic on a failed read, so it is told to try later, and the failure waits here.
+    failure: RefCell<Option<DiskError>>,
+}
+
+impl Log {
+    /// Where the replica's state lies.
+    pub fn area(engine: &dyn Engine, shard: ShardId) -> Result<Area> {
+        Ok(Area { shard, second: read_header(engine, shard)?.second_area })
+    }
+
+    pub fn open(engine: Arc<dyn Engine>, shard: ShardId, members: ConfState, applied: (u64, u64)) -> Result<Log> {
+        let header = read_header(&*engine, shard)?;
+        let (outline, unapplied, failure) = Default::default();
+        let mut log = Log { shard, engine, members, header, outline, bytes: 0, applied, unapplied, failure };
+        let mut in_order = true;
+        read_entries(&*log.engine.clone(), shard, header.base.0 + 1, u64::MAX, |entry| {
+            in_order = entry.index == log.last() + 1;
+            log.push(entry);
+            in_order
+        })?;
+        match in_order && (header.base.0..=log.last()).contains(&applied.0) {
+            true => Ok(log),
+            false => Err(DiskError::Damaged(format!("the log of shard {shard} has a gap"))),
+        }
+    }
+
+    pub fn members(&self) -> &ConfState {
+        &self.members
+    }
+
+    /// The commit index is not saved: the applied index stands in for it after a restart.
+    pub fn save_vote(&mut self, state: &HardState, draft: &mut Draft) {
+        if (state.term, state.vote) != (self.header.term, self.header.vote) {
+            (self.header.term, self.header.vote) = (state.term, state.vote);
+            self.save_header(draft);
+        }
+    }
+
+    /// Replaces whatever was at and after the first entry's index.
+    pub fn append(&mut self, entries: Vec<Entry>, draft: &mut Draft) {
+        while entries.first().is_some_and(|first| first.index <= self.last()) {
+            draft.delete(Space::Log, keys::log_entry(self.shard, self.last()));
+            self.bytes -= self.outline.pop_back().map_or(0, |(_, size)| size);
+            self.unapplied.pop_back();
+        }
+        for entry in entries {
+            let value = [&entry.term.to_le_bytes()[..], &entry.data].concat();
+            draft.put(Space::Log, keys::log_entry(self.shard, entry.index), value);
+            self.push(entry);
+        }
+    }
+
+    pub fn set_applied(&mut self, applied: (u64, u64)) {
+        self.applied = applied;
+        while self.unapplied.front().is_some_and(|entry| entry.index <= applied.0) {
+            self.unapplied.pop_front();
+        }
+    }
+
+    /// Keeps about this much. It waits for a quarter more, since each truncation burdens the engine.
+    pub fn truncate(&mut self, entries: usize, bytes: usize, draft: &mut Draft) {
+        if self.outline.len() <= entries + entries / 4 && self.bytes <= bytes + bytes / 4 {
+            return;
+        }
+        let first = self.header.base.0 + 1;
+        while (self.outline.len() > entries || self.bytes > bytes) && self.header.base.0 < self.applied.0 {
+            let (term, size) = self.outline.pop_front().expect("applied entries are in the log");
+            self.header.base = (self.header.base.0 + 1, term);
+            self.bytes -= size;
+        }
+        self.clear(first..self.header.base.0 + 1, draft);
+    }
+
+    /// Starts again from a snapshot, whose state is in `area`.
+    pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
+        (self.header.base, self.header.second_area) = (applied, area.second);
+        (self.outline, self.unapplied, self.bytes, self.applied) = (VecDeque::new(), VecDeque::new(), 0, applied);
+        self.clear(0..u64::MAX, draft);
+    }
+
+    pub fn take_failure(&self) -> Result<()> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    fn last(&self) -> u64 {
+        self.header.base.0 + self.outline.len() as u64
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.outline.push_back((entry.term, entry.data.len()));
+        self.bytes += entry.data.len();
+        if entry.index > self.applied.0 {
+            self.unapplied.push_back(entry);
+        }
+    }
+
+    fn clear(&self, indexes: std::ops::Range<u64>, draft: &mut Draft) {
+        if !indexes.is_empty() {
+            draft.clear(Space::Log, keys::log_entry(self.shard, indexes.start)..keys::log_entry(self.shard, indexes.end));
+            self.save_header(draft);
+        }
+    }
+
+    fn save_header(&self, draft: &mut Draft) {
+        draft.save(Space::Log, keys::log_header(self.shard), &self.header);
+    }
+}
+
+fn read_header(engine: &dyn Engine, shard: ShardId) -> Result<Header> {
+    engine.get(Space::Log, &keys::log_header(shard))?.map_or(Ok(Header::default()), |bytes| decode(&bytes))
+}
+
+fn read_entries(engine: &dyn Engine, shard: ShardId, low: u64, high: u64, mut visit: impl FnMut(Entry) -> bool) -> Result<()> {
+    engine.scan(Space::Log, &keys::log_entry(shard, low)[..]..&keys::log_entry(shard, high)[..], &mut |key, value| {
+        let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        let (index, term) = (keys::index_of_entry(key), u64::from_le_bytes(*term));
+        visit(Entry { index, term, data: Bytes::copy_from_slice(data), ..Entry::default() })
+    })
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        let Header { term, vote, .. } = self.header;
+        let state = HardState { term, vote, commit: self.applied.0, ..HardState::default() };
+        Ok(RaftState::new(state, self.members.clone()))
+    }
+
+    fn entries(&self, low: u64, high: u64, max_size: impl Into<Option<u64>>, _: GetEntriesContext) -> raft::Result<Vec<Entry>> {
+        if low <= self.header.base.0 {
+            return Err(StorageError::Compacted.into());
+        }
+        let (mut entries, mut size, max_size) = (Vec::new(), 0, max_size.into().unwrap_or(u64::MAX));
+        let mut take = |entry: Entry| {
+            size += entry.data.len() as u64 + 16;
+            let wanted = entries.is_empty() || size <= max_size;
+            wanted.then(|| entries.push(entry)).is_some()
+        };
+        let split = (self.applied.0 + 1).clamp(low, high);
+        if low < split
+            && let Err(error) = read_entries(&*self.engine, self.shard, low, split, &mut take)
+        {
+            self.failure.replace(Some(error));
+            return Err(StorageError::LogTemporarilyUnavailable.into());
+        }
+        let skip = split.saturating_sub(self.applied.0 + 1) as usize;
+        self.unapplied.iter().skip(skip).take((high - split) as usize).cloned().all(take);
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.header.base.0) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.header.base.1),
+            Some(n) => self.outline.get(n as usize - 1).map(|entry| entry.0).ok_or(StorageError::Unavailable.into()),
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.header.base.0 + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    /// Only a promise of one. The state itself is streamed apart from Raft.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        Ok(snapshot_at(self.applied, &self.members))
+    }
+}
+
+pub fn snapshot_at((index, term): (u64, u64), members: &ConfState) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    let metadata = snapshot.mut_metadata();
+    (metadata.index, metadata.term) = (index, term);
+    metadata.set_conf_state(members.clone());
+    snapshot
+}

@@ -1,0 +1,17 @@
+//! One replica of one shard: a Raft node, its log, and the state machine that it feeds.
+
+mod currency;
+mod doubt;
+mod envelope;
+mod flush;
+mod inbound;
+mod log;
+mod proposals;
+mod snapshot;
+mod state;
+mod timers;
+mod transfer;
+
+pub use state::Replica;
+pub(crate) use state::{Context, Host};
+pub use timers::TICK;

@@ -1,0 +1,111 @@
+//! Rebuilds a replica that the log can no longer bring up to date.
+//!
+//! The receiver writes the chunks into its spare area, and goes on answering from the other. One small
+//! write switches them at the end, so a crash or a cut half-way costs nothing but the transfer.
+
+use liana_graph::command::Outcome;
+use liana_graph::{Millis, NodeId, Now};
+use liana_wire::peer::raft::{Chunk, GroupMessage};
+use raft::SnapshotStatus;
+use raft::eraftpb::{Message, MessageType};
+
+use super::envelope::raft_id;
+use super::log::snapshot_at;
+use super::state::{Context, Replica};
+use super::transfer::{Incoming, Outgoing};
+use crate::disk::{Batch, Result, Space};
+use crate::event::Event;
+use crate::machine::Machine;
+
+/// How long after a chunk the log is kept for its receiver.
+const CATCH_UP: Millis = 30_000;
+
+impl Replica {
+    pub(super) fn begin_transfer(&mut self, to: NodeId, now: Now) {
+        if let Some(office) = &mut self.office {
+            office.transfers.insert(to, Outgoing::new(self.host.nonce.wrapping_add(now.steady), now));
+            tracing::info!(self.shard, to = self.host.topology.node(to).name, "sending a snapshot");
+        }
+    }
+
+    pub(crate) fn is_transferring(&self) -> bool {
+        self.office.as_ref().is_some_and(|office| !office.transfers.is_empty())
+    }
+
+    /// Sends a chunk to each peer that is ready for one, and returns their size. The draft must be empty.
+    pub(crate) fn send_chunks(&mut self, context: &mut Context) -> Result<usize> {
+        let Some(office) = &mut self.office else { return Ok(0) };
+        let (engine, size) = (&**context.draft.engine(), self.host.settings.snapshot_chunk_bytes);
+        let (mut chunks, mut total) = (Vec::new(), 0);
+        for (&to, transfer) in &mut office.transfers {
+            if transfer.can_send() && !context.links.is_congested(to) {
+                let (chunk, size) = transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
+                chunks.push((to, chunk));
+                total += size;
+                office.keep_log_until = context.now.steady + CATCH_UP;
+            }
+        }
+        for (to, chunk) in chunks {
+            self.send(to, GroupMessage::Snapshot(chunk), context.links);
+        }
+        Ok(total)
+    }
+
+    pub(super) fn chunks_received(&mut self, from: NodeId, id: u64, chunks: Option<u64>, now: Now) {
+        let transfer = self.office.as_mut().and_then(|office| office.transfers.get_mut(&from));
+        let Some(transfer) = transfer.filter(|transfer| transfer.id == id) else { return };
+        match chunks {
+            None => self.end_transfer(from, SnapshotStatus::Failure),
+            Some(chunks) if transfer.acknowledge(chunks, now) => self.end_transfer(from, SnapshotStatus::Finish),
+            Some(_) => {}
+        }
+    }
+
+    pub(super) fn expire_transfers(&mut self, now: Now) {
+        let transfers = self.office.iter().flat_map(|office| &office.transfers);
+        let stalled: Vec<_> = transfers.filter(|(_, transfer)| transfer.has_stalled(now)).map(|(&to, _)| to).collect();
+        stalled.into_iter().for_each(|to| self.end_transfer(to, SnapshotStatus::Failure));
+    }
+
+    fn end_transfer(&mut self, to: NodeId, status: SnapshotStatus) {
+        self.office.as_mut().and_then(|office| office.transfers.remove(&to));
+        self.raft.report_snapshot(raft_id(to), status);
+    }
+
+    pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: Chunk, context: &mut Context) -> Result<()> {
+        let Chunk { transfer, term, number, rows, last } = chunk;
+        let expected = number == 0 || self.incoming == Some(Incoming { from, id: transfer, next: number });
+        // While Raft holds a snapshot, the spare area is about to become the live one.
+        let welcome = expected && term >= self.raft.raft.term.max(1) && self.raft.snap().is_none();
+        self.send(from, GroupMessage::Received { transfer, chunks: welcome.then(|| number + 1) }, context.links);
+        if !welcome {
+            return Ok(());
+        }
+        self.incoming = Some(Incoming { from, id: transfer, next: number + 1 }).filter(|_| !last);
+        let (spare, engine) = (self.machine.area().other(), context.draft.engine());
+        engine.write(&Batch {
+            cleared: (number == 0).then(|| (Space::Graph, spare.all())).into_iter().collect(),
+            values: rows.into_iter().map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value))).collect(),
+        })?;
+        if last {
+            let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
+            let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
+            message.set_snapshot(snapshot_at(Machine::open(&**engine, spare)?.applied(), self.raft.store().members()));
+            self.step(message);
+        }
+        Ok(())
+    }
+
+    /// Raft has accepted the snapshot in the spare area.
+    pub(super) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
+        let old = self.machine.area();
+        self.machine = Machine::open(&**context.draft.engine(), old.other())?;
+        self.raft.mut_store().restart(self.machine.applied(), old.other(), context.draft);
+        context.draft.clear(Space::Graph, old.all());
+        context.events.push(Event::Replaced { shard: self.shard });
+        let abandoned = self.proposals.abandon();
+        self.conclude(abandoned, &Outcome::Unknown, context);
+        tracing::info!(self.shard, "installed a snapshot");
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! One replica of one shard. Its behaviour is in the sibling modules, one for each concern.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use liana_graph::cluster::{Group, Topology};
+use liana_graph::{Millis, NodeId, Now, ShardId, Watermark};
+use liana_wire::peer::raft::{GroupMessage, RaftMessage};
+use liana_wire::peer::{Health, Lead, Links, Message};
+use raft::eraftpb::ConfState;
+use raft::{Config, RawNode, StateRole};
+
+use super::currency::Currency;
+use super::doubt::{Ballot, Doubted};
+use super::envelope::{node_id, raft_id};
+use super::log::Log;
+use super::proposals::Proposals;
+use super::transfer::{Incoming, Outgoing};
+use crate::disk::{Area, DiskError, Draft, Engine, Result};
+use crate::event::Event;
+use crate::machine::{Account, Machine};
+use crate::settings::{Settings, Start};
+
+/// A leader that has not heard from a majority for this many ticks steps down, and a voter that has
+/// heard from a leader within as many ignores candidates.
+pub const LEASE_TICKS: usize = 10;
+pub const MAX_APPENDS_IN_FLIGHT: usize = 1024;
+
+/// What all of a node's replicas have in common.
+pub struct Host {
+    pub me: NodeId,
+    pub topology: Arc<Topology>,
+    pub settings: Settings,
+    /// Never the same in two starts of a node.
+    pub nonce: u64,
+}
+
+/// What a replica may touch while it runs.
+pub struct Context<'a> {
+    pub now: Now,
+    pub links: &'a mut Links,
+    pub draft: &'a mut Draft,
+    pub events: &'a mut Vec<Event>,
+}
+
+/// What lasts only as long as this replica leads.
+#[derive(Default)]
+pub struct Office {
+    pub term: u64,
+    pub doubted: Doubted,
+    pub last_entry_at: Option<Millis>,
+    /// The next flush must propose an entry, even an empty one.
+    pub tick_due: bool,
+    /// To whom, and since when.
+    pub handover: Option<(NodeId, Millis)>,
+    pub transfers: BTreeMap<NodeId, Outgoing>,
+    /// A peer is catching up from a snapshot, and will need the log after it.
+    pub keep_log_until: Millis,
+}
+
+/// Raft's work that is done once a sync of the engine has covered it.
+pub struct Unsynced {
+    pub sync: u64,
+    pub ready: u64,
+    pub messages: Vec<(NodeId, RaftMessage)>,
+}
+
+pub struct Replica {
+    pub(super) shard: ShardId,
+    pub(super) host: Arc<Host>,
+    pub(super) raft: RawNode<Log>,
+    pub(super) machine: Machine,
+    pub(super) in_doubt: bool,
+    pub(super) ballot: Ballot,
+    pub(super) office: Option<Office>,
+    pub(super) proposals: Proposals,
+    pub(super) unsynced: VecDeque<Unsynced>,
+    pub(super) currency: Currency,
+    /// Since when it has been fit to lead.
+    pub(super) fit_since: Option<Millis>,
+    pub(super) incoming: Option<Incoming>,
+    pub(super) announced: Option<Lead>,
+}
+
+impl Replica {
+    pub(crate) fn open(shard: ShardId, host: Arc<Host>, engine: &Arc<dyn Engine>) -> Result<Replica> {
+        let machine = Machine::open(&**engine, Log::area(&**engine, shard)?)?;
+        let Group { voters, learners } = host.topology.group(shard);
+        let members = ConfState::from((voters.iter().copied().map(raft_id), learners.iter().copied().map(raft_id)));
+        let log = Log::open(engine.clone(), shard, members, machine.applied())?;
+        let config = Config {
+            applied: machine.applied().0,
+            election_tick: LEASE_TICKS,
+            max_election_tick: 10 * LEASE_TICKS,
+            heartbeat_tick: LEASE_TICKS - 1,
+            max_size_per_msg: 1 << 20,
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            max_committed_size_per_ready: 1 << 20,
+            check_quorum: true,
+            pre_vote: true,
+            ..Config::new(raft_id(host.me))
+        };
+        let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+            .map_err(|error| DiskError::Damaged(format!("shard {shard}: {error}")))?;
+        Ok(Replica {
+            shard,
+            raft,
+            in_doubt: host.settings.start != Start::Trusted || machine.applied().0 == 0,
+            host,
+            machine,
+            ballot: Ballot::default(),
+            office: None,
+            proposals: Proposals::default(),
+            unsynced: VecDeque::new(),
+            currency: Currency::default(),
+            fit_since: None,
+            incoming: None,
+            announced: None,
+        })
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn watermark(&self) -> Watermark {
+        self.machine.watermark()
+    }
+
+    pub fn area(&self) -> Area {
+        self.machine.area()
+    }
+
+    pub fn accounts(&self) -> &BTreeMap<ShardId, Account> {
+        self.machine.accounts()
+    }
+
+    pub fn health(&self, now: Now) -> Health {
+        match self.host.settings.start {
+            Start::ReadOnly => Health::ReadOnly,
+            _ if self.in_doubt => Health::InDoubt,
+            _ if self.currency.is_current(now) => Health::Current,
+            _ => Health::Behind,
+        }
+    }
+
+    /// Who leads the group, as far as this replica knows.
+    pub fn lead(&self) -> Option<Lead> {
+        node_id(self.raft.raft.leader_id).map(|node| Lead { node, term: self.raft.raft.term })
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub(super) fn group(&self) -> &Group {
+        self.host.topology.group(self.shard)
+    }
+
+    pub(super) fn send(&self, to: NodeId, message: GroupMessage, links: &mut Links) -> bool {
+        links.send(to, &Message::Group { shard: self.shard, message })
+    }
+
+    /// To be called after anything that can change Raft's role.
+    pub(super) fn note_role(&mut self) {
+        let term = self.leads().then_some(self.raft.raft.term);
+        if term != self.office.as_ref().map(|office| office.term) {
+            self.office = term.map(|term| Office { term, tick_due: true, ..Office::default() });
+            // One in doubt can only have won every vote, so no voter knows of anything that it lacks.
+            self.in_doubt &= term.is_none();
+        }
+    }
+}

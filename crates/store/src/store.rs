@@ -1,0 +1,168 @@
+//! All of a node's replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use liana_graph::cluster::Topology;
+use liana_graph::command::{Command, Duty, Refusal};
+use liana_graph::{NodeId, Now, ShardId};
+use liana_wire::peer::Links;
+use liana_wire::peer::raft::GroupMessage;
+
+use crate::disk::{DiskError, Draft, Engine, Result};
+use crate::event::{Event, Ticket};
+use crate::reader::Reader;
+use crate::replica::{Context, Host, Replica, TICK};
+use crate::settings::{Settings, Start};
+
+const TICKS_PER_BEAT: u64 = 3;
+
+pub struct Store {
+    host: Arc<Host>,
+    replicas: BTreeMap<ShardId, Replica>,
+    /// The nodes that share a group with this one. Links to them are kept up even when idle, since an
+    /// election has no time to dial.
+    peers: BTreeSet<NodeId>,
+    draft: Draft,
+    events: Vec<Event>,
+    /// The replicas that the next flush must look at.
+    touched: BTreeSet<ShardId>,
+    awaiting_sync: BTreeSet<ShardId>,
+    transferring: BTreeSet<ShardId>,
+    /// The number of the last flush that needs a sync.
+    sync: u64,
+    ticks: u64,
+    /// How many bytes of snapshots may still be sent in this tick.
+    allowance: isize,
+}
+
+impl Store {
+    /// `nonce` must be random, and new at every start.
+    pub fn open(engine: Arc<dyn Engine>, topology: Arc<Topology>, me: NodeId, nonce: u64, settings: Settings) -> Result<Store> {
+        let host = Arc::new(Host { me, topology: topology.clone(), settings, nonce });
+        let mine = || topology.shards().filter(|&shard| topology.group(shard).replicas().any(|node| node == me));
+        Ok(Store {
+            replicas: mine().map(|shard| Ok((shard, Replica::open(shard, host.clone(), &engine)?))).collect::<Result<_>>()?,
+            peers: mine().flat_map(|shard| topology.group(shard).replicas()).filter(|&node| node != me).collect(),
+            host,
+            draft: Draft::new(engine),
+            events: Vec::new(),
+            touched: BTreeSet::new(),
+            awaiting_sync: BTreeSet::new(),
+            transferring: BTreeSet::new(),
+            sync: 0,
+            ticks: 0,
+            allowance: 0,
+        })
+    }
+
+    pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
+        self.replicas.get(&shard)
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values()
+    }
+
+    /// Matches the replicas' watermarks and areas, if it is taken straight after a flush.
+    pub fn reader(&self) -> Reader {
+        Reader(self.draft.engine().snapshot())
+    }
+
+    /// A duty that the replica has issued to the shard `to`, and not yet settled.
+    pub fn duty(&self, replica: &Replica, to: ShardId, number: u64) -> Result<Duty> {
+        let duty = self.draft.load(replica.area().duty(to, number))?;
+        duty.ok_or_else(|| DiskError::Damaged(format!("shard {} has lost a duty", replica.shard())))
+    }
+
+    /// Takes a command if this node leads the shard, and in `term` if that is given.
+    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, ticket: Option<Ticket>, command: Command) -> std::result::Result<(), Refusal> {
+        self.replicas.get_mut(&shard).ok_or(Refusal::NoLeader)?.propose(term, ticket, command)?;
+        self.touched.insert(shard);
+        Ok(())
+    }
+
+    pub fn receive(&mut self, from: NodeId, shard: ShardId, message: GroupMessage, links: &mut Links, now: Now) -> Result<()> {
+        let takes_part = self.host.settings.start != Start::ReadOnly;
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) else { return Ok(()) };
+        self.touched.insert(shard);
+        replica.receive(from, message, &mut Context { now, links, draft: &mut self.draft, events: &mut self.events })
+    }
+
+    /// The link to the peer has come up, or gone down.
+    pub fn link_changed(&mut self, peer: NodeId) {
+        if self.peers.contains(&peer) {
+            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer));
+        }
+    }
+
+    /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
+    /// *beat*, on which idle shards commit an entry anyway.
+    pub fn tick(&mut self, links: &mut Links, now: Now) -> bool {
+        if self.host.settings.start == Start::ReadOnly {
+            return false;
+        }
+        self.ticks += 1;
+        let beat = self.ticks.is_multiple_of(TICKS_PER_BEAT);
+        let share = (self.host.settings.snapshot_bytes_per_second / (1000 / TICK as usize)) as isize;
+        self.allowance = (self.allowance + share).min(share);
+        self.peers.iter().for_each(|&peer| _ = links.want(peer));
+        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        for (&shard, replica) in &mut self.replicas {
+            replica.tick(beat, &mut context);
+            self.touched.insert(shard);
+        }
+        beat
+    }
+
+    /// A number that rises whenever the engine needs a sync. Pass it to [`Store::synced`] once a sync that
+    /// began after this call has finished.
+    pub fn sync_wanted(&self) -> u64 {
+        self.sync
+    }
+
+    pub fn synced(&mut self, sync: u64, links: &mut Links) {
+        self.touched.extend(&self.awaiting_sync);
+        self.awaiting_sync.retain(|shard| self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, links)));
+    }
+
+    /// Whether another flush would find work, with no further input.
+    pub fn is_busy(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
+    /// Ends a turn. The events describe what the engine now holds.
+    pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
+        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        let next_sync = self.sync + 1;
+        for shard in std::mem::take(&mut self.touched) {
+            let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
+            if replica.flush(next_sync, &mut context)? {
+                self.sync = next_sync;
+            }
+            self.awaiting_sync.extend(replica.awaits_sync().then_some(shard));
+            self.transferring.extend(replica.is_transferring().then_some(shard));
+            self.touched.extend(replica.is_busy().then_some(shard));
+        }
+        self.draft.write()?;
+        self.send_snapshots(links, now)?;
+        Ok(std::mem::take(&mut self.events))
+    }
+
+    /// Lower shards go first: a replica is of no use until it is whole, so sharing would only delay all.
+    fn send_snapshots(&mut self, links: &mut Links, now: Now) -> Result<()> {
+        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        self.transferring.retain(|shard| self.replicas[shard].is_transferring());
+        for shard in &self.transferring {
+            let replica = self.replicas.get_mut(shard).expect("only replicas transfer");
+            let sent = if self.allowance > 0 { replica.send_chunks(&mut context)? } else { 0 };
+            if sent > 0 {
+                // One at a time, since reading it holds up the turn; but the next turn comes at once.
+                self.allowance -= sent as isize;
+                self.touched.insert(*shard);
+                break;
+            }
+        }
+        Ok(())
+    }
+}

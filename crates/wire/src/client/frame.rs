@@ -1,0 +1,124 @@
+//! Finds one command in a client's bytes, without copying it.
+
+use smallvec::SmallVec;
+
+/// Both are well above what any valid command needs, so that a command that is merely too large gets
+/// its own error and leaves the connection usable.
+const MAX_WORDS: usize = 1 << 15;
+const MAX_BYTES: usize = 16 << 20;
+const MAX_INLINE: usize = 64 << 10;
+
+pub type Frame<'a> = SmallVec<[&'a [u8]; 64]>;
+
+/// Why there is no command to take.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// Look again when there are at least this many bytes.
+    Incomplete(usize),
+    /// The start of the next command can no longer be found.
+    Broken(&'static str),
+}
+
+impl Framing {
+    /// Puts the first command's words in `frame`, and returns how many bytes it took.
+    #[inline]
+    pub fn split<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
+        frame.clear();
+        match input.first() {
+            None => Err(Framing::Incomplete(1)),
+            Some(b'*') => split_array(input, frame),
+            Some(_) => split_inline(input, frame),
+        }
+    }
+}
+
+#[inline]
+fn split_array<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
+    let (words, mut at) = length(input, 0, b'*')?;
+    if words > MAX_WORDS {
+        return Err(Framing::Broken("too many arguments"));
+    }
+    for _ in 0..words {
+        let (size, start) = length(input, at, b'$')?;
+        at = start + size + 2;
+        if at > MAX_BYTES {
+            return Err(Framing::Broken("the command is over 16 MiB"));
+        }
+        match input.get(start..at) {
+            Some([word @ .., b'\r', b'\n']) => frame.push(word),
+            Some(_) => return Err(Framing::Broken("an argument is longer than its stated length")),
+            None => return Err(Framing::Incomplete(at)),
+        }
+    }
+    Ok(at)
+}
+
+/// Reads a line such as `$12` at `at`. Returns the number, and where the next line starts.
+#[inline]
+fn length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing> {
+    let digit = |byte: u8| usize::from(byte - b'0');
+    match input[at..] {
+        [first, a @ b'0'..=b'9', b'\r', b'\n', ..] if first == marker => Ok((digit(a), at + 4)),
+        [first, a @ b'0'..=b'9', b @ b'0'..=b'9', b'\r', b'\n', ..] if first == marker => {
+            Ok((digit(a) * 10 + digit(b), at + 5))
+        }
+        _ => long_length(input, at, marker),
+    }
+}
+
+fn long_length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing> {
+    let incomplete = Err(Framing::Incomplete(input.len() + 1));
+    let Some((&first, rest)) = input[at..].split_first() else { return incomplete };
+    if first != marker {
+        return Err(Framing::Broken("a command must be an array of bulk strings"));
+    }
+    let digits = rest.iter().take(9).take_while(|byte| byte.is_ascii_digit()).count();
+    match rest[digits..] {
+        [] | [b'\r'] => incomplete,
+        [b'\r', b'\n', ..] if digits > 0 => {
+            let number = rest[..digits].iter().fold(0, |number, byte| number * 10 + usize::from(byte - b'0'));
+            Ok((number, at + digits + 3))
+        }
+        _ => Err(Framing::Broken("invalid length")),
+    }
+}
+
+/// A line of words, as a person types it.
+fn split_inline<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
+    match input.iter().take(MAX_INLINE).position(|&byte| byte == b'\n') {
+        Some(end) => {
+            frame.extend(input[..end].split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()));
+            // A web page can make a browser send HTTP here, with commands in the body.
+            if frame.last().is_some_and(|word| word.starts_with(b"HTTP/")) {
+                return Err(Framing::Broken("this port speaks the Redis protocol, not HTTP"));
+            }
+            Ok(end + 1)
+        }
+        None if input.len() < MAX_INLINE => Err(Framing::Incomplete(input.len() + 1)),
+        None => Err(Framing::Broken("the line is too long")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_part_of_a_command_is_taken_for_the_whole() {
+        let input = [b"*2\r\n$4\r\nECHO\r\n$100\r\n", &[b'\n'; 100][..], b"\r\n"].concat();
+        let mut frame = Frame::new();
+        for cut in 0..input.len() {
+            let Err(Framing::Incomplete(needed)) = Framing::split(&input[..cut], &mut frame) else { panic!() };
+            assert!(cut < needed && needed <= input.len());
+        }
+        assert_eq!(Framing::split(&input, &mut frame), Ok(input.len()));
+        assert_eq!(frame[..], [b"ECHO", &[b'\n'; 100][..]]);
+    }
+
+    #[test]
+    fn a_huge_length_is_refused_before_anything_is_set_aside_for_it() {
+        for input in ["*999999999\r\n", "*1\r\n$999999999\r\n", "*1\r\n$99999999999999999999\r\n"] {
+            assert!(matches!(Framing::split(input.as_bytes(), &mut Frame::new()), Err(Framing::Broken(_))));
+        }
+    }
+}

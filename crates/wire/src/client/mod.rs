@@ -1,0 +1,17 @@
+//! The client protocol: bytes become a [`Frame`], a frame becomes a [`Request`], and [`Reply`] writes
+//! the answer.
+
+mod arguments;
+mod error;
+mod frame;
+mod read;
+mod reply;
+mod request;
+mod write;
+
+pub use error::{Code, Error, ParseError};
+pub use frame::{Frame, Framing};
+pub use read::{Freshness, ReadRequest};
+pub use reply::{Protocol, Reply};
+pub use request::{Control, Request};
+pub use write::{Place, WriteRequest};

@@ -1,0 +1,119 @@
+//! Writes replies in RESP2 or RESP3.
+
+use liana_graph::list::List;
+use liana_graph::object::Object;
+use liana_graph::query::{Query, Selection};
+
+use super::error::Error;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Protocol {
+    #[default]
+    Resp2,
+    Resp3,
+}
+
+pub struct Reply<'a> {
+    out: &'a mut Vec<u8>,
+    protocol: Protocol,
+}
+
+impl<'a> Reply<'a> {
+    pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
+        Reply { out, protocol }
+    }
+
+    /// Answers a query from an item's state. Returns false, having written nothing, if the state does
+    /// not hold enough of its list.
+    #[inline]
+    pub fn answer(&mut self, query: &Query, state: &[u8]) -> bool {
+        if matches!(query, Query::Object) {
+            self.object(state);
+            return true;
+        }
+        let list = List::decode(state);
+        query.select(&list).map(|selection| self.list(query, &list, &selection)).is_some()
+    }
+
+    /// Answers a query from a state that holds exactly the links asked for.
+    pub fn selected(&mut self, query: &Query, state: &[u8]) {
+        let list = List::decode(state);
+        self.list(query, &list, &Selection::all(&list));
+    }
+
+    #[inline]
+    fn object(&mut self, state: &[u8]) {
+        match Object::decode(state) {
+            Some(object) => self.raw(b"*3\r\n").integer(object.version).bulk(object.kind).bulk(object.data),
+            None => self.nil(),
+        };
+    }
+
+    #[inline]
+    fn list(&mut self, query: &Query, list: &List, selection: &Selection) {
+        if matches!(query, Query::Count) {
+            self.raw(b"*2\r\n").integer(list.version).integer(list.count);
+            return;
+        }
+        self.raw(b"*3\r\n").integer(list.version).integer(list.count).array(selection.len as usize);
+        for link in selection.links() {
+            self.raw(b"*3\r\n").integer(link.position.id2).integer(link.position.time).bulk(link.data);
+        }
+    }
+
+    pub fn error(&mut self, error: &Error) -> &mut Self {
+        let line = error.message.replace(['\r', '\n'], " ");
+        self.raw(b"-").raw(error.code.as_str().as_bytes()).raw(b" ").raw(line.as_bytes()).raw(b"\r\n")
+    }
+
+    pub fn status(&mut self, status: &str) -> &mut Self {
+        self.raw(b"+").raw(status.as_bytes()).raw(b"\r\n")
+    }
+
+    #[inline]
+    pub fn integer(&mut self, number: u64) -> &mut Self {
+        self.line(b':', number)
+    }
+
+    #[inline]
+    pub fn array(&mut self, length: usize) -> &mut Self {
+        self.line(b'*', length as u64)
+    }
+
+    pub fn map(&mut self, pairs: usize) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.array(2 * pairs),
+            Protocol::Resp3 => self.line(b'%', pairs as u64),
+        }
+    }
+
+    #[inline]
+    pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
+        self.line(b'$', bytes.as_ref().len() as u64).raw(bytes.as_ref()).raw(b"\r\n")
+    }
+
+    pub fn bulk_or_nil(&mut self, text: Option<&str>) -> &mut Self {
+        match text {
+            Some(text) => self.bulk(text),
+            None => self.nil(),
+        }
+    }
+
+    pub fn nil(&mut self) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.raw(b"$-1\r\n"),
+            Protocol::Resp3 => self.raw(b"_\r\n"),
+        }
+    }
+
+    #[inline]
+    fn line(&mut self, marker: u8, number: u64) -> &mut Self {
+        self.raw(&[marker]).raw(itoa::Buffer::new().format(number).as_bytes()).raw(b"\r\n")
+    }
+
+    #[inline]
+    fn raw(&mut self, bytes: &[u8]) -> &mut Self {
+        self.out.extend_from_slice(bytes);
+        self
+    }
+}

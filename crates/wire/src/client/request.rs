@@ -1,0 +1,115 @@
+//! Tells the kinds of command apart.
+
+use liana_graph::Id;
+use liana_graph::catalog::Catalog;
+use liana_graph::cluster::Topology;
+
+use super::arguments::{Arguments, Keyword, Parsed, unexpected};
+use super::error::{Code, ParseError, invalid, quoted};
+use super::read::{Form, ReadRequest};
+use super::reply::Protocol;
+use super::write::{self, WriteRequest};
+
+#[derive(Debug)]
+pub enum Request<'w> {
+    /// Its items are in the [`ReadRequest`] that the caller lent.
+    Read,
+    Write(Box<WriteRequest>),
+    Control(Control<'w>),
+}
+
+/// Commands that a follower answers by itself.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Control<'w> {
+    Ping,
+    Echo(&'w [u8]),
+    Hello(Option<Protocol>),
+    /// Something that stock clients send, and that needs no more than `OK`.
+    Courtesy,
+    Command { docs: bool },
+    Info,
+    Quit,
+    LinkTypes,
+    Topology,
+    Locate(Id),
+}
+
+impl<'w> Request<'w> {
+    /// A read is parsed into `read`, whose memory serves one command after another.
+    #[inline]
+    pub fn parse(
+        words: &[&'w [u8]],
+        catalog: &Catalog,
+        topology: &Topology,
+        read: &mut ReadRequest,
+    ) -> Result<Request<'w>, ParseError> {
+        let mut arguments = Arguments { words, catalog, topology };
+        let name = arguments.word("the command")?;
+        let keyword = Keyword::new(name);
+        if let Some(form) = Form::of_command(keyword.as_bytes()) {
+            return read.parse(form, &mut arguments).map(|()| Request::Read);
+        }
+        if let Some(write) = write::parse(keyword.as_bytes(), &mut arguments)? {
+            return Ok(Request::Write(Box::new(write)));
+        }
+        let control = control(keyword.as_bytes(), &mut arguments)?;
+        let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
+        arguments.end().map(|()| Request::Control(control))
+    }
+}
+
+fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<Control<'w>>> {
+    Ok(Some(match name {
+        b"PING" => arguments.next().map_or(Control::Ping, Control::Echo),
+        b"ECHO" => Control::Echo(arguments.word("the message")?),
+        b"HELLO" => hello(arguments)?,
+        b"AUTH" => {
+            arguments.word("the password")?;
+            arguments.next();
+            Control::Courtesy
+        }
+        b"CLIENT" => client(arguments)?,
+        b"SELECT" if arguments.number("the database")? == 0 => Control::Courtesy,
+        b"SELECT" => return Err(invalid("there is only database 0")),
+        b"COMMAND" => {
+            let docs = std::mem::take(&mut arguments.words).first();
+            Control::Command { docs: docs.is_some_and(|word| word.eq_ignore_ascii_case(b"DOCS")) }
+        }
+        b"INFO" => {
+            arguments.words = &[];
+            Control::Info
+        }
+        b"QUIT" => Control::Quit,
+        b"LINK.TYPES" => Control::LinkTypes,
+        b"TOPOLOGY" => Control::Topology,
+        b"LOCATE" => Control::Locate(arguments.number("the id")?),
+        _ => return Ok(None),
+    }))
+}
+
+fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
+    let protocol = match arguments.next() {
+        None => None,
+        Some(b"2") => Some(Protocol::Resp2),
+        Some(b"3") => Some(Protocol::Resp3),
+        Some(_) => return Err(ParseError::Invalid(Code::NoProto.because("the protocol version must be 2 or 3"))),
+    };
+    while let Some(word) = arguments.next() {
+        match Keyword::new(word).as_bytes() {
+            b"AUTH" => arguments.word("the user").and_then(|_| arguments.word("the password"))?,
+            b"SETNAME" => arguments.word("the name")?,
+            _ => return Err(unexpected(word)),
+        };
+    }
+    Ok(Control::Hello(protocol))
+}
+
+fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
+    let word = arguments.word("the subcommand")?;
+    match Keyword::new(word).as_bytes() {
+        b"SETNAME" => arguments.word("the name")?,
+        b"SETINFO" => arguments.word("the attribute").and_then(|_| arguments.word("the value"))?,
+        _ => return Err(invalid(format!("unknown subcommand {} of CLIENT", quoted(word)))),
+    };
+    Ok(Control::Courtesy)
+}

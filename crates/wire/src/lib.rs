@@ -1,0 +1,4 @@
+//! What is said, as bytes: the Redis protocol towards clients, and messages between nodes.
+
+pub mod client;
+pub mod peer;

@@ -1,0 +1,44 @@
+//! The line with which each end opens a link: `LIANA/1 cluster from to layout`.
+
+use liana_graph::NodeId;
+use liana_graph::cluster::Topology;
+
+const PROTOCOL: &str = "LIANA/1";
+
+/// A node's side of the greeting.
+pub struct Hello {
+    me: NodeId,
+    layout: String,
+}
+
+impl Hello {
+    pub const MAX_LINE: usize = 256;
+
+    pub fn new(topology: &Topology, me: NodeId) -> Hello {
+        Hello { me, layout: format!("{:016x}", topology.layout()) }
+    }
+
+    pub fn line(&self, topology: &Topology, to: NodeId) -> String {
+        let (from, to) = (&topology.node(self.me).name, &topology.node(to).name);
+        format!("{PROTOCOL} {} {from} {to} {}\n", topology.spec().id, self.layout)
+    }
+
+    /// Returns who sent the line, or why that node is not welcome.
+    pub fn check(&self, topology: &Topology, line: &[u8]) -> Result<NodeId, String> {
+        let line = line.trim_ascii_end().escape_ascii().to_string();
+        let [PROTOCOL, cluster, from, to, layout] = line.split(' ').collect::<Vec<_>>()[..] else {
+            return Err(format!("it does not speak {PROTOCOL}"));
+        };
+        if cluster != topology.spec().id {
+            return Err(format!("{from} belongs to another cluster, {cluster}"));
+        }
+        if to != topology.node(self.me).name {
+            return Err(format!("{from} was looking for {to}"));
+        }
+        if layout != self.layout {
+            return Err(format!("{from} has a cluster file that places the shards differently"));
+        }
+        let peer = topology.find_node(from).filter(|&peer| peer != self.me);
+        peer.ok_or_else(|| format!("{from} is not in this node's cluster file"))
+    }
+}

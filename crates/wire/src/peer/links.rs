@@ -1,0 +1,121 @@
+//! The logic's end of its links: bytes waiting to go out, and the peers that it would like to reach.
+//! Whoever drives the logic, on sockets or in a simulation, carries the bytes and dials the peers.
+
+use std::collections::BTreeSet;
+
+use liana_graph::NodeId;
+
+use super::codec::encode;
+use super::message::Message;
+
+/// Past this, a peer is sent only what cannot be asked for again.
+const CONGESTED: usize = 16 << 20;
+/// Past this, the link is broken: a slow peer costs bounded memory, and catches up on a new link.
+const OVERFLOWING: usize = 128 << 20;
+
+/// What the driver tells the logic.
+#[derive(Debug)]
+pub enum LinkEvent {
+    /// Always follows a `Down` for any earlier link to that peer. The peer may have restarted.
+    Up,
+    Down,
+    Message(Message),
+}
+
+#[derive(Default)]
+struct Link {
+    up: bool,
+    bytes: Vec<u8>,
+    /// How many of `bytes` have gone.
+    sent: usize,
+}
+
+pub struct Links {
+    links: Vec<Link>,
+    unsent: BTreeSet<NodeId>,
+    wanted: BTreeSet<NodeId>,
+}
+
+impl Links {
+    pub fn new(nodes: usize) -> Links {
+        let links = std::iter::repeat_with(Link::default).take(nodes).collect();
+        Links { links, unsent: BTreeSet::new(), wanted: BTreeSet::new() }
+    }
+
+    /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
+    pub fn set_up(&mut self, peer: NodeId, up: bool) {
+        self.links[usize::from(peer)] = Link { up, ..Link::default() };
+        self.unsent.remove(&peer);
+    }
+
+    pub fn is_up(&self, peer: NodeId) -> bool {
+        self.links.get(usize::from(peer)).is_some_and(|link| link.up)
+    }
+
+    /// Asks for a link to be made, if there is none. Returns whether there is one.
+    pub fn want(&mut self, peer: NodeId) -> bool {
+        if !self.is_up(peer) && usize::from(peer) < self.links.len() {
+            self.wanted.insert(peer);
+        }
+        self.is_up(peer)
+    }
+
+    /// Returns false if there is no link, in which case the message is dropped.
+    pub fn send(&mut self, peer: NodeId, message: &Message) -> bool {
+        self.buffer(peer).map(|bytes| encode(message, bytes)).is_some()
+    }
+
+    /// Encodes the message only once.
+    pub fn broadcast(&mut self, peers: impl Iterator<Item = NodeId>, message: &Message) {
+        let mut encoded = Vec::new();
+        for peer in peers {
+            if encoded.is_empty() {
+                encode(message, &mut encoded);
+            }
+            if let Some(bytes) = self.buffer(peer) {
+                bytes.extend_from_slice(&encoded);
+            }
+        }
+    }
+
+    pub fn is_congested(&self, peer: NodeId) -> bool {
+        self.pending(peer).len() > CONGESTED
+    }
+
+    /// The driver must break such a link.
+    pub fn is_overflowing(&self, peer: NodeId) -> bool {
+        self.pending(peer).len() > OVERFLOWING
+    }
+
+    /// The peers that were given bytes since the last call.
+    pub fn take_unsent(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.unsent)
+    }
+
+    /// The peers that were wanted, and had no link, since the last call.
+    pub fn take_wanted(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.wanted)
+    }
+
+    pub fn pending(&self, peer: NodeId) -> &[u8] {
+        self.links.get(usize::from(peer)).map_or(&[], |link| &link.bytes[link.sent..])
+    }
+
+    /// The first `count` pending bytes have gone.
+    pub fn consume(&mut self, peer: NodeId, count: usize) {
+        let link = &mut self.links[usize::from(peer)];
+        link.sent += count;
+        if link.sent * 2 >= link.bytes.len() {
+            link.bytes.drain(..link.sent);
+            link.bytes.shrink_to((2 * link.bytes.len()).max(256 << 10));
+            link.sent = 0;
+        }
+    }
+
+    fn buffer(&mut self, peer: NodeId) -> Option<&mut Vec<u8>> {
+        self.want(peer).then(|| {
+            self.unsent.insert(peer);
+            &mut self.links[usize::from(peer)].bytes
+        })
+    }
+}

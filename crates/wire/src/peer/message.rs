@@ -1,0 +1,85 @@
+//! The messages.
+
+use bytes::Bytes;
+use liana_graph::change::Change;
+use liana_graph::command::{Command, Outcome};
+use liana_graph::query::Query;
+use liana_graph::{Key, NodeId, ShardId, Version, Watermark};
+use serde::{Deserialize, Serialize};
+
+use super::raft::GroupMessage;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Breaks the silence on an idle link.
+    Ping,
+
+    /// A follower that is looking for a source asks how a replica stands.
+    Probe { shard: ShardId },
+    Offer { shard: ShardId, watermark: Version, health: Health },
+
+    /// Asks for the shard's stream, continuing after the version `from` if it can.
+    Subscribe { shard: ShardId, stream: u64, from: Version },
+    Unsubscribe { shard: ShardId },
+    /// Asks for a fill that holds at least `depth` links.
+    Fetch { key: Key, depth: u64 },
+    /// Asks about links that lie too deep to cache.
+    Ask { request: u64, key: Key, queries: Vec<Query> },
+    Stream { shard: ShardId, event: StreamEvent },
+
+    Propose(Proposal),
+    /// Travels back the way that the proposal came.
+    Outcome { shard: ShardId, origin: NodeId, request: u64, outcome: Outcome },
+
+    /// Between the replicas of a shard.
+    Group { shard: ShardId, message: GroupMessage },
+}
+
+/// What a leader tells a follower about a shard, all in one order. Whatever an event says about an
+/// item is true at the watermark of the last `Opened` or `Advance` before it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StreamEvent {
+    /// If `missed` is `None`, the gap is too long to replay, and what the follower holds is worthless.
+    Opened { stream: u64, watermark: Watermark, missed: Option<Vec<Change>>, health: Health },
+    /// Every change after the version `follows`, up to `watermark`.
+    Advance { follows: Version, watermark: Watermark, changes: Vec<Change>, health: Health },
+    Lead(Option<Lead>),
+    Fill { key: Key, depth: u64, state: Bytes },
+    /// One state for each query, all of one version; or none, if they would be too large. Unlike a
+    /// fill, it may be older than the stream's watermark, though no older than the question.
+    Answer { request: u64, states: Vec<Bytes> },
+    /// The fetch, or the numbered question, was shed. It may be sent again.
+    Busy { key: Key, request: Option<u64> },
+    Closed,
+}
+
+/// How good a source a replica is, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Health {
+    /// Its node cannot write to its disk, and takes no part in the group.
+    ReadOnly,
+    /// It has not caught up since it started, so its disk may be old.
+    InDoubt,
+    /// It is not known to have what the group committed a moment ago.
+    Behind,
+    Current,
+}
+
+/// Who orders a shard's writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lead {
+    pub node: NodeId,
+    pub term: u64,
+}
+
+/// A command on its way to a shard's log, through at most one other replica.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub shard: ShardId,
+    pub origin: NodeId,
+    pub request: u64,
+    /// If set, only the leader of this term may take it. That keeps a follower's writes on one path,
+    /// and so in one order.
+    pub term: Option<u64>,
+    pub command: Command,
+}

@@ -1,0 +1,15 @@
+//! What nodes say to each other.
+//!
+//! Two nodes share at most one *link* at a time. It delivers messages in order, and loses them only
+//! by breaking. Both ends learn of each new link before anything travels on it.
+
+mod codec;
+mod hello;
+mod links;
+mod message;
+pub mod raft;
+
+pub use codec::{Malformed, decode, encode};
+pub use hello::Hello;
+pub use links::{LinkEvent, Links};
+pub use message::{Health, Lead, Message, Proposal, StreamEvent};

@@ -1,0 +1,59 @@
+//! What the replicas of one shard say to each other.
+//!
+//! Raft's messages are restated here, so that no byte from the network meets a protobuf parser, and
+//! so that the kinds we never use (read-index above all) cannot be sent at all.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Raft(RaftMessage),
+    /// A voter at home is fit to lead, and asks the leader to hand over.
+    Claim,
+    Snapshot(Chunk),
+    /// The receiver has the transfer's first `chunks` chunks; `None` means that it gave up.
+    Received { transfer: u64, chunks: Option<u64> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: Kind,
+    /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
+    /// a promise.
+    pub doubt: Option<u64>,
+    pub term: u64,
+    pub log_term: u64,
+    pub index: u64,
+    pub commit: u64,
+    /// The term and data of the entries after `index`.
+    pub entries: Vec<(u64, Bytes)>,
+    /// For a refusal: a hint of where the logs may agree.
+    pub reject: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Append,
+    AppendResponse,
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    /// A request for a vote that the present leader asked for.
+    HandoverVote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+/// A piece of a shard's state, for a replica that the log can no longer bring up to date.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub transfer: u64,
+    /// The sender's term.
+    pub term: u64,
+    pub number: u64,
+    pub rows: Vec<(Bytes, Bytes)>,
+    pub last: bool,
+}

@@ -73,7 +73,8 @@ impl Index {
     #[inline]
     pub fn find<'a>(&self, key: Key, arena: &'a Arena) -> Option<(&Slot, Entry<'a>)> {
         let hash = self.hash(key);
-        let entries = self.tables[table_of(hash)].iter_hash(hash).map(|slot| (slot, arena.entry(slot.location())));
+        let entries =
+            self.tables[table_of(hash)].iter_hash(hash).map(|slot| (slot, arena.entry(slot.location())));
         entries.into_iter().find(|(_, entry)| entry.key == key)
     }
 

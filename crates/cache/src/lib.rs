@@ -95,7 +95,10 @@ impl Cache {
 
     /// All the memory in use, the index included.
     pub fn bytes(&self) -> usize {
-        self.arena.bytes(Queue::Probation) + self.arena.bytes(Queue::Main) + self.index.bytes() + self.ghosts.bytes()
+        self.arena.bytes(Queue::Probation)
+            + self.arena.bytes(Queue::Main)
+            + self.index.bytes()
+            + self.ghosts.bytes()
     }
 
     fn remove(&mut self, key: Key) {
@@ -108,7 +111,8 @@ impl Cache {
         let mut evicted = 0;
         while self.bytes() > self.limit {
             let crowded = self.arena.bytes(Queue::Probation) > self.limit / PROBATION_SHARE;
-            let queue = if crowded || self.arena.bytes(Queue::Main) == 0 { Queue::Probation } else { Queue::Main };
+            let queue =
+                if crowded || self.arena.bytes(Queue::Main) == 0 { Queue::Probation } else { Queue::Main };
             let Some(size) = self.evict_oldest(queue, evicted < PATIENCE) else { break };
             evicted += size;
         }

@@ -47,7 +47,14 @@ impl Follower {
         };
         let gates = topology.shards().map(|_| Gate::default()).collect();
         let writes = Writes::new(view, nonce);
-        Follower { uplink, gates, stirred: BTreeSet::new(), misses: Misses::default(), writes, has_catalog: false }
+        Follower {
+            uplink,
+            gates,
+            stirred: BTreeSet::new(),
+            misses: Misses::default(),
+            writes,
+            has_catalog: false,
+        }
     }
 
     pub fn links(&mut self) -> &mut Links {
@@ -64,7 +71,8 @@ impl Follower {
         let topology = &view.topology;
         let well = |shard| {
             let source = self.uplink.source(shard);
-            source.is_ideal(now) && source.lead().is_some_and(|lead| topology.region_of(lead.node) == topology.home(shard))
+            source.is_ideal(now)
+                && source.lead().is_some_and(|lead| topology.region_of(lead.node) == topology.home(shard))
         };
         self.has_catalog && topology.shards().all(well)
     }
@@ -86,9 +94,15 @@ impl Follower {
             LinkEvent::Up => self.uplink.links.set_up(peer, true),
             LinkEvent::Down => {
                 self.uplink.links.set_up(peer, false);
-                self.uplink.sources.iter_mut().for_each(|source| source.lose(peer, &mut self.uplink.links, now));
+                self.uplink
+                    .sources
+                    .iter_mut()
+                    .for_each(|source| source.lose(peer, &mut self.uplink.links, now));
                 self.writes.link_down(peer, &mut self.uplink);
-                view.leads.iter_mut().zip(&self.uplink.sources).for_each(|(lead, source)| *lead = source.lead());
+                view.leads
+                    .iter_mut()
+                    .zip(&self.uplink.sources)
+                    .for_each(|(lead, source)| *lead = source.lead());
             }
             LinkEvent::Message(message) => self.receive(peer, message, view, now),
         }
@@ -111,7 +125,9 @@ impl Follower {
     /// Ends a turn. The answers must reach each session in this order.
     pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
         for shard in std::mem::take(&mut self.stirred) {
-            for read in self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now) {
+            for read in
+                self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now)
+            {
                 self.read(read, view);
             }
         }
@@ -128,21 +144,32 @@ impl Follower {
     }
 
     fn shed(&mut self, read: &Read) {
-        read.fail(&Code::Overloaded.because("this follower has too many reads waiting; try again later"), &mut self.uplink);
+        read.fail(
+            &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
+            &mut self.uplink,
+        );
     }
 
     fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
         let shards = view.topology.shards();
         match message {
-            Message::Stream { shard, event } if shards.contains(&shard) => self.hear(shard, from, event, view, now),
+            Message::Stream { shard, event } if shards.contains(&shard) => {
+                self.hear(shard, from, event, view, now)
+            }
             Message::Offer { shard, watermark, health } if shards.contains(&shard) => {
                 let source = &mut self.uplink.sources[usize::from(shard)];
                 source.offered(from, watermark, health, now);
                 source.choose(view.watermark(shard).version, &mut self.uplink.links, now);
             }
-            Message::Outcome { shard, request, outcome, .. } if shards.contains(&shard) && self.uplink.requests.contains(&request) => {
+            Message::Outcome { shard, request, outcome, .. }
+                if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
+            {
                 if let Outcome::Done(receipt) = &outcome {
-                    self.gates[usize::from(shard)].committed(request, receipt.watermark, &view.watermark(shard));
+                    self.gates[usize::from(shard)].committed(
+                        request,
+                        receipt.watermark,
+                        &view.watermark(shard),
+                    );
                     self.stirred.insert(shard);
                 }
                 self.writes.decided(shard, request, outcome, &mut self.uplink);
@@ -158,7 +185,12 @@ impl Follower {
                 if watermark.version < have || !source.opened(from, stream, health, now) {
                     return;
                 }
-                tracing::debug!(shard, from = view.topology.node(from).name, resumed = missed.is_some(), "opened a stream");
+                tracing::debug!(
+                    shard,
+                    from = view.topology.node(from).name,
+                    resumed = missed.is_some(),
+                    "opened a stream"
+                );
                 if missed.is_none() {
                     view.cache.distrust(shard);
                     self.has_catalog &= shard != view.topology.catalog_shard();
@@ -168,12 +200,16 @@ impl Follower {
                 self.stirred.insert(shard);
             }
             _ if source.peer() != Some(from) => {}
-            StreamEvent::Advance { follows, watermark, changes, health } if follows == have && watermark.version > have => {
+            StreamEvent::Advance { follows, watermark, changes, health }
+                if follows == have && watermark.version > have =>
+            {
                 source.advanced(health, now);
                 view.advance(shard, watermark, &changes, now);
                 self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
             }
-            StreamEvent::Advance { .. } | StreamEvent::Closed => source.lose(from, &mut self.uplink.links, now),
+            StreamEvent::Advance { .. } | StreamEvent::Closed => {
+                source.lose(from, &mut self.uplink.links, now)
+            }
             StreamEvent::Lead(lead) => {
                 source.set_lead(lead.filter(|lead| usize::from(lead.node) < view.topology.nodes().len()));
                 view.leads[usize::from(shard)] = source.lead();
@@ -183,7 +219,9 @@ impl Follower {
                 self.has_catalog |= key == Key::CATALOG;
                 self.misses.filled(key, depth, &state, &mut self.uplink);
             }
-            StreamEvent::Answer { request, states } => self.misses.answered(request, &states, &mut self.uplink),
+            StreamEvent::Answer { request, states } => {
+                self.misses.answered(request, &states, &mut self.uplink)
+            }
             StreamEvent::Busy { key, request } => self.misses.shed(key, request),
         }
     }

@@ -62,7 +62,8 @@ pub struct Source {
 
 impl Source {
     pub fn new(topology: &Topology, shard: ShardId, me: NodeId, now: Now) -> Source {
-        let replicas = topology.replicas_near(shard, me).into_iter().map(|node| (node, topology.distance(me, node)));
+        let replicas =
+            topology.replicas_near(shard, me).into_iter().map(|node| (node, topology.distance(me, node)));
         Source {
             shard,
             replicas: replicas.collect(),
@@ -148,7 +149,10 @@ impl Source {
         }
         self.offers.retain(|_, offer| now.since(offer.heard_at) < OFFER_LASTS);
         // A link to each of the region's replicas is kept ready, so that losing one costs no dial.
-        self.replicas.iter().take_while(|replica| replica.1 == 0).for_each(|replica| _ = links.want(replica.0));
+        self.replicas
+            .iter()
+            .take_while(|replica| replica.1 == 0)
+            .for_each(|replica| _ = links.want(replica.0));
         if self.probed_at.is_none_or(|at| now.since(at) >= PROBE_EVERY) {
             self.probe(links, now);
         }
@@ -161,22 +165,31 @@ impl Source {
             offer.is_some_and(|offer| self.is_worth_taking(offer, distance, watermark, now))
         };
         let current = |&&(node, _): &&(NodeId, u64)| self.offers[&node].health == Health::Current;
-        let best = self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
+        let best =
+            self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
         let Some(&(from, _)) = best else { return };
         self.close(links, now);
         self.streams_opened += 1;
         self.stream = Stream::Opening { from, number: self.streams_opened };
-        links.send(from, &Message::Subscribe { shard: self.shard, stream: self.streams_opened, from: watermark });
+        links.send(
+            from,
+            &Message::Subscribe { shard: self.shard, stream: self.streams_opened, from: watermark },
+        );
     }
 
     fn is_worth_taking(&self, offer: &Offer, distance: u64, watermark: Version, now: Now) -> bool {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
-            Stream::Absent => current || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT)),
+            Stream::Absent => {
+                current
+                    || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))
+            }
             Stream::Open { .. } if distance < self.distance() => current || (level && !self.is_flowing(now)),
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
-            Stream::Open { .. } => distance == self.distance() || (current && now.since(offer.since) >= PATIENCE),
+            Stream::Open { .. } => {
+                distance == self.distance() || (current && now.since(offer.since) >= PATIENCE)
+            }
         }
     }
 
@@ -200,6 +213,9 @@ impl Source {
     }
 
     fn distance(&self) -> u64 {
-        self.replicas.iter().find(|replica| Some(replica.0) == self.peer()).map_or(u64::MAX, |replica| replica.1)
+        self.replicas
+            .iter()
+            .find(|replica| Some(replica.0) == self.peer())
+            .map_or(u64::MAX, |replica| replica.1)
     }
 }

@@ -25,7 +25,14 @@ impl View {
     pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, seed: u64) -> View {
         let shards = topology.shards().len();
         let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
-        View { me, topology, cache, catalog, watermarks: vec![Watermark::default(); shards], leads: vec![None; shards] }
+        View {
+            me,
+            topology,
+            cache,
+            catalog,
+            watermarks: vec![Watermark::default(); shards],
+            leads: vec![None; shards],
+        }
     }
 
     pub fn cache(&self) -> &Cache {
@@ -46,7 +53,8 @@ impl View {
             }
         }
         // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
-        self.watermarks[usize::from(shard)] = Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
+        self.watermarks[usize::from(shard)] =
+            Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
     }
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {

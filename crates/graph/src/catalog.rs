@@ -58,7 +58,9 @@ impl Catalog {
             };
             return match known.inverse.and_then(|id| self.name(id)) {
                 known if known == other => Ok(false),
-                Some(known) => Err(format!("link type '{this}' is already defined, with the inverse '{known}'")),
+                Some(known) => {
+                    Err(format!("link type '{this}' is already defined, with the inverse '{known}'"))
+                }
                 None => Err(format!("link type '{this}' is already defined, with no inverse")),
             };
         }

@@ -29,7 +29,8 @@ impl Change {
             Effect::List { follows, removed, added } => {
                 let list = List::decode(state);
                 let added = added.as_ref().map(|(position, data)| Link { position: *position, data });
-                (list.version == *follows).then(|| list.patched(self.version, *removed, added, capacity).into())
+                (list.version == *follows)
+                    .then(|| list.patched(self.version, *removed, added, capacity).into())
             }
         }
     }

@@ -16,9 +16,16 @@ pub enum Command {
     /// Changes nothing. Its outcome names a version that covers every write acknowledged before it.
     Barrier,
     /// Duties that the shard `from` owes to this one, numbered from `first`.
-    Mirror { from: ShardId, first: u64, duties: Vec<Duty> },
+    Mirror {
+        from: ShardId,
+        first: u64,
+        duties: Vec<Duty>,
+    },
     /// This shard's duties to the shard `to` are done, up to and including `through`.
-    Settle { to: ShardId, through: u64 },
+    Settle {
+        to: ShardId,
+        through: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,10 +40,25 @@ pub struct Write {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Creates an object, with an id that the shard chooses.
-    Add { kind: String, data: Bytes },
-    Object { id: Id, if_version: Option<Version>, edit: ObjectEdit },
-    Link { id1: Id, kind: LinkType, id2: Id, edit: LinkEdit },
-    Define { name: String, inverse: Option<String> },
+    Add {
+        kind: String,
+        data: Bytes,
+    },
+    Object {
+        id: Id,
+        if_version: Option<Version>,
+        edit: ObjectEdit,
+    },
+    Link {
+        id1: Id,
+        kind: LinkType,
+        id2: Id,
+        edit: LinkEdit,
+    },
+    Define {
+        name: String,
+        inverse: Option<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +112,11 @@ pub enum Outcome {
     Unknown,
     /// Answers [`Command::Mirror`]: every duty up to `through` is saved, at or before `watermark`.
     /// `reports` has a version for each numbered duty that asked for one, and was new.
-    Mirrored { through: u64, watermark: Version, reports: Vec<(u64, Version)> },
+    Mirrored {
+        through: u64,
+        watermark: Version,
+        reports: Vec<(u64, Version)>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -35,7 +35,11 @@ fn members(value: &RawValue) -> serde_json::Result<Option<IndexMap<String, &RawV
     value.get().starts_with('{').then(|| serde_json::from_str(value.get())).transpose()
 }
 
-fn merge_values(target: Option<&RawValue>, patch: &RawValue, depth: usize) -> Result<Box<RawValue>, MergeError> {
+fn merge_values(
+    target: Option<&RawValue>,
+    patch: &RawValue,
+    depth: usize,
+) -> Result<Box<RawValue>, MergeError> {
     let Some(patch) = members(patch).map_err(|_| MergeError::Patch)? else {
         return Ok(patch.to_owned());
     };
@@ -43,10 +47,12 @@ fn merge_values(target: Option<&RawValue>, patch: &RawValue, depth: usize) -> Re
         return Err(MergeError::TooDeep);
     }
     let target = target.map_or(Ok(None), members).map_err(|_| MergeError::Target)?.unwrap_or_default();
-    let mut merged: IndexMap<_, _> = target.iter().map(|(name, &value)| (name, Some(value.to_owned()))).collect();
+    let mut merged: IndexMap<_, _> =
+        target.iter().map(|(name, &value)| (name, Some(value.to_owned()))).collect();
     for (name, &value) in &patch {
         let old = target.get(name).copied();
-        merged.insert(name, (value.get() != "null").then(|| merge_values(old, value, depth + 1)).transpose()?);
+        merged
+            .insert(name, (value.get() != "null").then(|| merge_values(old, value, depth + 1)).transpose()?);
     }
     merged.retain(|_, value| value.is_some());
     serde_json::value::to_raw_value(&merged).map_err(|_| MergeError::Patch)
@@ -60,7 +66,10 @@ mod tests {
     fn a_patch_adds_replaces_and_removes_and_leaves_numbers_exact() {
         let target = br#"{"a": 1.000000000000000000001, "b": {"c": 1, "d": 2}, "e": 3}"#;
         let patch = br#" {"b": {"c": null, "f": {"g": null}}, "e": null, "h": 1e400}"#;
-        assert_eq!(merge(target, patch).unwrap(), r#"{"a":1.000000000000000000001,"b":{"d":2,"f":{}},"h":1e400}"#);
+        assert_eq!(
+            merge(target, patch).unwrap(),
+            r#"{"a":1.000000000000000000001,"b":{"d":2,"f":{}},"h":1e400}"#
+        );
     }
 
     #[test]

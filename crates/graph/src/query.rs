@@ -21,9 +21,16 @@ const WHOLE_FOR_PICK: u64 = 128;
 pub enum Query {
     Object,
     Count,
-    Range { offset: u64, limit: u64 },
+    Range {
+        offset: u64,
+        limit: u64,
+    },
     /// The links after `position` whose time is at least `low`.
-    After { position: Position, low: u64, limit: u64 },
+    After {
+        position: Position,
+        low: u64,
+        limit: u64,
+    },
     /// The links to these ids, which are sorted and distinct.
     Pick(SmallVec<[Id; 2]>),
 }

@@ -50,18 +50,35 @@ pub struct Fills {
 impl Fills {
     pub fn new(cache_bytes: usize, shards: usize, seed: u64) -> Fills {
         let cache = Cache::new(cache_bytes, shards, seed);
-        Fills { cache, pending: Map::default(), queued: Vec::new(), reading: [0; 2], asked: 0, store_reads: 0 }
+        Fills {
+            cache,
+            pending: Map::default(),
+            queued: Vec::new(),
+            reading: [0; 2],
+            asked: 0,
+            store_reads: 0,
+        }
     }
 
     pub fn fetch(&mut self, shard: ShardId, follower: NodeId, key: Key, depth: u64, links: &mut Links) {
         self.asked += 1;
         match self.cache.get(shard, key) {
-            Some(state) if is_deep_enough(key, state, depth) => send_fill(shard, follower, key, depth, state, links),
+            Some(state) if is_deep_enough(key, state, depth) => {
+                send_fill(shard, follower, key, depth, state, links)
+            }
             _ => self.await_store(shard, follower, key, depth, links),
         }
     }
 
-    pub fn ask(&mut self, shard: ShardId, follower: NodeId, request: u64, key: Key, queries: Vec<Query>, links: &mut Links) {
+    pub fn ask(
+        &mut self,
+        shard: ShardId,
+        follower: NodeId,
+        request: u64,
+        key: Key,
+        queries: Vec<Query>,
+        links: &mut Links,
+    ) {
         self.asked += 1;
         if !self.enqueue(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
             send(shard, follower, StreamEvent::Busy { key, request: Some(request) }, links);
@@ -105,7 +122,9 @@ impl Fills {
             self.reading[usize::from(job.is_slow())] -= 1;
             let Job { shard, key, task } = job;
             match task {
-                Task::Fill { number, .. } => self.finish_fill(key, number, states.and_then(|mut s| s.pop()), streams, links),
+                Task::Fill { number, .. } => {
+                    self.finish_fill(key, number, states.and_then(|mut s| s.pop()), streams, links)
+                }
                 Task::Answer { follower, request, .. } if streams.has(shard, follower) => {
                     let event = match states.filter(|_| !links.is_congested(follower)) {
                         Some(states) => StreamEvent::Answer { request, states },
@@ -143,7 +162,14 @@ impl Fills {
         true
     }
 
-    fn finish_fill(&mut self, key: Key, number: u64, state: Option<Bytes>, streams: &Streams, links: &mut Links) {
+    fn finish_fill(
+        &mut self,
+        key: Key,
+        number: u64,
+        state: Option<Bytes>,
+        streams: &Streams,
+        links: &mut Links,
+    ) {
         let Pending { shard, depth: read, waiters, missed, .. } = match self.pending.entry(key) {
             Entry::Occupied(pending) if pending.get().number == number => pending.remove(),
             _ => return,
@@ -184,7 +210,11 @@ fn send_fill(shard: ShardId, follower: NodeId, key: Key, depth: u64, state: &[u8
     } else if key.is_object() || list.held <= links_wanted {
         StreamEvent::Fill { key, depth, state: Bytes::copy_from_slice(state) }
     } else {
-        StreamEvent::Fill { key, depth, state: list.trimmed(Capacity { links: links_wanted, ..Capacity::CACHE }).encode().into() }
+        StreamEvent::Fill {
+            key,
+            depth,
+            state: list.trimmed(Capacity { links: links_wanted, ..Capacity::CACHE }).encode().into(),
+        }
     };
     send(shard, follower, event, links);
 }

@@ -43,7 +43,13 @@ pub struct Leader {
 
 impl Leader {
     /// `nonce` must be random, and new at every start.
-    pub fn open(engine: Arc<dyn Engine>, topology: Arc<Topology>, me: NodeId, nonce: u64, settings: Settings) -> Result<Leader> {
+    pub fn open(
+        engine: Arc<dyn Engine>,
+        topology: Arc<Topology>,
+        me: NodeId,
+        nonce: u64,
+        settings: Settings,
+    ) -> Result<Leader> {
         let store = Store::open(engine, topology.clone(), me, nonce, settings.store)?;
         Ok(Leader {
             streams: Streams::new(&store, settings.replay_bytes),
@@ -146,7 +152,9 @@ impl Leader {
                 }
             }
             Message::Propose(proposal) => self.router.propose(from, proposal),
-            Message::Outcome { shard, origin, request, outcome } => self.router.pass_back(shard, origin, request, outcome),
+            Message::Outcome { shard, origin, request, outcome } => {
+                self.router.pass_back(shard, origin, request, outcome)
+            }
             Message::Ping | Message::Offer { .. } | Message::Stream { .. } => {}
         }
         Ok(())
@@ -169,8 +177,12 @@ impl Leader {
                 self.admit_subscribers(shard, now);
             }
             Event::Elected { shard } => self.announce_lead(shard),
-            Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => self.router.answer(shard, ticket, outcome),
-            Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => self.mirrors.hold(shard, ticket, write, now),
+            Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => {
+                self.router.answer(shard, ticket, outcome)
+            }
+            Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => {
+                self.mirrors.hold(shard, ticket, write, now)
+            }
         }
     }
 

@@ -59,7 +59,12 @@ impl Mirrors {
             let account = account(router, pair);
             // Settling can wait for the beat, when it shares an entry with the tick.
             if beat && leads && channel.confirmed > account.settled {
-                _ = router.store.propose(pair.0, None, None, Command::Settle { to: pair.1, through: channel.confirmed });
+                _ = router.store.propose(
+                    pair.0,
+                    None,
+                    None,
+                    Command::Settle { to: pair.1, through: channel.confirmed },
+                );
             }
             (leads && account.settled < account.issued) || !channel.writers.is_empty()
         });
@@ -91,7 +96,8 @@ impl Mirrors {
     /// Takes on the duties that an earlier leader left.
     fn adopt_unsettled(&mut self, router: &Router) {
         for replica in router.store.replicas().filter(|replica| replica.leads()) {
-            for (&to, _) in replica.accounts().iter().filter(|(_, account)| account.settled < account.issued) {
+            for (&to, _) in replica.accounts().iter().filter(|(_, account)| account.settled < account.issued)
+            {
                 self.channels.entry((replica.shard(), to)).or_default();
             }
         }
@@ -119,14 +125,20 @@ impl Channel {
             bytes += duty.size();
             duties.push(duty);
         }
-        let (request, command) = (u64::from(self.attempt) << 16 | u64::from(pair.0), Command::Mirror { from: pair.0, first, duties });
+        let (request, command) = (
+            u64::from(self.attempt) << 16 | u64::from(pair.0),
+            Command::Mirror { from: pair.0, first, duties },
+        );
         self.route(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, router, now);
         Ok(())
     }
 
     /// Goes by this node's own replica of the far shard if that is well, and else tries each other in turn.
     fn route(&mut self, proposal: Proposal, router: &mut Router, now: Now) {
-        let well = router.store.replica(proposal.shard).is_some_and(|replica| replica.health(now) == Health::Current);
+        let well = router
+            .store
+            .replica(proposal.shard)
+            .is_some_and(|replica| replica.health(now) == Health::Current);
         if well && router.reachable_lead(proposal.shard).is_some() {
             return router.propose(router.me, proposal);
         }
@@ -139,17 +151,27 @@ impl Channel {
         }
     }
 
-    fn confirm(&mut self, pair: Pair, through: u64, watermark: Version, reports: &[(u64, Version)], router: &mut Router, now: Now) {
+    fn confirm(
+        &mut self,
+        pair: Pair,
+        through: u64,
+        watermark: Version,
+        reports: &[(u64, Version)],
+        router: &mut Router,
+        now: Now,
+    ) {
         let through = through.min(account(router, pair).issued);
         if through > self.confirmed {
             (self.confirmed, self.progress_at) = (through, now.steady);
         }
         while self.writers.front().is_some_and(|(_, write, _)| write.duty <= through) {
-            let (ticket, Waiting { receipt, duty, needs_report, .. }, _) = self.writers.pop_front().expect("there is a front");
+            let (ticket, Waiting { receipt, duty, needs_report, .. }, _) =
+                self.writers.pop_front().expect("there is a front");
             // A duty reports only to the delivery that does it, and that answer may have been lost.
             let report = reports.binary_search_by_key(&duty, |report| report.0).ok().map(|at| reports[at].1);
             let version = if needs_report { report } else { Some(receipt.version) };
-            let done = |version| Outcome::Done(Receipt { version, mirror: Some((pair.1, watermark)), ..receipt });
+            let done =
+                |version| Outcome::Done(Receipt { version, mirror: Some((pair.1, watermark)), ..receipt });
             router.answer(pair.0, ticket, version.map_or(Outcome::Unknown, done));
         }
     }
@@ -164,7 +186,9 @@ impl Channel {
         }
         self.resting = false;
         // A duty that another leader has delivered will never be confirmed to this one.
-        let hopeless = |(_, write, since): &(Ticket, Waiting, Millis)| write.duty <= self.confirmed || now.since(*since) > GIVE_UP_AFTER;
+        let hopeless = |(_, write, since): &(Ticket, Waiting, Millis)| {
+            write.duty <= self.confirmed || now.since(*since) > GIVE_UP_AFTER
+        };
         let count = self.writers.iter().take_while(|writer| hopeless(writer)).count();
         self.writers.drain(..count).for_each(|(ticket, ..)| router.answer(shard, ticket, Outcome::Unknown));
     }

@@ -33,11 +33,15 @@ impl Router {
 
     /// `via` is the node that delivered it, which may be this one.
     pub fn propose(&mut self, via: NodeId, proposal: Proposal) {
-        let (shard, ticket) = (proposal.shard, Ticket { via, origin: proposal.origin, request: proposal.request });
-        let lead = self.reachable_lead(shard).filter(|lead| proposal.term.is_none_or(|term| term == lead.term));
+        let (shard, ticket) =
+            (proposal.shard, Ticket { via, origin: proposal.origin, request: proposal.request });
+        let lead =
+            self.reachable_lead(shard).filter(|lead| proposal.term.is_none_or(|term| term == lead.term));
         let result = match lead.map(|lead| lead.node) {
             Some(node) if node == self.me && self.owes_too_much(&proposal) => Err(Refusal::Overloaded),
-            Some(node) if node == self.me => self.store.propose(shard, proposal.term, Some(ticket), proposal.command),
+            Some(node) if node == self.me => {
+                self.store.propose(shard, proposal.term, Some(ticket), proposal.command)
+            }
             Some(node) if via == proposal.origin && self.links.is_congested(node) => Err(Refusal::Overloaded),
             Some(node) if via == proposal.origin => {
                 self.links.send(node, &Message::Propose(proposal));

@@ -27,8 +27,10 @@ pub struct Streams {
 
 impl Streams {
     pub fn new(store: &Store, replay_bytes: usize) -> Streams {
-        let stream = |replica: &Replica| Stream { recent_after: replica.watermark().version, ..Stream::default() };
-        let streams: BTreeMap<_, _> = store.replicas().map(|replica| (replica.shard(), stream(replica))).collect();
+        let stream =
+            |replica: &Replica| Stream { recent_after: replica.watermark().version, ..Stream::default() };
+        let streams: BTreeMap<_, _> =
+            store.replicas().map(|replica| (replica.shard(), stream(replica))).collect();
         Streams { replay_bytes_each: replay_bytes / streams.len().max(1), streams }
     }
 
@@ -55,14 +57,19 @@ impl Streams {
     /// none: it would say that everything is absent.
     pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, links: &mut Links, now: Now) {
         let (shard, watermark, health) = (replica.shard(), replica.watermark(), replica.health(now));
-        let Some(Stream { subscribers, applicants, recent, recent_after, .. }) = self.streams.get_mut(&shard) else { return };
+        let Some(Stream { subscribers, applicants, recent, recent_after, .. }) = self.streams.get_mut(&shard)
+        else {
+            return;
+        };
         applicants.retain(|&follower, &mut (stream, from)| {
             if watermark.version < from.max(1) {
                 return true;
             }
-            let missed = || recent.range(recent.partition_point(|change| change.version <= from)..).cloned().collect();
+            let missed =
+                || recent.range(recent.partition_point(|change| change.version <= from)..).cloned().collect();
             let missed = (from >= *recent_after && from > 0).then(missed);
-            for event in [StreamEvent::Opened { stream, watermark, missed, health }, StreamEvent::Lead(lead)] {
+            for event in [StreamEvent::Opened { stream, watermark, missed, health }, StreamEvent::Lead(lead)]
+            {
                 links.send(follower, &Message::Stream { shard, event });
             }
             subscribers.insert(follower);
@@ -70,10 +77,22 @@ impl Streams {
         });
     }
 
-    pub fn advance(&mut self, replica: &Replica, follows: Version, changes: Vec<Change>, links: &mut Links, now: Now) {
+    pub fn advance(
+        &mut self,
+        replica: &Replica,
+        follows: Version,
+        changes: Vec<Change>,
+        links: &mut Links,
+        now: Now,
+    ) {
         let Some(stream) = self.streams.get_mut(&replica.shard()) else { return };
         stream.remember(&changes, self.replay_bytes_each);
-        let event = StreamEvent::Advance { follows, watermark: replica.watermark(), changes, health: replica.health(now) };
+        let event = StreamEvent::Advance {
+            follows,
+            watermark: replica.watermark(),
+            changes,
+            health: replica.health(now),
+        };
         stream.broadcast(replica.shard(), event, links);
     }
 
@@ -82,7 +101,12 @@ impl Streams {
         let Some(stream) = self.streams.get_mut(&replica.shard()) else { return };
         stream.broadcast(replica.shard(), StreamEvent::Closed, links);
         let applicants = std::mem::take(&mut stream.applicants);
-        *stream = Stream { applicants, recent_after: replica.watermark().version, announced: stream.announced, ..Stream::default() };
+        *stream = Stream {
+            applicants,
+            recent_after: replica.watermark().version,
+            announced: stream.announced,
+            ..Stream::default()
+        };
     }
 
     pub fn announce(&mut self, shard: ShardId, lead: Option<Lead>, links: &mut Links) {

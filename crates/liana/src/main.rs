@@ -1,8 +1,13 @@
 //! The `liana` program: arguments and assembly.
 
+mod serve;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// An open TAO: a social graph in replicated shards, served from caches in every region.
 #[derive(Parser)]
@@ -14,6 +19,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a server: every tier in one process, or one node of a cluster
+    Serve(serve::Args),
     /// Write the cluster file for real machines
     Init(liana_lab::init::Args),
     /// Run a whole cluster on this machine, with delay between regions
@@ -28,6 +35,7 @@ enum Command {
 
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Serve(args) => serve::run(args),
         Command::Init(args) => liana_lab::init::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),

@@ -17,10 +17,22 @@ pub struct Ticket {
 #[derive(Debug)]
 pub enum Event {
     /// The replica's watermark has moved on from `follows`, with these changes.
-    Advanced { shard: ShardId, follows: Version, changes: Vec<Change> },
+    Advanced {
+        shard: ShardId,
+        follows: Version,
+        changes: Vec<Change>,
+    },
     /// The replica's state was replaced by a snapshot, so there is no telling what changed.
-    Replaced { shard: ShardId },
-    Decided { shard: ShardId, ticket: Ticket, verdict: Verdict },
+    Replaced {
+        shard: ShardId,
+    },
+    Decided {
+        shard: ShardId,
+        ticket: Ticket,
+        verdict: Verdict,
+    },
     /// Who leads the group may have changed.
-    Elected { shard: ShardId },
+    Elected {
+        shard: ShardId,
+    },
 }

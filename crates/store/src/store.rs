@@ -38,12 +38,24 @@ pub struct Store {
 
 impl Store {
     /// `nonce` must be random, and new at every start.
-    pub fn open(engine: Arc<dyn Engine>, topology: Arc<Topology>, me: NodeId, nonce: u64, settings: Settings) -> Result<Store> {
+    pub fn open(
+        engine: Arc<dyn Engine>,
+        topology: Arc<Topology>,
+        me: NodeId,
+        nonce: u64,
+        settings: Settings,
+    ) -> Result<Store> {
         let host = Arc::new(Host { me, topology: topology.clone(), settings, nonce });
-        let mine = || topology.shards().filter(|&shard| topology.group(shard).replicas().any(|node| node == me));
+        let mine =
+            || topology.shards().filter(|&shard| topology.group(shard).replicas().any(|node| node == me));
         Ok(Store {
-            replicas: mine().map(|shard| Ok((shard, Replica::open(shard, host.clone(), &engine)?))).collect::<Result<_>>()?,
-            peers: mine().flat_map(|shard| topology.group(shard).replicas()).filter(|&node| node != me).collect(),
+            replicas: mine()
+                .map(|shard| Ok((shard, Replica::open(shard, host.clone(), &engine)?)))
+                .collect::<Result<_>>()?,
+            peers: mine()
+                .flat_map(|shard| topology.group(shard).replicas())
+                .filter(|&node| node != me)
+                .collect(),
             host,
             draft: Draft::new(engine),
             events: Vec::new(),
@@ -76,17 +88,34 @@ impl Store {
     }
 
     /// Takes a command if this node leads the shard, and in `term` if that is given.
-    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, ticket: Option<Ticket>, command: Command) -> std::result::Result<(), Refusal> {
+    pub fn propose(
+        &mut self,
+        shard: ShardId,
+        term: Option<u64>,
+        ticket: Option<Ticket>,
+        command: Command,
+    ) -> std::result::Result<(), Refusal> {
         self.replicas.get_mut(&shard).ok_or(Refusal::NoLeader)?.propose(term, ticket, command)?;
         self.touched.insert(shard);
         Ok(())
     }
 
-    pub fn receive(&mut self, from: NodeId, shard: ShardId, message: GroupMessage, links: &mut Links, now: Now) -> Result<()> {
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        message: GroupMessage,
+        links: &mut Links,
+        now: Now,
+    ) -> Result<()> {
         let takes_part = self.host.settings.start != Start::ReadOnly;
         let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) else { return Ok(()) };
         self.touched.insert(shard);
-        replica.receive(from, message, &mut Context { now, links, draft: &mut self.draft, events: &mut self.events })
+        replica.receive(
+            from,
+            message,
+            &mut Context { now, links, draft: &mut self.draft, events: &mut self.events },
+        )
     }
 
     /// The link to the peer has come up, or gone down.
@@ -123,7 +152,8 @@ impl Store {
 
     pub fn synced(&mut self, sync: u64, links: &mut Links) {
         self.touched.extend(&self.awaiting_sync);
-        self.awaiting_sync.retain(|shard| self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, links)));
+        self.awaiting_sync
+            .retain(|shard| self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, links)));
     }
 
     /// Whether another flush would find work, with no further input.

@@ -41,10 +41,22 @@ impl Gate {
     }
 
     /// Returns the reads that may go on, and sends one barrier for all the rest that need one.
-    pub fn release(&mut self, shard: ShardId, watermark: &Watermark, uplink: &mut Uplink, now: Now) -> Vec<Read> {
-        let released = self.waiting.extract_if(.., |(_, read)| read.need.is_met(watermark)).map(|(_, read)| read).collect();
+    pub fn release(
+        &mut self,
+        shard: ShardId,
+        watermark: &Watermark,
+        uplink: &mut Uplink,
+        now: Now,
+    ) -> Vec<Read> {
+        let released = self
+            .waiting
+            .extract_if(.., |(_, read)| read.need.is_met(watermark))
+            .map(|(_, read)| read)
+            .collect();
         let newest = self.waiting.iter().rfind(|(_, read)| read.need.wants_barrier(watermark));
-        let covered = |after| self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < RESEND_AFTER);
+        let covered = |after| {
+            self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < RESEND_AFTER)
+        };
         if newest.is_some_and(|&(after, _)| !covered(after)) && uplink.source(shard).route(now).is_some() {
             self.last_barrier = Some((uplink.propose(shard, None, Command::Barrier), now.steady));
         }
@@ -53,7 +65,8 @@ impl Gate {
 
     pub fn expire(&mut self, uplink: &mut Uplink, now: Now) {
         for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
-            let reason = format!("no copy of shard {} that is fresh enough can be reached; try again", read.shard);
+            let reason =
+                format!("no copy of shard {} that is fresh enough can be reached; try again", read.shard);
             read.fail(&Code::Unavailable.because(reason), uplink);
         }
     }

@@ -116,19 +116,26 @@ impl Misses {
             Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
             Entry::Vacant(place) => {
                 let progress = send(read.shard, &Message::Fetch { key: read.key, depth }, uplink);
-                place.insert(Fetch { shard: read.shard, depth, progress, readers: smallvec::smallvec![read] });
+                place.insert(Fetch {
+                    shard: read.shard,
+                    depth,
+                    progress,
+                    readers: smallvec::smallvec![read],
+                });
             }
         }
     }
 
     fn ask(&mut self, read: Read, uplink: &mut Uplink) {
-        let (request, queries) = (uplink.next_request(), read.parts.iter().map(|part| part.1.clone()).collect());
+        let (request, queries) =
+            (uplink.next_request(), read.parts.iter().map(|part| part.1.clone()).collect());
         let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
         self.asks.insert(request, (progress, read));
     }
 
     fn resend(&mut self, uplink: &mut Uplink, wanted: impl Fn(ShardId, Progress) -> bool) {
-        for (&key, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| wanted(fetch.shard, fetch.progress)) {
+        for (&key, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| wanted(fetch.shard, fetch.progress))
+        {
             fetch.progress = send(fetch.shard, &Message::Fetch { key, depth: fetch.depth }, uplink);
         }
         // Under new numbers, so that a late answer to the old question is not taken for the new.
@@ -142,7 +149,8 @@ impl Misses {
 
 /// How deep a fill would serve every part of the read, if any would.
 fn depth(read: &Read, known: Option<&List>) -> Option<u64> {
-    let mut unanswered = read.parts.iter().filter(|(_, query)| known.is_none_or(|list| query.select(list).is_none()));
+    let mut unanswered =
+        read.parts.iter().filter(|(_, query)| known.is_none_or(|list| query.select(list).is_none()));
     unanswered.try_fold(0, |depth, (_, query)| Some(query.depth(known)?.max(depth)))
 }
 

@@ -15,7 +15,9 @@ impl Read {
 
     /// `states` holds a leader's answer to each part.
     pub fn answer_each(&self, states: &[bytes::Bytes], uplink: &mut Uplink) {
-        let write = |part: usize, query: &Query, reply: &mut Reply| states.get(part).map(|state| reply.selected(query, state)).is_some();
+        let write = |part: usize, query: &Query, reply: &mut Reply| {
+            states.get(part).map(|state| reply.selected(query, state)).is_some()
+        };
         if !self.answer_with(false, uplink, write) {
             self.fail(&too_large(), uplink);
         }
@@ -26,10 +28,17 @@ impl Read {
             uplink.answer(self.client, Content::Catalog(Err(error.clone())));
         }
         uplink.tally.misses += self.parts.len() as u64;
-        self.parts.iter().for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
+        self.parts
+            .iter()
+            .for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
     }
 
-    fn answer_with(&self, hit: bool, uplink: &mut Uplink, write: impl Fn(usize, &Query, &mut Reply) -> bool) -> bool {
+    fn answer_with(
+        &self,
+        hit: bool,
+        uplink: &mut Uplink,
+        write: impl Fn(usize, &Query, &mut Reply) -> bool,
+    ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
         for (part, (hole, query)) in self.parts.iter().enumerate() {
             let mut bytes = Vec::with_capacity(512);

@@ -39,14 +39,20 @@ impl Session {
 
     pub fn deliver(&mut self, answer: Answer, desk: &mut Desk) {
         match answer.content {
-            Content::Read(hole, _) if self.output.bytes() > MAX_BYTES => self.output.fill(hole, error_reply(&not_reading())),
+            Content::Read(hole, _) if self.output.bytes() > MAX_BYTES => {
+                self.output.fill(hole, error_reply(&not_reading()))
+            }
             Content::Read(hole, bytes) => self.output.fill(hole, bytes),
             Content::Write(hole, bytes) => {
                 self.output.fill(hole, bytes);
                 self.defines.remove(&hole);
                 self.own_writes.remove(&hole);
                 let oldest = self.own_writes.first();
-                while self.parked.front().is_some_and(|read| oldest.is_none_or(|&write| read.parts[0].0 < write)) {
+                while self
+                    .parked
+                    .front()
+                    .is_some_and(|read| oldest.is_none_or(|&write| read.parts[0].0 < write))
+                {
                     desk.jobs.extend(self.parked.pop_front().map(|read| Job(Work::Read(read))));
                 }
             }
@@ -94,7 +100,9 @@ impl Session {
             self.arrived_at = desk.now.steady;
             return false;
         }
-        if self.output.holes() > PAUSE_HOLES || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE")) {
+        if self.output.holes() > PAUSE_HOLES
+            || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
+        {
             return false;
         }
         self.output.begin();
@@ -115,15 +123,24 @@ impl Session {
         } else if request.session.is_none() {
             self.own_writes.insert(hole);
         }
-        desk.jobs.push(Job(Work::Write(Write { client: self.client, hole, request, deadline: self.arrived_at + WRITE_TIME })));
+        desk.jobs.push(Job(Work::Write(Write {
+            client: self.client,
+            hole,
+            request,
+            deadline: self.arrived_at + WRITE_TIME,
+        })));
     }
 
     /// The type may have been defined in another region a moment ago, so it is an error only after a
     /// fresh read of the catalog.
     fn undefined_type(&mut self, name: &str, view: &View, desk: &mut Desk) -> bool {
         let error = match &self.catalog_check {
-            CatalogCheck::Done(Ok(())) => Code::Err.because(format!("the link type '{name}' is not defined; see LINK.DEFINE")),
-            CatalogCheck::Done(Err(error)) => error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message)),
+            CatalogCheck::Done(Ok(())) => {
+                Code::Err.because(format!("the link type '{name}' is not defined; see LINK.DEFINE"))
+            }
+            CatalogCheck::Done(Err(error)) => {
+                error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message))
+            }
             CatalogCheck::Running { .. } => return false,
             CatalogCheck::None => {
                 self.catalog_check = CatalogCheck::Running { outdated: false };

@@ -50,7 +50,11 @@ fn info(view: &View) -> String {
         format!("node:{}\r\nregion:{}", node.name, node.region),
         format!("# Cluster\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
         format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
-        format!("# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n", view.cache.bytes(), view.cache.entries()),
+        format!(
+            "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
+            view.cache.bytes(),
+            view.cache.entries()
+        ),
     ];
     lines.join("\r\n")
 }
@@ -71,5 +75,9 @@ fn topology(reply: &mut Reply, view: &View) {
 fn locate(reply: &mut Reply, id: Id, view: &View) {
     let (topology, shard) = (&view.topology, view.topology.shard_of(id));
     let lead = view.leads[usize::from(shard)].map(|lead| topology.node(lead.node).name.as_str());
-    reply.array(3).integer(shard.into()).bulk(&topology.regions()[usize::from(topology.home(shard))]).bulk_or_nil(lead);
+    reply
+        .array(3)
+        .integer(shard.into())
+        .bulk(&topology.regions()[usize::from(topology.home(shard))])
+        .bulk_or_nil(lead);
 }

@@ -110,7 +110,8 @@ impl Output {
             let bytes = bytes.expect("it is before the first open one");
             self.release_held(at);
             self.ready.extend_from_slice(&bytes);
-            (self.first_hole, self.filled, self.filled_bytes) = (self.first_hole + 1, self.filled - 1, self.filled_bytes - bytes.len());
+            (self.first_hole, self.filled, self.filled_bytes) =
+                (self.first_hole + 1, self.filled - 1, self.filled_bytes - bytes.len());
         }
         self.release_held(end);
         if (self.released - self.base) * 2 >= self.held.len() {
@@ -135,7 +136,8 @@ mod tests {
         let mut output = Output::default();
         let mut command = |text: &str| {
             output.begin();
-            text.bytes().for_each(|byte| if byte == b'_' { _ = output.hole() } else { output.buffer().push(byte) });
+            text.bytes()
+                .for_each(|byte| if byte == b'_' { _ = output.hole() } else { output.buffer().push(byte) });
         };
         ["a", "_", "[_b_]", "c"].into_iter().for_each(&mut command);
         output.fill(1, b"1".into());

@@ -24,7 +24,8 @@ impl Session {
             deferred.iter_mut().for_each(|read| read.parts.clear());
             deferred.push(self.defer(key, &request.freshness, view, *now));
         }
-        tally.hits += (request.items.len() - deferred.iter().map(|read| read.parts.len()).sum::<usize>()) as u64;
+        tally.hits +=
+            (request.items.len() - deferred.iter().map(|read| read.parts.len()).sum::<usize>()) as u64;
         deferred.retain(|read| !read.parts.is_empty());
         if parked {
             self.parked.extend(deferred);
@@ -36,7 +37,14 @@ impl Session {
     /// Writes each item's answer, or a hole for it. Items of one list must be of one version, so if an
     /// entry answers one of them and then proves too short for another, it stops and returns that key.
     #[inline]
-    fn answer_items(&mut self, request: &ReadRequest, parked: bool, deferred: &mut Deferred, view: &View, now: Now) -> Option<Key> {
+    fn answer_items(
+        &mut self,
+        request: &ReadRequest,
+        parked: bool,
+        deferred: &mut Deferred,
+        view: &View,
+        now: Now,
+    ) -> Option<Key> {
         if request.as_array {
             self.reply().array(request.items.len());
         }
@@ -66,7 +74,15 @@ impl Session {
     fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {
         let shard = view.topology.shard_of(key.id);
         let (need, deadline) = (need(freshness, shard, view, now), self.arrived_at + READ_TIME);
-        Read { client: self.client, protocol: self.protocol, shard, key, parts: SmallVec::new(), need, deadline }
+        Read {
+            client: self.client,
+            protocol: self.protocol,
+            shard,
+            key,
+            parts: SmallVec::new(),
+            need,
+            deadline,
+        }
     }
 }
 
@@ -86,5 +102,6 @@ fn need(freshness: &Freshness, shard: ShardId, view: &View, now: Now) -> Need {
 }
 
 pub(super) fn not_reading() -> Error {
-    Code::Overloaded.because("this connection has too many replies unread; read them, or ask for less at a time")
+    Code::Overloaded
+        .because("this connection has too many replies unread; read them, or ask for less at a time")
 }

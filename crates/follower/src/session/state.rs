@@ -28,7 +28,9 @@ pub struct Desk {
 pub(super) enum CatalogCheck {
     None,
     /// It speaks for the input that had come when it began, unless more has come since.
-    Running { outdated: bool },
+    Running {
+        outdated: bool,
+    },
     Done(Result<(), Error>),
 }
 

@@ -39,7 +39,14 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(shard: ShardId) -> Lane {
-        Lane { shard, queue: VecDeque::new(), route: None, in_flight: BTreeMap::new(), bytes_in_flight: 0, refused: BTreeMap::new() }
+        Lane {
+            shard,
+            queue: VecDeque::new(),
+            route: None,
+            in_flight: BTreeMap::new(),
+            bytes_in_flight: 0,
+            refused: BTreeMap::new(),
+        }
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Pending> {
@@ -57,7 +64,9 @@ impl Lane {
     pub fn send(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         let Some(route) = uplink.source(self.shard).route(now) else {
             if uplink.source(self.shard).outage(now) > LONG_OUTAGE {
-                self.queue.drain(..).for_each(|write| write.fail(&no_leader(self.shard, view, uplink), uplink));
+                self.queue
+                    .drain(..)
+                    .for_each(|write| write.fail(&no_leader(self.shard, view, uplink), uplink));
             }
             return;
         };
@@ -65,14 +74,23 @@ impl Lane {
             return;
         }
         self.route = Some(route);
-        while self.in_flight.len() < MAX_IN_FLIGHT && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT && !uplink.links.is_congested(route.via) {
+        while self.in_flight.len() < MAX_IN_FLIGHT
+            && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT
+            && !uplink.links.is_congested(route.via)
+        {
             let Some(mut write) = self.queue.pop_front() else { break };
             // Half a write could only end in `UNKNOWN`, so it is not begun.
             match write.far.filter(|&far| uplink.source(far).route(now).is_none()) {
-                Some(far) if uplink.source(far).outage(now) > FAR_OUTAGE => write.fail(&no_leader(far, view, uplink), uplink),
+                Some(far) if uplink.source(far).outage(now) > FAR_OUTAGE => {
+                    write.fail(&no_leader(far, view, uplink), uplink)
+                }
                 Some(_) => return self.queue.push_front(write),
                 None => {
-                    let request = uplink.propose(self.shard, Some(route.term), write.command(view.watermark(self.shard)));
+                    let request = uplink.propose(
+                        self.shard,
+                        Some(route.term),
+                        write.command(view.watermark(self.shard)),
+                    );
                     write.sent_at = now.steady;
                     self.bytes_in_flight += write.size();
                     self.in_flight.insert(request, write);
@@ -82,7 +100,12 @@ impl Lane {
     }
 
     /// Returns the write if it is committed.
-    pub fn decided(&mut self, request: u64, outcome: Outcome, uplink: &mut Uplink) -> Option<(Pending, Receipt)> {
+    pub fn decided(
+        &mut self,
+        request: u64,
+        outcome: Outcome,
+        uplink: &mut Uplink,
+    ) -> Option<(Pending, Receipt)> {
         let write = self.in_flight.remove(&request)?;
         self.bytes_in_flight -= write.size();
         if !matches!(outcome, Outcome::Refused(_)) {
@@ -90,8 +113,12 @@ impl Lane {
         }
         match outcome {
             Outcome::Done(receipt) => return Some((write, receipt)),
-            Outcome::Refused(Refusal::NoLeader | Refusal::Overloaded | Refusal::Expired) => _ = self.refused.insert(request, write),
-            Outcome::Conflict(version) => write.fail(&Code::Conflict.because(format!("the object's version is {version}")), uplink),
+            Outcome::Refused(Refusal::NoLeader | Refusal::Overloaded | Refusal::Expired) => {
+                _ = self.refused.insert(request, write)
+            }
+            Outcome::Conflict(version) => {
+                write.fail(&Code::Conflict.because(format!("the object's version is {version}")), uplink)
+            }
             Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), uplink),
             Outcome::Unknown | Outcome::Mirrored { .. } => write.give_up(uplink),
         }
@@ -107,17 +134,27 @@ impl Lane {
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         let route = uplink.source(self.shard).route(now);
         let abandoned = route.is_some() && route != self.route;
-        self.give_up_on(|write| write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > STRANDED), uplink);
+        self.give_up_on(
+            |write| write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > STRANDED),
+            uplink,
+        );
         if self.in_flight.is_empty() {
-            std::mem::take(&mut self.refused).into_values().rev().for_each(|write| self.queue.push_front(write));
+            std::mem::take(&mut self.refused)
+                .into_values()
+                .rev()
+                .for_each(|write| self.queue.push_front(write));
         }
         let too_late = |write: &Pending| write.deadline() <= now.steady + TIME_TO_COMMIT;
-        let (late, refused): (BTreeMap<_, _>, _) = std::mem::take(&mut self.refused).into_iter().partition(|(_, write)| too_late(write));
+        let (late, refused): (BTreeMap<_, _>, _) =
+            std::mem::take(&mut self.refused).into_iter().partition(|(_, write)| too_late(write));
         let (also_late, queue): (VecDeque<_>, _) = self.queue.drain(..).partition(too_late);
         (self.refused, self.queue) = (refused, queue);
         for write in late.into_values().chain(also_late) {
             let error = match route {
-                Some(_) if !abandoned => Code::Overloaded.because(format!("shard {} has more writes than it can take; try again later", self.shard)),
+                Some(_) if !abandoned => Code::Overloaded.because(format!(
+                    "shard {} has more writes than it can take; try again later",
+                    self.shard
+                )),
                 _ => no_leader(self.shard, view, uplink),
             };
             write.fail(&error, uplink);
@@ -125,16 +162,21 @@ impl Lane {
     }
 
     fn give_up_on(&mut self, lost: impl Fn(&Pending) -> bool, uplink: &mut Uplink) {
-        let lost: Vec<_> = self.in_flight.iter().filter(|(_, write)| lost(write)).map(|(&request, _)| request).collect();
+        let lost: Vec<_> =
+            self.in_flight.iter().filter(|(_, write)| lost(write)).map(|(&request, _)| request).collect();
         lost.into_iter().for_each(|request| _ = self.decided(request, Outcome::Unknown, uplink));
     }
 
     /// A route keeps its order, so a write's refusal always comes before the outcome of a later one.
     fn fail_overtaken(&mut self, request: u64, later: &Pending, uplink: &mut Uplink) {
         let subject = later.subject();
-        let earlier = self.refused.range(..request).filter(|(_, write)| subject.is_some() && write.subject() == subject);
+        let earlier = self
+            .refused
+            .range(..request)
+            .filter(|(_, write)| subject.is_some() && write.subject() == subject);
         for request in earlier.map(|(&request, _)| request).collect::<Vec<_>>() {
-            let error = Code::Unavailable.because("the write was refused, and a later write to the same item has gone ahead");
+            let error = Code::Unavailable
+                .because("the write was refused, and a later write to the same item has gone ahead");
             self.refused.remove(&request).expect("it was just listed").fail(&error, uplink);
         }
     }
@@ -145,5 +187,6 @@ fn no_leader(shard: ShardId, view: &View, uplink: &Uplink) -> Error {
         Some(node) => format!("{} cannot write to its disk", view.topology.node(node).name),
         None => "no leader can be reached".into(),
     };
-    Code::Unavailable.because(format!("shard {shard} takes no writes now: {why}; nothing was written, so try again"))
+    Code::Unavailable
+        .because(format!("shard {shard} takes no writes now: {why}; nothing was written, so try again"))
 }

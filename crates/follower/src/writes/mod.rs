@@ -45,7 +45,10 @@ impl Writes {
         let (shard, far) = shards.unwrap_or_else(|| (self.place(&write, view), None));
         let write = Pending::new(write, shard, far);
         if self.load.0 >= MAX_WRITES || self.load.1 >= MAX_BYTES {
-            return write.fail(&Code::Overloaded.because("this follower has too many writes waiting; try again later"), uplink);
+            return write.fail(
+                &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
+                uplink,
+            );
         }
         self.load = (self.load.0 + 1, self.load.1 + write.size());
         self.lanes[usize::from(shard)].push(write);
@@ -65,7 +68,8 @@ impl Writes {
         self.load = (self.committed.len(), 0);
         for (shard, lane) in (0..).zip(&mut self.lanes).filter(|(_, lane)| !lane.is_empty()) {
             lane.tick(view, uplink, now);
-            self.load = lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));
+            self.load =
+                lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));
             self.due.insert(shard);
         }
         for (write, _) in self.committed.extract_if(.., |(write, _)| write.deadline() <= now.steady) {
@@ -93,6 +97,9 @@ impl Writes {
             None => view.topology.region_of(view.me),
         };
         self.added = self.added.wrapping_add(1);
-        view.topology.shard_in(home, write.request.once.map_or(self.added, |digest| u128::from_le_bytes(digest) as u64))
+        view.topology.shard_in(
+            home,
+            write.request.once.map_or(self.added, |digest| u128::from_le_bytes(digest) as u64),
+        )
     }
 }

@@ -39,7 +39,9 @@ impl Pending {
     pub fn subject(&self) -> Option<Subject> {
         match self.write.request.operation {
             Operation::Object { id, .. } => Some(Subject(self.write.client, id, None)),
-            Operation::Link { id1, id2, .. } => Some(Subject(self.write.client, id1.min(id2), Some(id1.max(id2)))),
+            Operation::Link { id1, id2, .. } => {
+                Some(Subject(self.write.client, id1.min(id2), Some(id1.max(id2))))
+            }
             Operation::Add { .. } | Operation::Define { .. } => None,
         }
     }
@@ -52,7 +54,8 @@ impl Pending {
     /// The watermarks that cover the write.
     pub fn marks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
         let far = self.far;
-        std::iter::once((self.shard, receipt.watermark)).chain(receipt.mirror.filter(|mirror| Some(mirror.0) == far))
+        std::iter::once((self.shard, receipt.watermark))
+            .chain(receipt.mirror.filter(|mirror| Some(mirror.0) == far))
     }
 
     pub fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
@@ -73,6 +76,10 @@ impl Pending {
     }
 
     pub fn give_up(self, uplink: &mut Uplink) {
-        self.fail(&Code::Unknown.because("the write may or may not take effect; send it again with the same ONCE key"), uplink);
+        self.fail(
+            &Code::Unknown
+                .because("the write may or may not take effect; send it again with the same ONCE key"),
+            uplink,
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! The cluster file, and the checks that it must pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -150,14 +150,21 @@ impl ClusterSpec {
     fn validate_nodes(&self) -> Result<(), InvalidCluster> {
         require!(self.nodes.len() <= MAX_NODES, "a cluster has at most {MAX_NODES} nodes");
         distinct_names("node", self.nodes.iter().map(|node| &node.name))?;
-        let mut listening = BTreeSet::new();
+        let mut listening = BTreeMap::<&String, &NodeSpec>::new();
         for node in &self.nodes {
             let NodeSpec { name, region, .. } = node;
             require!(self.regions.contains(region), "node {name} is in '{region}', which is not a region");
             node.validate_addresses()?;
             let peer = node.peer_listen.is_none().then_some(&node.peer).into_iter().flatten();
             for address in peer.chain(&node.client).chain([&node.http]) {
-                require!(listening.insert(address), "the address {address} is used twice");
+                // A leader and a follower in one process share their HTTP address.
+                let shared = |other: &NodeSpec| {
+                    other.role != node.role && other.http == node.http && node.http == *address
+                };
+                require!(
+                    listening.insert(address, node).is_none_or(shared),
+                    "the address {address} is used twice"
+                );
             }
         }
         Ok(())

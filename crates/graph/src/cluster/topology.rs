@@ -139,7 +139,8 @@ impl Topology {
             Operation::Link { id1, id2, .. } => {
                 // Chosen from the unordered pair, so that writes from both ends meet in one log.
                 let (low, high) = (id1.min(id2), id1.max(id2));
-                let (near, far) = if scramble(low ^ scramble(high)) & 1 == 0 { (low, high) } else { (high, low) };
+                let (near, far) =
+                    if scramble(low ^ scramble(high)) & 1 == 0 { (low, high) } else { (high, low) };
                 let (near, far) = (self.shard_of(near), self.shard_of(far));
                 (near, (far != near).then_some(far))
             }
@@ -166,7 +167,8 @@ mod tests {
             let spec = ClusterSpec { copies, ..ClusterSpec::uniform(regions, 3, 1, Survive::Region) };
             let topology = Topology::new(spec).unwrap();
             for (shard, region) in topology.shards().flat_map(|s| (0..regions as u8).map(move |r| (s, r))) {
-                let (group, inside) = (topology.group(shard), |node: &NodeId| topology.region_of(*node) == region);
+                let (group, inside) =
+                    (topology.group(shard), |node: &NodeId| topology.region_of(*node) == region);
                 assert!(group.voters.iter().copied().filter(inside).count() * 2 < group.voters.len());
                 assert_eq!(group.replicas().filter(inside).count(), copies);
                 assert_eq!(topology.region_of(group.voters[0]), topology.home(shard));
@@ -178,7 +180,8 @@ mod tests {
     fn surviving_a_node_keeps_three_voters_at_home() {
         let topology = Topology::new(ClusterSpec::uniform(2, 3, 1, Survive::Node)).unwrap();
         for shard in topology.shards() {
-            let homes: Vec<_> = topology.group(shard).voters.iter().map(|&node| topology.region_of(node)).collect();
+            let homes: Vec<_> =
+                topology.group(shard).voters.iter().map(|&node| topology.region_of(node)).collect();
             assert_eq!(homes, [topology.home(shard); 3]);
         }
     }

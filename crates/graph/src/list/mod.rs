@@ -139,9 +139,10 @@ mod tests {
         let links = links.iter().copied();
         match *query {
             Query::Range { offset, limit } => links.skip(offset as usize).take(limit as usize).collect(),
-            Query::After { position, low, limit } => {
-                links.filter(|l| l.position > position && l.position.time >= low).take(limit as usize).collect()
-            }
+            Query::After { position, low, limit } => links
+                .filter(|l| l.position > position && l.position.time >= low)
+                .take(limit as usize)
+                .collect(),
             Query::Pick(ref ids) => links.filter(|link| ids.contains(&link.position.id2)).collect(),
             Query::Object | Query::Count => vec![],
         }

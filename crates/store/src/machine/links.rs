@@ -22,7 +22,13 @@ fn both_ways((id1, kind, id2): Edge, value: Option<(u64, Bytes)>) -> Assignments
 }
 
 impl Writer<'_> {
-    pub fn edit_link(&mut self, edge: Edge, edit: LinkEdit, far: Option<ShardId>, once: Option<Digest>) -> Result<Verdict> {
+    pub fn edit_link(
+        &mut self,
+        edge: Edge,
+        edit: LinkEdit,
+        far: Option<ShardId>,
+        once: Option<Digest>,
+    ) -> Result<Verdict> {
         let named = Key::list(edge.0, edge.1.id);
         let adding = matches!(edit, LinkEdit::Add { .. });
         let (near, distant): (Assignments, Assignments) =
@@ -45,7 +51,13 @@ impl Writer<'_> {
 
     /// Answers a write that was made before. The first attempt's duty may not be done yet, so this
     /// one queues an empty duty behind it.
-    pub fn replay(&mut self, receipt: Receipt, operation: &Operation, far: Option<ShardId>, digest: Digest) -> Verdict {
+    pub fn replay(
+        &mut self,
+        receipt: Receipt,
+        operation: &Operation,
+        far: Option<ShardId>,
+        digest: Digest,
+    ) -> Verdict {
         let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
         let report = (!self.is_local(*id1)).then_some(Report::Replay(digest));
         self.issue(far, Duty { assignments: SmallVec::new(), report }, receipt)

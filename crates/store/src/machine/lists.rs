@@ -32,7 +32,11 @@ impl Writer<'_> {
     }
 
     /// Returns whether the link was there before. Removing one that was not changes nothing.
-    pub fn assign(&mut self, Assignment { list: key, id2, value }: Assignment, version: Version) -> Result<bool> {
+    pub fn assign(
+        &mut self,
+        Assignment { list: key, id2, value }: Assignment,
+        version: Version,
+    ) -> Result<bool> {
         let head = self.head(key)?;
         let old = List::decode(&head);
         let removed = self.position(key, &old, id2)?;
@@ -44,7 +48,11 @@ impl Writer<'_> {
         let state = old.patched(version, removed, link, HEAD);
         self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link);
         self.draft.put(Space::Graph, self.area.item(key), state);
-        self.changes.push(Change { key, version, effect: Effect::List { follows: old.version, removed, added } });
+        self.changes.push(Change {
+            key,
+            version,
+            effect: Effect::List { follows: old.version, removed, added },
+        });
         Ok(removed.is_some())
     }
 
@@ -54,12 +62,21 @@ impl Writer<'_> {
 
     fn position(&self, key: Key, list: &List, id2: Id) -> Result<Option<Position>> {
         match list.links.map(|link| link.position).find(|position| position.id2 == id2) {
-            None if !list.is_whole() => Ok(self.draft.load(self.area.time(key, id2))?.map(|time| Position { time, id2 })),
+            None if !list.is_whole() => {
+                Ok(self.draft.load(self.area.time(key, id2))?.map(|time| Position { time, id2 }))
+            }
             found => Ok(found),
         }
     }
 
-    fn update_rows(&mut self, key: Key, old: &List, fits: bool, removed: Option<Position>, added: Option<Link>) {
+    fn update_rows(
+        &mut self,
+        key: Key,
+        old: &List,
+        fits: bool,
+        removed: Option<Position>,
+        added: Option<Link>,
+    ) {
         match (old.is_whole(), fits) {
             (true, true) => return,
             (true, false) => old.links.for_each(|link| self.put_row(key, link)),

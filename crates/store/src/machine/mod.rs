@@ -17,8 +17,8 @@ use liana_graph::command::{Command, Operation, Outcome, Receipt, Refusal, Write}
 use liana_graph::{Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
-use self::writer::{Progress, Writer};
 pub use self::writer::{Account, Verdict, Waiting};
+use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
 
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
@@ -97,7 +97,8 @@ impl Writer<'_> {
     fn advance_clocks(&mut self, entry: &Entry) {
         let Watermark { version, age, .. } = self.progress.watermark;
         let version = entry.wall_us.max(version.saturating_add(1));
-        self.progress.watermark = Watermark { version, wall_us: entry.wall_us, age: age.saturating_add(entry.passed) };
+        self.progress.watermark =
+            Watermark { version, wall_us: entry.wall_us, age: age.saturating_add(entry.passed) };
         self.forget_old_keys(age);
     }
 
@@ -130,7 +131,8 @@ impl Writer<'_> {
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };
-        if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict {
+        if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict
+        {
             let Receipt { result, version, .. } = *receipt;
             self.remember(once, result, version);
         }

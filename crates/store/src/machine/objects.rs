@@ -34,12 +34,16 @@ impl Writer<'_> {
             return Ok(Outcome::Conflict(present));
         }
         let (result, version) = match (edit, old) {
-            (ObjectEdit::Put { kind, data }, _) => (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data)))),
+            (ObjectEdit::Put { kind, data }, _) => {
+                (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
+            }
             (_, None) => (false, 0),
             (ObjectEdit::Delete, Some(_)) => (true, self.set_object(key, None)),
             (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, Some((old.kind, &data)))),
             (ObjectEdit::Merge(patch), Some(old)) => match json::merge(old.data, &patch) {
-                Ok(data) if data.len() <= MAX_DATA => (true, self.set_object(key, Some((old.kind, data.as_bytes())))),
+                Ok(data) if data.len() <= MAX_DATA => {
+                    (true, self.set_object(key, Some((old.kind, data.as_bytes()))))
+                }
                 Ok(_) => return Ok(Outcome::Invalid("the merged data would be over 1 MiB".into())),
                 Err(error) => return Ok(Outcome::Invalid(error.to_string())),
             },
@@ -60,7 +64,8 @@ impl Writer<'_> {
     /// `value` is a type and data, or `None` to delete.
     fn set_object(&mut self, key: Key, value: Option<(&[u8], &[u8])>) -> Version {
         let version = self.next_version();
-        let state = value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
+        let state =
+            value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
         match value {
             Some(_) => self.draft.put(Space::Graph, self.area.item(key), state.clone()),
             None => self.draft.delete(Space::Graph, self.area.item(key)),

@@ -25,7 +25,13 @@ pub struct Ballot {
 
 impl Ballot {
     /// Takes a grant from one of the other `voters - 1`, and returns those that Raft may now count.
-    pub fn cast(&mut self, from: NodeId, grant: RaftMessage, voters: usize, in_doubt: bool) -> Vec<(NodeId, RaftMessage)> {
+    pub fn cast(
+        &mut self,
+        from: NodeId,
+        grant: RaftMessage,
+        voters: usize,
+        in_doubt: bool,
+    ) -> Vec<(NodeId, RaftMessage)> {
         if self.round.replace((grant.kind, grant.term)) != self.round {
             self.grants.clear();
         }
@@ -81,7 +87,9 @@ impl Doubted {
     /// How far Raft may take each peer in doubt to have acknowledged: no further than what is committed
     /// already, or what every voter has. `voters` gives the index that Raft holds for each.
     pub fn credits(&self, committed: u64, voters: impl Iterator<Item = (NodeId, u64)>) -> Vec<(NodeId, u64)> {
-        let has = |(voter, matched): (NodeId, u64)| self.peers.get(&voter).map_or(matched, |c| c.acknowledged.max(matched));
+        let has = |(voter, matched): (NodeId, u64)| {
+            self.peers.get(&voter).map_or(matched, |c| c.acknowledged.max(matched))
+        };
         let ceiling = committed.max(voters.map(has).min().unwrap_or(0));
         self.peers.iter().map(|(&peer, claim)| (peer, claim.acknowledged.min(ceiling))).collect()
     }

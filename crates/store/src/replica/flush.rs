@@ -61,14 +61,20 @@ impl Replica {
 
     /// Gives the bundle back if this replica no longer leads in that term, or is handing over.
     fn log_entry(&mut self, term: u64, mut bundle: Bundle, now: Now) -> std::result::Result<(), Bundle> {
-        let Some(office) = self.office.as_mut().filter(|office| office.term == term) else { return Err(bundle) };
+        let Some(office) = self.office.as_mut().filter(|office| office.term == term) else {
+            return Err(bundle);
+        };
         let entry = Entry {
             wall_us: now.wall_us,
             passed: office.last_entry_at.map_or(0, |at| now.since(at)),
             vouches: office.doubted.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
-        if self.raft.propose(Vec::new(), postcard::to_stdvec(&entry).expect("an entry always encodes")).is_err() {
+        if self
+            .raft
+            .propose(Vec::new(), postcard::to_stdvec(&entry).expect("an entry always encodes"))
+            .is_err()
+        {
             return Err(bundle);
         }
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
@@ -138,20 +144,33 @@ impl Replica {
         for eraftpb::Entry { index, term, data, .. } in entries {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
             self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
-            let verdicts = self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
+            let verdicts =
+                self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
             let (ours, lost) = self.proposals.decide((index, term));
-            decided.extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
-            decided.extend(ours.into_iter().zip(verdicts).filter_map(|(ticket, verdict)| Some((ticket?, verdict))));
+            decided
+                .extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
+            decided.extend(
+                ours.into_iter().zip(verdicts).filter_map(|(ticket, verdict)| Some((ticket?, verdict))),
+            );
         }
         self.raft.mut_store().set_applied(self.machine.applied());
         if self.watermark().version != follows {
             context.events.push(Event::Advanced { shard, follows, changes });
         }
-        context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided { shard, ticket, verdict }));
+        context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {
+            shard,
+            ticket,
+            verdict,
+        }));
         Ok(())
     }
 
-    pub(super) fn conclude(&self, tickets: impl IntoIterator<Item = Ticket>, outcome: &Outcome, context: &mut Context) {
+    pub(super) fn conclude(
+        &self,
+        tickets: impl IntoIterator<Item = Ticket>,
+        outcome: &Outcome,
+        context: &mut Context,
+    ) {
         let decided = |ticket| Event::Decided { shard: self.shard, ticket, verdict: outcome.clone().into() };
         context.events.extend(tickets.into_iter().map(decided));
     }

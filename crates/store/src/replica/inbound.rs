@@ -16,7 +16,12 @@ const MAX_COUNTER: u64 = 1 << 62;
 
 impl Replica {
     /// Takes a command for the next entry, if this replica leads, and in `term` if that is given.
-    pub(crate) fn propose(&mut self, term: Option<u64>, ticket: Option<Ticket>, command: Command) -> std::result::Result<(), Refusal> {
+    pub(crate) fn propose(
+        &mut self,
+        term: Option<u64>,
+        ticket: Option<Ticket>,
+        command: Command,
+    ) -> std::result::Result<(), Refusal> {
         let office = self.office.as_ref().filter(|office| term.is_none_or(|term| term == office.term));
         let office = office.ok_or(Refusal::NoLeader)?;
         // Only new writes are turned away. The rest finish work that has already begun.
@@ -30,17 +35,30 @@ impl Replica {
         Ok(())
     }
 
-    pub(crate) fn receive(&mut self, from: NodeId, message: GroupMessage, context: &mut Context) -> Result<()> {
+    pub(crate) fn receive(
+        &mut self,
+        from: NodeId,
+        message: GroupMessage,
+        context: &mut Context,
+    ) -> Result<()> {
         if !self.group().replicas().any(|replica| replica == from) {
             return Ok(());
         }
         match message {
-            GroupMessage::Raft(message) if self.is_plausible(from, &message) => self.filter(from, message, context.now),
-            GroupMessage::Raft(message) => tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message"),
+            GroupMessage::Raft(message) if self.is_plausible(from, &message) => {
+                self.filter(from, message, context.now)
+            }
+            GroupMessage::Raft(message) => {
+                tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message")
+            }
             GroupMessage::Claim => self.consider_claim(from, context.now),
-            GroupMessage::Snapshot(chunk) if chunk.term < MAX_COUNTER => self.receive_chunk(from, chunk, context)?,
+            GroupMessage::Snapshot(chunk) if chunk.term < MAX_COUNTER => {
+                self.receive_chunk(from, chunk, context)?
+            }
             GroupMessage::Snapshot(_) => {}
-            GroupMessage::Received { transfer, chunks } => self.chunks_received(from, transfer, chunks, context.now),
+            GroupMessage::Received { transfer, chunks } => {
+                self.chunks_received(from, transfer, chunks, context.now)
+            }
         }
         Ok(())
     }
@@ -55,7 +73,10 @@ impl Replica {
         }
         let next = raft.raft_log.last_index() + 1;
         if let (Some(office), Some(progress)) = (&mut self.office, raft.mut_prs().get_mut(raft_id(peer))) {
-            *progress = Progress { recent_active: progress.recent_active, ..Progress::new(next, MAX_APPENDS_IN_FLIGHT) };
+            *progress = Progress {
+                recent_active: progress.recent_active,
+                ..Progress::new(next, MAX_APPENDS_IN_FLIGHT)
+            };
             office.doubted.forget(peer);
             office.transfers.remove(&peer);
         }
@@ -64,10 +85,12 @@ impl Replica {
     /// Raft panics on some messages that no correct peer sends.
     fn is_plausible(&self, from: NodeId, message: &RaftMessage) -> bool {
         let (raft, is_voter) = (&self.raft.raft, self.group().rank(from).is_some());
-        let counters = [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
+        let counters =
+            [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
         let (stale, last) = (message.term < raft.term, raft.raft_log.last_index());
         let terms = || message.entries.iter().map(|entry| entry.0);
-        let in_order = || [message.log_term.max(1)].into_iter().chain(terms()).chain([message.term]).is_sorted();
+        let in_order =
+            || [message.log_term.max(1)].into_iter().chain(terms()).chain([message.term]).is_sorted();
         message.term > 0
             && counters.iter().all(|&counter| counter < MAX_COUNTER)
             && match message.kind {

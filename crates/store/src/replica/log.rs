@@ -43,7 +43,12 @@ impl Log {
         Ok(Area { shard, second: read_header(engine, shard)?.second_area })
     }
 
-    pub fn open(engine: Arc<dyn Engine>, shard: ShardId, members: ConfState, applied: (u64, u64)) -> Result<Log> {
+    pub fn open(
+        engine: Arc<dyn Engine>,
+        shard: ShardId,
+        members: ConfState,
+        applied: (u64, u64),
+    ) -> Result<Log> {
         let header = read_header(&*engine, shard)?;
         let (outline, unapplied, failure) = Default::default();
         let mut log = Log { shard, engine, members, header, outline, bytes: 0, applied, unapplied, failure };
@@ -109,7 +114,8 @@ impl Log {
     /// Starts again from a snapshot, whose state is in `area`.
     pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
         (self.header.base, self.header.second_area) = (applied, area.second);
-        (self.outline, self.unapplied, self.bytes, self.applied) = (VecDeque::new(), VecDeque::new(), 0, applied);
+        (self.outline, self.unapplied, self.bytes, self.applied) =
+            (VecDeque::new(), VecDeque::new(), 0, applied);
         self.clear(0..u64::MAX, draft);
     }
 
@@ -131,7 +137,10 @@ impl Log {
 
     fn clear(&self, indexes: std::ops::Range<u64>, draft: &mut Draft) {
         if !indexes.is_empty() {
-            draft.clear(Space::Log, keys::log_entry(self.shard, indexes.start)..keys::log_entry(self.shard, indexes.end));
+            draft.clear(
+                Space::Log,
+                keys::log_entry(self.shard, indexes.start)..keys::log_entry(self.shard, indexes.end),
+            );
             self.save_header(draft);
         }
     }
@@ -145,12 +154,22 @@ fn read_header(engine: &dyn Engine, shard: ShardId) -> Result<Header> {
     engine.get(Space::Log, &keys::log_header(shard))?.map_or(Ok(Header::default()), |bytes| decode(&bytes))
 }
 
-fn read_entries(engine: &dyn Engine, shard: ShardId, low: u64, high: u64, mut visit: impl FnMut(Entry) -> bool) -> Result<()> {
-    engine.scan(Space::Log, &keys::log_entry(shard, low)[..]..&keys::log_entry(shard, high)[..], &mut |key, value| {
-        let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
-        let (index, term) = (keys::index_of_entry(key), u64::from_le_bytes(*term));
-        visit(Entry { index, term, data: Bytes::copy_from_slice(data), ..Entry::default() })
-    })
+fn read_entries(
+    engine: &dyn Engine,
+    shard: ShardId,
+    low: u64,
+    high: u64,
+    mut visit: impl FnMut(Entry) -> bool,
+) -> Result<()> {
+    engine.scan(
+        Space::Log,
+        &keys::log_entry(shard, low)[..]..&keys::log_entry(shard, high)[..],
+        &mut |key, value| {
+            let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
+            let (index, term) = (keys::index_of_entry(key), u64::from_le_bytes(*term));
+            visit(Entry { index, term, data: Bytes::copy_from_slice(data), ..Entry::default() })
+        },
+    )
 }
 
 impl Storage for Log {
@@ -160,7 +179,13 @@ impl Storage for Log {
         Ok(RaftState::new(state, self.members.clone()))
     }
 
-    fn entries(&self, low: u64, high: u64, max_size: impl Into<Option<u64>>, _: GetEntriesContext) -> raft::Result<Vec<Entry>> {
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
         if low <= self.header.base.0 {
             return Err(StorageError::Compacted.into());
         }
@@ -186,7 +211,9 @@ impl Storage for Log {
         match index.checked_sub(self.header.base.0) {
             None => Err(StorageError::Compacted.into()),
             Some(0) => Ok(self.header.base.1),
-            Some(n) => self.outline.get(n as usize - 1).map(|entry| entry.0).ok_or(StorageError::Unavailable.into()),
+            Some(n) => {
+                self.outline.get(n as usize - 1).map(|entry| entry.0).ok_or(StorageError::Unavailable.into())
+            }
         }
     }
 

@@ -39,7 +39,8 @@ impl Replica {
         let (mut chunks, mut total) = (Vec::new(), 0);
         for (&to, transfer) in &mut office.transfers {
             if transfer.can_send() && !context.links.is_congested(to) {
-                let (chunk, size) = transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
+                let (chunk, size) =
+                    transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
                 chunks.push((to, chunk));
                 total += size;
                 office.keep_log_until = context.now.steady + CATCH_UP;
@@ -56,14 +57,17 @@ impl Replica {
         let Some(transfer) = transfer.filter(|transfer| transfer.id == id) else { return };
         match chunks {
             None => self.end_transfer(from, SnapshotStatus::Failure),
-            Some(chunks) if transfer.acknowledge(chunks, now) => self.end_transfer(from, SnapshotStatus::Finish),
+            Some(chunks) if transfer.acknowledge(chunks, now) => {
+                self.end_transfer(from, SnapshotStatus::Finish)
+            }
             Some(_) => {}
         }
     }
 
     pub(super) fn expire_transfers(&mut self, now: Now) {
         let transfers = self.office.iter().flat_map(|office| &office.transfers);
-        let stalled: Vec<_> = transfers.filter(|(_, transfer)| transfer.has_stalled(now)).map(|(&to, _)| to).collect();
+        let stalled: Vec<_> =
+            transfers.filter(|(_, transfer)| transfer.has_stalled(now)).map(|(&to, _)| to).collect();
         stalled.into_iter().for_each(|to| self.end_transfer(to, SnapshotStatus::Failure));
     }
 
@@ -77,7 +81,11 @@ impl Replica {
         let expected = number == 0 || self.incoming == Some(Incoming { from, id: transfer, next: number });
         // While Raft holds a snapshot, the spare area is about to become the live one.
         let welcome = expected && term >= self.raft.raft.term.max(1) && self.raft.snap().is_none();
-        self.send(from, GroupMessage::Received { transfer, chunks: welcome.then(|| number + 1) }, context.links);
+        self.send(
+            from,
+            GroupMessage::Received { transfer, chunks: welcome.then(|| number + 1) },
+            context.links,
+        );
         if !welcome {
             return Ok(());
         }
@@ -85,12 +93,18 @@ impl Replica {
         let (spare, engine) = (self.machine.area().other(), context.draft.engine());
         engine.write(&Batch {
             cleared: (number == 0).then(|| (Space::Graph, spare.all())).into_iter().collect(),
-            values: rows.into_iter().map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value))).collect(),
+            values: rows
+                .into_iter()
+                .map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value)))
+                .collect(),
         })?;
         if last {
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
-            message.set_snapshot(snapshot_at(Machine::open(&**engine, spare)?.applied(), self.raft.store().members()));
+            message.set_snapshot(snapshot_at(
+                Machine::open(&**engine, spare)?.applied(),
+                self.raft.store().members(),
+            ));
             self.step(message);
         }
         Ok(())

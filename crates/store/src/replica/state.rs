@@ -86,7 +86,8 @@ impl Replica {
     pub(crate) fn open(shard: ShardId, host: Arc<Host>, engine: &Arc<dyn Engine>) -> Result<Replica> {
         let machine = Machine::open(&**engine, Log::area(&**engine, shard)?)?;
         let Group { voters, learners } = host.topology.group(shard);
-        let members = ConfState::from((voters.iter().copied().map(raft_id), learners.iter().copied().map(raft_id)));
+        let members =
+            ConfState::from((voters.iter().copied().map(raft_id), learners.iter().copied().map(raft_id)));
         let log = Log::open(engine.clone(), shard, members, machine.applied())?;
         let config = Config {
             applied: machine.applied().0,

@@ -54,7 +54,8 @@ impl Replica {
         let flowing = raft.raft_log.last_index() - raft.raft_log.committed < MAX_UNCOMMITTED_FOR_TICK;
         office.tick_due |= flowing && office.last_entry_at.is_none_or(|at| now.since(at) >= IDLE);
         // Entries serve as heartbeats for the peers that are being sent them.
-        let stuck = |progress: &raft::Progress| progress.state != ProgressState::Replicate || progress.ins.full();
+        let stuck =
+            |progress: &raft::Progress| progress.state != ProgressState::Replicate || progress.ins.full();
         if !flowing || office.handover.is_some() || raft.prs().iter().any(|(_, progress)| stuck(progress)) {
             self.raft.ping();
         }
@@ -106,8 +107,13 @@ impl Replica {
     }
 
     fn truncate(&mut self, context: &mut Context) {
-        let catching_up = self.office.as_ref().is_some_and(|office| context.now.steady < office.keep_log_until);
+        let catching_up =
+            self.office.as_ref().is_some_and(|office| context.now.steady < office.keep_log_until);
         let (factor, settings) = (if catching_up { CATCH_UP_FACTOR } else { 1 }, &self.host.settings);
-        self.raft.mut_store().truncate(settings.log_entries * factor, settings.log_bytes * factor, context.draft);
+        self.raft.mut_store().truncate(
+            settings.log_entries * factor,
+            settings.log_bytes * factor,
+            context.draft,
+        );
     }
 }

@@ -41,7 +41,14 @@ impl Outgoing {
     }
 
     /// Returns the chunk, and its size.
-    pub fn next_chunk(&mut self, engine: &dyn Engine, area: Area, term: u64, bytes: usize, now: Now) -> Result<(Chunk, usize)> {
+    pub fn next_chunk(
+        &mut self,
+        engine: &dyn Engine,
+        area: Area,
+        term: u64,
+        bytes: usize,
+        now: Now,
+    ) -> Result<(Chunk, usize)> {
         let (view, area) = self.view.get_or_insert_with(|| (engine.snapshot(), area));
         let start = area.key(&self.cursor.take().unwrap_or_default());
         let (mut rows, mut size) = (Vec::new(), 0);
@@ -58,7 +65,10 @@ impl Outgoing {
             self.last_heard = now.steady;
         }
         self.sent += 1;
-        Ok((Chunk { transfer: self.id, term, number: self.sent - 1, rows, last: self.cursor.is_none() }, size))
+        Ok((
+            Chunk { transfer: self.id, term, number: self.sent - 1, rows, last: self.cursor.is_none() },
+            size,
+        ))
     }
 
     /// Returns whether the transfer is complete.

@@ -98,7 +98,9 @@ impl<'w> Arguments<'_, 'w> {
 
 /// Sets an option, which may be given only once.
 pub fn set_once<T>(option: &mut Option<T>, value: T, word: &[u8]) -> Parsed<()> {
-    option.replace(value).map_or(Ok(()), |_| Err(invalid(format!("the option {} is given twice", quoted(word)))))
+    option
+        .replace(value)
+        .map_or(Ok(()), |_| Err(invalid(format!("the option {} is given twice", quoted(word)))))
 }
 
 #[cold]

@@ -108,7 +108,9 @@ mod tests {
         let input = [b"*2\r\n$4\r\nECHO\r\n$100\r\n", &[b'\n'; 100][..], b"\r\n"].concat();
         let mut frame = Frame::new();
         for cut in 0..input.len() {
-            let Err(Framing::Incomplete(needed)) = Framing::split(&input[..cut], &mut frame) else { panic!() };
+            let Err(Framing::Incomplete(needed)) = Framing::split(&input[..cut], &mut frame) else {
+                panic!()
+            };
             assert!(cut < needed && needed <= input.len());
         }
         assert_eq!(Framing::split(&input, &mut frame), Ok(input.len()));

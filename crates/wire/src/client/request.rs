@@ -26,7 +26,9 @@ pub enum Control<'w> {
     Hello(Option<Protocol>),
     /// Something that stock clients send, and that needs no more than `OK`.
     Courtesy,
-    Command { docs: bool },
+    Command {
+        docs: bool,
+    },
     Info,
     Quit,
     LinkTypes,
@@ -92,7 +94,9 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         None => None,
         Some(b"2") => Some(Protocol::Resp2),
         Some(b"3") => Some(Protocol::Resp3),
-        Some(_) => return Err(ParseError::Invalid(Code::NoProto.because("the protocol version must be 2 or 3"))),
+        Some(_) => {
+            return Err(ParseError::Invalid(Code::NoProto.because("the protocol version must be 2 or 3")));
+        }
     };
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {

@@ -28,7 +28,9 @@ pub enum Place {
 /// Returns `None` if the command is not a write.
 pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<WriteRequest>> {
     let operation = match name {
-        b"OBJ.ADD" => Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? },
+        b"OBJ.ADD" => {
+            Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
+        }
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
@@ -44,7 +46,9 @@ fn object_data(arguments: &mut Arguments) -> Parsed<Bytes> {
 fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let id = arguments.number("the id")?;
     let edit = match name {
-        b"OBJ.PUT" => ObjectEdit::Put { kind: arguments.name("the type")?.into(), data: object_data(arguments)? },
+        b"OBJ.PUT" => {
+            ObjectEdit::Put { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
+        }
         b"OBJ.UPDATE" => ObjectEdit::Update(object_data(arguments)?),
         b"OBJ.MERGE" => match arguments.data("the patch", 2 * object::MAX_DATA)? {
             patch if json::is_json(&patch) => ObjectEdit::Merge(patch),
@@ -109,7 +113,9 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
 fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let (word, topology) = (arguments.word("the region")?, arguments.topology);
     let regions = || topology.regions().join(", ");
-    topology.find_region(word).ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))
+    topology
+        .find_region(word)
+        .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))
 }
 
 /// Hashes the parsed command, so that neither case nor the order of options makes a retry differ.

@@ -15,24 +15,54 @@ pub enum Message {
     Ping,
 
     /// A follower that is looking for a source asks how a replica stands.
-    Probe { shard: ShardId },
-    Offer { shard: ShardId, watermark: Version, health: Health },
+    Probe {
+        shard: ShardId,
+    },
+    Offer {
+        shard: ShardId,
+        watermark: Version,
+        health: Health,
+    },
 
     /// Asks for the shard's stream, continuing after the version `from` if it can.
-    Subscribe { shard: ShardId, stream: u64, from: Version },
-    Unsubscribe { shard: ShardId },
+    Subscribe {
+        shard: ShardId,
+        stream: u64,
+        from: Version,
+    },
+    Unsubscribe {
+        shard: ShardId,
+    },
     /// Asks for a fill that holds at least `depth` links.
-    Fetch { key: Key, depth: u64 },
+    Fetch {
+        key: Key,
+        depth: u64,
+    },
     /// Asks about links that lie too deep to cache.
-    Ask { request: u64, key: Key, queries: Vec<Query> },
-    Stream { shard: ShardId, event: StreamEvent },
+    Ask {
+        request: u64,
+        key: Key,
+        queries: Vec<Query>,
+    },
+    Stream {
+        shard: ShardId,
+        event: StreamEvent,
+    },
 
     Propose(Proposal),
     /// Travels back the way that the proposal came.
-    Outcome { shard: ShardId, origin: NodeId, request: u64, outcome: Outcome },
+    Outcome {
+        shard: ShardId,
+        origin: NodeId,
+        request: u64,
+        outcome: Outcome,
+    },
 
     /// Between the replicas of a shard.
-    Group { shard: ShardId, message: GroupMessage },
+    Group {
+        shard: ShardId,
+        message: GroupMessage,
+    },
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an
@@ -40,16 +70,36 @@ pub enum Message {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum StreamEvent {
     /// If `missed` is `None`, the gap is too long to replay, and what the follower holds is worthless.
-    Opened { stream: u64, watermark: Watermark, missed: Option<Vec<Change>>, health: Health },
+    Opened {
+        stream: u64,
+        watermark: Watermark,
+        missed: Option<Vec<Change>>,
+        health: Health,
+    },
     /// Every change after the version `follows`, up to `watermark`.
-    Advance { follows: Version, watermark: Watermark, changes: Vec<Change>, health: Health },
+    Advance {
+        follows: Version,
+        watermark: Watermark,
+        changes: Vec<Change>,
+        health: Health,
+    },
     Lead(Option<Lead>),
-    Fill { key: Key, depth: u64, state: Bytes },
+    Fill {
+        key: Key,
+        depth: u64,
+        state: Bytes,
+    },
     /// One state for each query, all of one version; or none, if they would be too large. Unlike a
     /// fill, it may be older than the stream's watermark, though no older than the question.
-    Answer { request: u64, states: Vec<Bytes> },
+    Answer {
+        request: u64,
+        states: Vec<Bytes>,
+    },
     /// The fetch, or the numbered question, was shed. It may be sent again.
-    Busy { key: Key, request: Option<u64> },
+    Busy {
+        key: Key,
+        request: Option<u64>,
+    },
     Closed,
 }
 

@@ -13,7 +13,10 @@ pub enum GroupMessage {
     Claim,
     Snapshot(Chunk),
     /// The receiver has the transfer's first `chunks` chunks; `None` means that it gave up.
-    Received { transfer: u64, chunks: Option<u64> },
+    Received {
+        transfer: u64,
+        chunks: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,157 @@
+//! The store's engine, on RocksDB.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_store::disk::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+use rocksdb::{
+    BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBCompressionType, DBRecoveryMode,
+    ErrorKind, LogLevel, Options, ReadOptions, Snapshot, WriteBatch,
+};
+
+const GRAPH_BUFFER: usize = 32 << 20;
+const LOG_BUFFER: usize = 16 << 20;
+
+pub struct Rocks(Arc<DB>);
+
+self_cell::self_cell!(
+    struct Frozen {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+impl Rocks {
+    pub fn open(path: &Path, cache_bytes: usize, read_only: bool) -> Result<Rocks> {
+        let mut options = Options::default();
+        options.create_if_missing(true);
+        options.create_missing_column_families(true);
+        // The default silently drops everything after damage in the middle of the write-ahead log.
+        options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
+        options.set_max_total_wal_size(256 << 20);
+        options.set_max_background_jobs(4);
+        options.set_log_level(LogLevel::Warn);
+        options.set_keep_log_file_num(3);
+        let cache = Cache::new_lru_cache(cache_bytes);
+        let families = [Space::Graph, Space::Log]
+            .map(|space| ColumnFamilyDescriptor::new(name(space), family(space, &cache)));
+        let opened = match read_only {
+            true => DB::open_cf_descriptors_read_only(&options, path, families, false),
+            false => DB::open_cf_descriptors(&options, path, families),
+        };
+        opened.map(|db| Rocks(Arc::new(db))).map_err(classify)
+    }
+
+    /// Makes every earlier write durable. Writes go on meanwhile.
+    pub fn sync(&self) -> Result<()> {
+        self.0.flush_wal(true).map_err(classify)
+    }
+}
+
+fn name(space: Space) -> &'static str {
+    match space {
+        Space::Graph => "default",
+        Space::Log => "log",
+    }
+}
+
+fn family(space: Space, cache: &Cache) -> Options {
+    let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
+    table.set_block_cache(cache);
+    match space {
+        Space::Graph => {
+            // Nearly half of all lists are empty, so many fills look for a key that is not there.
+            table.set_bloom_filter(10.0, false);
+            options.set_memtable_whole_key_filtering(true);
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            options.set_write_buffer_size(GRAPH_BUFFER);
+            options.set_compression_type(DBCompressionType::Lz4);
+        }
+        Space::Log => {
+            options.set_write_buffer_size(LOG_BUFFER);
+            options.set_compression_type(DBCompressionType::None);
+        }
+    }
+    options.set_max_write_buffer_number(3);
+    options.set_block_based_table_factory(&table);
+    options
+}
+
+fn classify(error: rocksdb::Error) -> DiskError {
+    let (kind, text) = (error.kind(), error.into_string());
+    match kind {
+        ErrorKind::Corruption | ErrorKind::NotFound => DiskError::Damaged(text),
+        _ if text.contains("No such file") => DiskError::Damaged(text),
+        _ => DiskError::Failed(text),
+    }
+}
+
+fn handle(db: &DB, space: Space) -> &ColumnFamily {
+    db.cf_handle(name(space)).expect("it was opened")
+}
+
+fn get(db: &DB, options: &ReadOptions, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+    let value = db.get_pinned_cf_opt(handle(db, space), key, options).map_err(classify)?;
+    Ok(value.map(|value| Bytes::copy_from_slice(&value)))
+}
+
+fn scan(db: &DB, mut options: ReadOptions, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+    options.set_iterate_upper_bound(range.end);
+    let mut rows = db.raw_iterator_cf_opt(handle(db, space), options);
+    rows.seek(range.start);
+    while rows.item().is_some_and(|(key, value)| visit(key, value)) {
+        rows.next();
+    }
+    rows.status().map_err(classify)
+}
+
+impl Read for Rocks {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        get(&self.0, &ReadOptions::default(), space, key)
+    }
+
+    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        scan(&self.0, ReadOptions::default(), space, range, visit)
+    }
+}
+
+impl Engine for Rocks {
+    fn write(&self, batch: &Batch) -> Result<()> {
+        let mut write = WriteBatch::default();
+        for (space, range) in &batch.cleared {
+            write.delete_range_cf(handle(&self.0, *space), &range.start, &range.end);
+        }
+        for ((space, key), value) in &batch.values {
+            match value {
+                Some(value) => write.put_cf(handle(&self.0, *space), key, value),
+                None => write.delete_cf(handle(&self.0, *space), key),
+            }
+        }
+        self.0.write(write).map_err(classify)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Read> {
+        Arc::new(Frozen::new(self.0.clone(), |db| db.snapshot()))
+    }
+}
+
+impl Frozen {
+    fn options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        options
+    }
+}
+
+impl Read for Frozen {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        get(self.borrow_owner(), &self.options(), space, key)
+    }
+
+    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        scan(self.borrow_owner(), self.options(), space, range, visit)
+    }
+}

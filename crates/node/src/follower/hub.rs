@@ -1,0 +1,128 @@
+//! The worker that also accepts clients, keeps the links, and does every session's jobs.
+
+use std::io::{self, Write};
+
+use crossbeam_utils::sync::ShardedLock;
+use liana_follower::{Answer, Follower, View};
+use liana_graph::Now;
+use liana_graph::cluster::Role;
+use mio::net::TcpListener;
+use mio::{Interest, Token};
+
+use super::mail::{MAIL, Mail, Mailbox};
+use super::worker::{Worker, read, worker_of};
+use crate::clock;
+use crate::net::Mesh;
+use crate::plan::Plan;
+
+const CLIENTS: Token = Token(MAIL.0 + 1);
+const MAX_CLIENTS: i64 = 20_000;
+
+pub struct Hub<'a> {
+    plan: &'a Plan,
+    worker: Worker<'a>,
+    view: &'a ShardedLock<View>,
+    mailboxes: &'a [Mailbox],
+    listener: TcpListener,
+    accepted: usize,
+    mesh: Mesh,
+    follower: Follower,
+    /// This turn's answers for each of the other workers.
+    outgoing: Vec<Vec<Answer>>,
+}
+
+impl<'a> Hub<'a> {
+    pub fn new(
+        plan: &'a Plan,
+        worker: Worker<'a>,
+        view: &'a ShardedLock<View>,
+        mailboxes: &'a [Mailbox],
+        listener: std::net::TcpListener,
+    ) -> io::Result<Self> {
+        let mut listener = TcpListener::from_std(listener);
+        worker.registry().register(&mut listener, CLIENTS, Interest::READABLE)?;
+        let mesh = Mesh::new(plan.topology.clone(), plan.me, worker.registry(), None)?;
+        let follower = Follower::new(&read(view), rand::random(), clock::now());
+        let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
+        Ok(Hub { plan, worker, view, mailboxes, listener, accepted: 0, mesh, follower, outgoing })
+    }
+
+    pub fn take_turn(&mut self) -> io::Result<()> {
+        let mut knocking = false;
+        let ticking = self.worker.wait(self.mesh.is_busy(), |event, now| {
+            knocking |= event.token() == CLIENTS;
+            self.mesh.note(event, now)
+        })?;
+        let now = self.worker.desk.now;
+        // On ticks too, since an accept that failed for want of files raises no second event.
+        if knocking || ticking {
+            self.accept();
+        }
+        self.hear_leaders(ticking, now);
+        self.worker.read();
+        self.do_jobs(ticking, now);
+        self.mesh.send(self.follower.links(), now);
+        self.worker.write();
+        Ok(())
+    }
+
+    fn accept(&mut self) {
+        while let Ok((mut stream, _)) = self.listener.accept() {
+            let connections = &self.plan.metrics.connections;
+            if connections.get() >= MAX_CLIENTS {
+                _ = stream.write(b"-OVERLOADED this follower has too many connections\r\n");
+                continue;
+            }
+            connections.inc();
+            self.accepted += 1;
+            match self.accepted % self.mailboxes.len() {
+                0 => self.worker.admit(stream),
+                other => self.mailboxes[other].send(Mail::Client(stream)),
+            }
+        }
+    }
+
+    /// The only place where the view changes. All that came in this turn goes in under one lock.
+    fn hear_leaders(&mut self, ticking: bool, now: Now) {
+        self.mesh.receive(now);
+        if ticking {
+            self.mesh.tick(self.follower.links(), now);
+        }
+        if !self.mesh.events.is_empty() {
+            let mut view = self.view.write().expect("a panic ends the process");
+            self.mesh
+                .events
+                .drain(..)
+                .for_each(|(peer, event)| self.follower.handle(peer, event, &mut view, now));
+        }
+    }
+
+    fn do_jobs(&mut self, ticking: bool, now: Now) {
+        let view = read(self.view);
+        self.worker.desk.jobs.drain(..).for_each(|job| self.follower.submit(job, &view));
+        if ticking {
+            self.follower.tick(&view, now);
+            self.report(&view, now);
+        }
+        for answer in self.follower.flush(&view, now) {
+            match worker_of(answer.client) {
+                0 => self.worker.deliver(answer),
+                other => self.outgoing[other].push(answer),
+            }
+        }
+        self.worker.count(self.follower.take_tally());
+        for (mailbox, answers) in
+            self.mailboxes.iter().zip(&mut self.outgoing).filter(|(_, answers)| !answers.is_empty())
+        {
+            mailbox.send(Mail::Answers(std::mem::take(answers)));
+        }
+    }
+
+    fn report(&self, view: &View, now: Now) {
+        let tier = self.plan.metrics.tier(Role::Follower);
+        tier.cache_bytes.set(view.cache().bytes() as i64);
+        tier.cache_entries.set(view.cache().entries() as i64);
+        tier.links.set(self.mesh.links() as i64);
+        tier.ready.set(self.follower.is_ready(view, now).into());
+    }
+}

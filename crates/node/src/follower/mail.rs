@@ -1,0 +1,36 @@
+//! What workers send each other, a turn's worth at a time.
+
+use std::io;
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use liana_follower::{Answer, Job};
+use mio::net::TcpStream;
+use mio::{Registry, Token, Waker};
+
+/// Above every client's token, and below the mesh's.
+pub const MAIL: Token = Token(1 << 29);
+
+pub enum Mail {
+    Client(TcpStream),
+    Jobs(Vec<Job>),
+    Answers(Vec<Answer>),
+}
+
+/// Its queue is bounded by the senders: each session limits its unanswered jobs, and the hub its clients.
+pub struct Mailbox {
+    sender: Sender<Mail>,
+    waker: Waker,
+}
+
+impl Mailbox {
+    pub fn new(registry: &Registry) -> io::Result<(Mailbox, Receiver<Mail>)> {
+        let (sender, inbox) = unbounded();
+        Ok((Mailbox { sender, waker: Waker::new(registry, MAIL)? }, inbox))
+    }
+
+    /// Fails only when the node is stopping.
+    pub fn send(&self, mail: Mail) {
+        _ = self.sender.send(mail);
+        _ = self.waker.wake();
+    }
+}

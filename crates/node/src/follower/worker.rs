@@ -1,0 +1,194 @@
+//! One thread's clients.
+
+use std::io::{self, ErrorKind};
+
+use crossbeam_channel::Receiver;
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
+use liana_follower::{Answer, ClientId, Desk, Session, TICK, Tally, View};
+use liana_graph::Now;
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Events, Poll, Registry, Token};
+use slab::Slab;
+
+use super::mail::Mail;
+use crate::clock::{self, Ticker};
+use crate::net::{SCRATCH, Socket};
+use crate::plan::Plan;
+
+/// A client's id is `serial number, worker, place in that worker`.
+const PLACE_BITS: u32 = 20;
+const WORKER_BITS: u32 = 10;
+
+struct Client {
+    id: ClientId,
+    socket: Socket,
+    session: Session,
+    stirred: bool,
+}
+
+pub struct Worker<'a> {
+    plan: &'a Plan,
+    number: usize,
+    view: &'a ShardedLock<View>,
+    poll: Poll,
+    events: Events,
+    inbox: Receiver<Mail>,
+    ticker: Ticker,
+    clients: Slab<Client>,
+    admitted: u64,
+    /// The clients that may have something to read or to write.
+    stirred: Vec<usize>,
+    scratch: Vec<u8>,
+    pub desk: Desk,
+}
+
+pub fn worker_of(client: ClientId) -> usize {
+    (client >> PLACE_BITS) as usize % (1 << WORKER_BITS)
+}
+
+pub fn read(view: &ShardedLock<View>) -> ShardedLockReadGuard<'_, View> {
+    view.read().expect("a panic ends the process")
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(
+        plan: &'a Plan,
+        number: usize,
+        view: &'a ShardedLock<View>,
+        poll: Poll,
+        inbox: Receiver<Mail>,
+    ) -> Self {
+        let (events, ticker, scratch) = (Events::with_capacity(1024), Ticker::new(TICK), vec![0; SCRATCH]);
+        let (clients, stirred, desk) = Default::default();
+        Worker {
+            plan,
+            number,
+            view,
+            poll,
+            events,
+            inbox,
+            ticker,
+            clients,
+            admitted: 0,
+            stirred,
+            scratch,
+            desk,
+        }
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
+    pub fn wait(&mut self, busy: bool, mut claims: impl FnMut(&Event, Now) -> bool) -> io::Result<bool> {
+        let timeout = self.ticker.timeout(busy || !self.stirred.is_empty() || !self.desk.jobs.is_empty());
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(false),
+            other => other?,
+        }
+        self.desk.now = clock::now();
+        for event in self.events.iter().filter(|event| !claims(event, self.desk.now)) {
+            if let Some(client) = self.clients.get_mut(event.token().0) {
+                client.socket.note(event);
+                client.stir(event.token().0, &mut self.stirred);
+            }
+        }
+        self.open_mail();
+        let ticking = self.ticker.fires(self.desk.now);
+        if ticking {
+            let paused = self.clients.iter_mut().filter(|(_, client)| client.session.is_paused());
+            paused.for_each(|(place, client)| client.stir(place, &mut self.stirred));
+        }
+        Ok(ticking)
+    }
+
+    pub fn admit(&mut self, stream: TcpStream) {
+        let place = self.clients.vacant_entry();
+        let Ok(socket) = Socket::register(stream, self.poll.registry(), Token(place.key())) else {
+            return self.plan.metrics.connections.dec();
+        };
+        self.admitted += 1;
+        let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
+        place.insert(Client { id, socket, session: Session::new(id), stirred: false });
+    }
+
+    /// Takes commands from the clients that have sent any.
+    pub fn read(&mut self) {
+        for &place in &self.stirred {
+            let Client { socket, session, .. } = &mut self.clients[place];
+            if session.wants_input() {
+                match socket.read(&mut self.scratch) {
+                    Ok([]) => {}
+                    Ok(bytes) => session.receive(bytes, &read(self.view), &mut self.desk),
+                    Err(_) => session.end_input(),
+                }
+            }
+        }
+    }
+
+    /// An answer for a client that has gone is dropped.
+    pub fn deliver(&mut self, answer: Answer) {
+        let place = answer.client as usize % (1 << PLACE_BITS);
+        if let Some(client) = self.clients.get_mut(place).filter(|client| client.id == answer.client) {
+            client.session.deliver(answer, &mut self.desk);
+            client.stir(place, &mut self.stirred);
+        }
+    }
+
+    /// Ends a turn.
+    pub fn write(&mut self) {
+        self.stirred.retain(|&place| {
+            let client = &mut self.clients[place];
+            match client.write(self.view, &mut self.desk) {
+                Ok(more) if !client.session.is_finished() => {
+                    client.stirred = more;
+                    more
+                }
+                _ => {
+                    self.clients.remove(place);
+                    self.plan.metrics.connections.dec();
+                    false
+                }
+            }
+        });
+        let tally = std::mem::take(&mut self.desk.tally);
+        self.count(tally);
+    }
+
+    pub fn count(&self, Tally { hits, misses }: Tally) {
+        self.plan.metrics.hits.inc_by(hits);
+        self.plan.metrics.misses.inc_by(misses);
+    }
+
+    fn open_mail(&mut self) {
+        while let Ok(mail) = self.inbox.try_recv() {
+            match mail {
+                Mail::Client(stream) => self.admit(stream),
+                Mail::Jobs(jobs) => self.desk.jobs.extend(jobs),
+                Mail::Answers(answers) => answers.into_iter().for_each(|answer| self.deliver(answer)),
+            }
+        }
+    }
+}
+
+impl Client {
+    fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {
+        if !std::mem::replace(&mut self.stirred, true) {
+            stirred.push(place);
+        }
+    }
+
+    /// Returns whether there is more to do without waiting for an event.
+    fn write(&mut self, view: &ShardedLock<View>, desk: &mut Desk) -> io::Result<bool> {
+        let sendable = self.session.sendable();
+        let (length, sent) = (sendable.len(), self.socket.write(sendable)?);
+        self.session.consume(sent);
+        if self.session.is_paused() {
+            self.session.resume(&read(view), desk);
+        }
+        let more_to_send = sent == length && !self.session.sendable().is_empty();
+        Ok(more_to_send || (self.socket.is_readable() && self.session.wants_input()))
+    }
+}

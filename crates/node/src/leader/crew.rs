@@ -1,0 +1,61 @@
+//! The threads that wait for the disk, so that the turn thread need not.
+
+use std::thread::Scope;
+
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use liana_leader::{ReadBatch, ReadResults};
+use liana_store::disk::Result;
+use mio::Waker;
+
+use crate::disk::Rocks;
+
+/// Results that the turn thread has not yet taken. Beyond this, the crew waits.
+const FINISHED: usize = 16;
+
+pub enum Finished {
+    Sync(u64),
+    Read(ReadResults),
+}
+
+/// Its threads end when it is dropped. The queues to them need no bound of their own: the leader
+/// limits its unfinished reads, and its unsynced proposals.
+pub struct Crew {
+    syncs: Sender<u64>,
+    quick_reads: Sender<ReadBatch>,
+    slow_reads: Sender<ReadBatch>,
+    last_sync: u64,
+    pub finished: Receiver<Result<Finished>>,
+}
+
+impl Crew {
+    pub fn start<'s>(scope: &'s Scope<'s, '_>, rocks: &'s Rocks, waker: &'s Waker, readers: usize) -> Crew {
+        let (report, finished) = bounded(FINISHED);
+        let report = move |result| report.send(result).is_ok() && waker.wake().is_ok();
+        let ((syncs, wanted), (quick_reads, quick), (slow_reads, slow)) =
+            (unbounded(), unbounded(), unbounded());
+        for batches in std::iter::repeat_n(quick, readers).chain([slow]) {
+            let report = report.clone();
+            scope.spawn(move || {
+                batches.iter().all(|batch: ReadBatch| report(batch.run().map(Finished::Read)))
+            });
+        }
+        // One sync covers everything that was written while the last was running: the group commit.
+        scope.spawn(move || {
+            wanted.iter().all(|first| {
+                let last = wanted.try_iter().last().unwrap_or(first);
+                report(rocks.sync().map(|()| Finished::Sync(last)))
+            })
+        });
+        Crew { syncs, quick_reads, slow_reads, last_sync: 0, finished }
+    }
+
+    pub fn sync(&mut self, wanted: u64) {
+        if wanted > std::mem::replace(&mut self.last_sync, wanted) {
+            _ = self.syncs.send(wanted);
+        }
+    }
+
+    pub fn read(&self, batch: ReadBatch) {
+        _ = if batch.is_slow() { &self.slow_reads } else { &self.quick_reads }.send(batch);
+    }
+}

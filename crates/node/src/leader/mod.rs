@@ -1,0 +1,46 @@
+//! A leader node. When its disk fails it starts afresh within the process, as it would after a crash:
+//! read-only while the disk refuses writes, or empty if the data is damaged.
+
+mod crew;
+mod turns;
+
+use std::net::TcpListener;
+
+use anyhow::{Result, bail};
+use liana_graph::cluster::{Role, Survive};
+use liana_store::Start;
+use liana_store::disk::DiskError;
+
+use self::turns::Stop;
+use crate::disk::DataFolder;
+use crate::plan::Plan;
+
+pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
+    let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::InDoubt };
+    while !plan.is_stopping() {
+        plan.metrics.disk_failed.set((start == Start::ReadOnly).into());
+        let stop = turns::run(plan, folder, listener, start);
+        plan.metrics.tier(Role::Leader).ready.set(0);
+        start = match stop {
+            Ok(()) => Start::InDoubt,
+            Err(Stop::Network(error)) => return Err(error.into()),
+            Err(Stop::Disk(error @ DiskError::Failed(_))) if start == Start::ReadOnly => {
+                return Err(error.into());
+            }
+            Err(Stop::Disk(error @ DiskError::Failed(_))) => {
+                tracing::error!(
+                    "{error}. This node takes no writes until {} has room and works",
+                    plan.options.data.display()
+                );
+                Start::ReadOnly
+            }
+            Err(Stop::Disk(error)) if plan.topology.spec().survive == Survive::Nothing => {
+                bail!("{error}. No other node can rebuild this one; restore {}", plan.options.data.display())
+            }
+            Err(Stop::Disk(DiskError::Damaged(reason))) => {
+                folder.set_store_aside(&reason).map(|()| Start::InDoubt)?
+            }
+        };
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! The leader's loop, for one life of its store.
+
+use std::io::{self, ErrorKind};
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use liana_graph::cluster::Role;
+use liana_graph::{Millis, Now};
+use liana_leader::{Leader, Settings, Stats};
+use liana_store::disk::DiskError;
+use liana_store::{Start, TICK};
+use mio::{Events, Poll, Token, Waker};
+
+use super::crew::{Crew, Finished};
+use crate::clock::{self, Ticker};
+use crate::disk::{DataFolder, Rocks};
+use crate::net::Mesh;
+use crate::plan::Plan;
+
+/// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
+const BLOCK_CACHE_SHARE: usize = 4;
+const REPLAY_BYTES: usize = 32 << 20;
+const TRY_DISK_EVERY: Millis = 3000;
+
+pub enum Stop {
+    Disk(DiskError),
+    Network(io::Error),
+}
+
+impl From<DiskError> for Stop {
+    fn from(error: DiskError) -> Stop {
+        Stop::Disk(error)
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Stop {
+        Stop::Network(error)
+    }
+}
+
+struct Turns<'a> {
+    plan: &'a Plan,
+    leader: Leader,
+    poll: Poll,
+    events: Events,
+    mesh: Mesh,
+    crew: Crew,
+    ticker: Ticker,
+    reported: Stats,
+}
+
+/// Returns when the node is stopping, or when a disk that had failed works again.
+pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
+    let (block_cache, read_only) = (plan.options.memory / BLOCK_CACHE_SHARE, start == Start::ReadOnly);
+    let rocks = Arc::new(Rocks::open(&folder.store(), block_cache, read_only)?);
+    let store = liana_store::Settings { start, ..Default::default() };
+    let settings =
+        Settings { cache_bytes: plan.options.memory - block_cache, replay_bytes: REPLAY_BYTES, store };
+    let leader = Leader::open(rocks.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
+    let poll = Poll::new()?;
+    let waker = Waker::new(poll.registry(), Token(0))?;
+    let mesh = Mesh::new(plan.topology.clone(), plan.me, poll.registry(), Some(listener.try_clone()?))?;
+    std::thread::scope(|scope| {
+        let crew = Crew::start(scope, &rocks, &waker, plan.options.threads);
+        let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
+        let mut turns = Turns { plan, leader, poll, events, mesh, crew, ticker, reported: Stats::default() };
+        let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
+        disk_trial.fires(clock::now());
+        while !plan.is_stopping() {
+            let now = turns.take()?;
+            if read_only && disk_trial.fires(now) && folder.takes_writes() {
+                tracing::info!("the disk works again");
+                break;
+            }
+        }
+        Ok(())
+    })
+}
+
+impl Turns<'_> {
+    fn take(&mut self) -> Result<Now, Stop> {
+        let timeout = self.ticker.timeout(self.mesh.is_busy() || self.leader.store().is_busy());
+        match self.poll.poll(&mut self.events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
+            other => other?,
+        }
+        let now = clock::now();
+        self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
+        self.mesh.receive(now);
+        let ticking = self.ticker.fires(now);
+        if ticking {
+            self.mesh.tick(self.leader.links(), now);
+        }
+        for (peer, event) in self.mesh.events.drain(..) {
+            self.leader.handle(peer, event, now)?;
+        }
+        for finished in self.crew.finished.try_iter() {
+            match finished? {
+                Finished::Sync(sync) => self.leader.synced(sync),
+                Finished::Read(results) => self.leader.read_done(results),
+            }
+        }
+        if ticking {
+            self.leader.tick(now);
+            self.report(now);
+        }
+        self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
+        self.crew.sync(self.leader.store().sync_wanted());
+        self.mesh.send(self.leader.links(), now);
+        Ok(now)
+    }
+
+    fn report(&mut self, now: Now) {
+        let (stats, metrics) = (self.leader.stats(now), &self.plan.metrics);
+        let before = std::mem::replace(&mut self.reported, stats);
+        metrics.fills.inc_by(stats.fills - before.fills);
+        metrics.store_reads.inc_by(stats.store_reads - before.store_reads);
+        metrics.replicas.set(stats.replicas as i64);
+        metrics.replicas_current.set(stats.replicas_current as i64);
+        metrics.replicas_leading.set(stats.replicas_leading as i64);
+        let tier = metrics.tier(Role::Leader);
+        tier.cache_bytes.set(stats.cache_bytes as i64);
+        tier.cache_entries.set(stats.cache_entries as i64);
+        tier.links.set(self.mesh.links() as i64);
+        tier.ready.set((stats.replicas_current == stats.replicas).into());
+    }
+}

@@ -1,0 +1,22 @@
+//! Runs the tiers' logic on real sockets, threads and disks. It decides nothing about the graph.
+//!
+//! ```text
+//! leader node                                   follower node
+//!   turn thread: links, Raft, streams             worker 0: links, the follower, and clients
+//!   sync thread: one fsync after another          workers 1..: clients; hits from the shared view
+//!   reader threads: fills from the store
+//! main thread: HTTP and signals                 main thread: HTTP and signals
+//! ```
+
+mod clock;
+mod disk;
+mod follower;
+mod http;
+mod leader;
+mod metrics;
+mod net;
+mod plan;
+mod serve;
+
+pub use plan::Options;
+pub use serve::{serve_alone, serve_node};

@@ -1,0 +1,105 @@
+//! What a node tells Prometheus.
+
+use liana_graph::cluster::Role;
+use prometheus::core::Collector;
+use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
+use rustix::time::{ClockId, clock_gettime};
+
+pub struct Metrics {
+    registry: Registry,
+    cpu: Counter,
+    resident: IntGauge,
+    pub hits: IntCounter,
+    pub misses: IntCounter,
+    pub fills: IntCounter,
+    pub store_reads: IntCounter,
+    pub connections: IntGauge,
+    pub replicas: IntGauge,
+    pub replicas_current: IntGauge,
+    pub replicas_leading: IntGauge,
+    pub disk_failed: IntGauge,
+    /// One for each tier that the process holds.
+    tiers: Vec<(Role, Tier)>,
+}
+
+pub struct Tier {
+    pub cache_bytes: IntGauge,
+    pub cache_entries: IntGauge,
+    pub links: IntGauge,
+    pub ready: IntGauge,
+}
+
+fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<T>) -> T {
+    let metric = metric.expect("the name is valid");
+    registry.register(Box::new(metric.clone())).expect("the name is new");
+    metric
+}
+
+impl Metrics {
+    pub fn new(roles: &[Role]) -> Metrics {
+        let registry = Registry::new();
+        let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help));
+        let gauge = |name: &str, help: &str| add(&registry, IntGauge::new(name, help));
+        let by_tier =
+            |name: &str, help: &str| add(&registry, IntGaugeVec::new(Opts::new(name, help), &["tier"]));
+        let reads =
+            Opts::new("liana_reads_total", "Items read by clients, by whether the follower's cache had them");
+        let reads = add(&registry, IntCounterVec::new(reads, &["result"]));
+        let cache_bytes = by_tier("liana_cache_bytes", "Memory that the cache uses, its index included");
+        let cache_entries = by_tier("liana_cache_entries", "Items in the cache");
+        let links = by_tier("liana_links", "Open links to other nodes");
+        let ready = by_tier("liana_ready", "1 while every shard is current, and led from its home");
+        let tier = |role: &Role| {
+            let of = |gauges: &IntGaugeVec| gauges.with_label_values(&[role.as_str()]);
+            (
+                *role,
+                Tier {
+                    cache_bytes: of(&cache_bytes),
+                    cache_entries: of(&cache_entries),
+                    links: of(&links),
+                    ready: of(&ready),
+                },
+            )
+        };
+        Metrics {
+            cpu: add(&registry, Counter::new("process_cpu_seconds_total", "User and system time")),
+            resident: gauge("process_resident_memory_bytes", "Resident memory"),
+            hits: reads.with_label_values(&["hit"]),
+            misses: reads.with_label_values(&["miss"]),
+            fills: counter("liana_fills_total", "Fills and queries that followers asked of this leader"),
+            store_reads: counter(
+                "liana_store_reads_total",
+                "Fills and queries that this leader had to read from its store",
+            ),
+            connections: gauge("liana_client_connections", "Open connections of clients"),
+            replicas: gauge("liana_replicas", "Replicas that this leader holds"),
+            replicas_current: gauge(
+                "liana_replicas_current",
+                "Those that have what their group committed a moment ago",
+            ),
+            replicas_leading: gauge("liana_replicas_leading", "Those that order their shard's writes"),
+            disk_failed: gauge("liana_disk_failed", "1 while this leader cannot write to its disk"),
+            tiers: roles.iter().map(tier).collect(),
+            registry,
+        }
+    }
+
+    pub fn tier(&self, role: Role) -> &Tier {
+        &self.tiers.iter().find(|tier| tier.0 == role).expect("the process holds that tier").1
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.tiers.iter().all(|(_, tier)| tier.ready.get() == 1)
+    }
+
+    pub fn render(&self) -> String {
+        let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        self.cpu.inc_by((cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 - self.cpu.get()).max(0.0));
+        self.resident.set(resident_pages().unwrap_or(0) * rustix::param::page_size() as i64);
+        TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
+    }
+}
+
+fn resident_pages() -> Option<i64> {
+    std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()
+}

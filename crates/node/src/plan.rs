@@ -1,0 +1,40 @@
+//! What a node was asked to be.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use liana_graph::NodeId;
+use liana_graph::cluster::Topology;
+
+use crate::metrics::Metrics;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub data: PathBuf,
+    /// For the node's caches.
+    pub memory: usize,
+    /// A follower's serving threads, or a leader's reading threads.
+    pub threads: usize,
+    /// Listen on this address, whatever hosts the cluster file names.
+    pub bind: Option<IpAddr>,
+    /// Vote at once, without first catching up.
+    pub trust_disk: bool,
+}
+
+/// All that the threads of one tier share.
+#[derive(Clone)]
+pub struct Plan {
+    pub topology: Arc<Topology>,
+    pub me: NodeId,
+    pub options: Options,
+    pub metrics: Arc<Metrics>,
+    pub stop: Arc<AtomicBool>,
+}
+
+impl Plan {
+    pub fn is_stopping(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}

@@ -1,0 +1,125 @@
+//! Starts a node. Everything that can be refused is checked before anything is changed.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use liana_graph::NodeId;
+use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+
+use crate::disk::DataFolder;
+use crate::metrics::Metrics;
+use crate::net::listen;
+use crate::plan::{Options, Plan};
+use crate::{follower, http, leader};
+
+const ALONE_REGION: &str = "local";
+const ALONE_SHARDS: u16 = 4;
+
+/// Runs one node of a cluster until it is signalled to stop.
+pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
+    let topology = read_cluster(file).with_context(|| format!("the cluster file {}", file.display()))?;
+    let me = topology
+        .find_node(name)
+        .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
+    let node = topology.node(me);
+    let address =
+        [&node.client, &node.peer_listen, &node.peer].into_iter().flatten().next().expect("it is validated");
+    DataFolder::check(&options.data, &topology, me)?;
+    let (listener, http) = (listen(address, options.bind)?, listen(&node.http, options.bind)?);
+    run(topology, vec![(me, listener)], http, options, None)
+}
+
+/// Runs a leader and a follower in one process, as a cluster of their own.
+pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()> {
+    let id =
+        DataFolder::cluster_of(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+    let client = listen(&format!("127.0.0.1:{port}"), options.bind)?;
+    let (http, peer) =
+        (listen(&format!("127.0.0.1:{http_port}"), options.bind)?, listen("127.0.0.1:0", None)?);
+    let [client_at, http_at, peer_at] = [&client, &http, &peer].map(TcpListener::local_addr);
+    let (client_at, http_at) = (client_at?.to_string(), http_at?.to_string());
+    let node = |role: Role, peer, client| {
+        let (name, region) = (format!("{ALONE_REGION}-{}-1", role.as_str()), ALONE_REGION.into());
+        NodeSpec { name, role, region, peer, peer_listen: None, client, http: http_at.clone() }
+    };
+    let topology = Topology::new(ClusterSpec {
+        id,
+        survive: Survive::Nothing,
+        shards: ALONE_SHARDS,
+        copies: 1,
+        regions: vec![ALONE_REGION.into()],
+        rtt_ms: vec![vec![0.0]],
+        nodes: vec![
+            node(Role::Leader, Some(peer_at?.to_string()), None),
+            node(Role::Follower, None, Some(client_at.clone())),
+        ],
+    })?;
+    options.memory /= 2;
+    let greeting = format!("ready: clients on {client_at}, metrics at http://{http_at}/metrics");
+    run(topology, vec![(0, peer), (1, client)], http, options, Some(greeting))
+}
+
+fn read_cluster(file: &Path) -> Result<Topology> {
+    let text = std::fs::read_to_string(file)?;
+    let spec = toml::from_str(&text).map_err(|error: toml::de::Error| {
+        let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
+        anyhow!("line {line}: {}", error.message().replace('\n', "; "))
+    })?;
+    Ok(Topology::new(spec)?)
+}
+
+/// The data folder belongs to the first of the tiers.
+fn run(
+    topology: Topology,
+    tiers: Vec<(NodeId, TcpListener)>,
+    http: TcpListener,
+    options: Options,
+    greeting: Option<String>,
+) -> Result<()> {
+    let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0)?);
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
+    let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
+    let plan =
+        Plan { topology: Arc::new(topology), me: 0, options, metrics: metrics.clone(), stop: stop.clone() };
+
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let mut running = JoinSet::new();
+        for ((me, listener), role) in tiers.into_iter().zip(roles) {
+            let (plan, folder) = (Plan { me, ..plan.clone() }, folder.clone());
+            running.spawn_blocking(move || match role {
+                Role::Leader => leader::run(&plan, &folder, &listener),
+                Role::Follower => follower::run(&plan, listener),
+            });
+        }
+        tokio::spawn(greet_when_ready(metrics.clone(), greeting));
+        let result = tokio::select! {
+            _ = interrupt.recv() => Ok(()),
+            _ = terminate.recv() => Ok(()),
+            failed = http::serve(http, metrics) => failed.context("serving HTTP"),
+            Some(ended) = running.join_next() => ended?,
+        };
+        stop.store(true, Ordering::Relaxed);
+        running.join_all().await.into_iter().fold(result, Result::and)
+    })
+}
+
+async fn greet_when_ready(metrics: Arc<Metrics>, greeting: Option<String>) {
+    while !metrics.is_ready() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    match greeting {
+        Some(greeting) => println!("{greeting}"),
+        None => tracing::info!("ready"),
+    }
+}

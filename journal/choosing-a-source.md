@@ -1,0 +1,19 @@
+# Which replica a follower listens to
+
+**Problem.** A follower must be current within 5 seconds of a heal, even if its region's replica needs minutes. But a
+region that is cut off must go on serving what it has.
+
+**Options.**
+
+- *Compare the entries' wall times with the follower's clock.* A wrong clock then moves every miss to another region.
+- *Let each replica judge itself.* It is current if it has applied a commit index that was news in the last 1.5 s of
+  its own steady clock. A follower whose source is not current, or falls quiet, probes the others.
+
+**Chosen:** the second. A healthy follower sends no probes.
+
+After a gap that is too long to replay, the plan was to revalidate entries by version. That saves only bytes: the leader
+must read the head to learn the version, and the head is the fill. So the shard's entries are simply distrusted, by
+raising one counter, and the leader's bound on unfinished reads paces the refill.
+
+A snapshot is received into a second area of the store, and switched in with one write. Wiping first would have been
+simpler, but a cut half-way would then leave the region with no copy at all.

@@ -22,3 +22,7 @@ test: build
 
 bench: build
 	@scripts/bench.sh
+
+# compare-hits, compare-cores, compare-job and compare-memory
+compare-%: build
+	@scripts/compare/$*.sh

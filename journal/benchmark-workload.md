@@ -68,7 +68,7 @@ it is read alone. Tests spoil a model server's answers in each way above, and ea
 
 Arrivals are Poisson, and a render is timed from when it was due. An error is late; a round whose connection broke
 is sent to another follower, with the clock running. A generator thread turns every 0.5 ms and sends one batch on
-each of two connections to each follower. That adds up to 2 ms to a render, and it does help the server, as any
+each connection; a follower has two for reads. That adds up to 2 ms to a render, and it does help the server, as any
 client that multiplexes users would. The report gives the generator's CPU and delay, so that its limit shows.
 
 `liana bench peak` fills the caches in a closed loop for 30 s, then bisects with trials of 10 s. The result is the

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what this machine lacks for one purpose (build, demo, test or conformance), and says so.
+# Installs what this machine lacks for one purpose (build, demo, test, conformance or compare), and says so.
 set -euo pipefail
 
 has() { command -v "$1" >/dev/null; }
@@ -56,7 +56,12 @@ test)
 conformance)
     python3 -c 'import ensurepip, venv' 2>/dev/null || install "Python with venv" python3-venv python3 python
     ;;
+compare)
+    has redis-server || install Redis redis-server redis redis
+    has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
+        install PostgreSQL postgresql postgresql-server postgresql
+    ;;
 *)
-    fail "usage: $0 build|demo|test|conformance"
+    fail "usage: $0 build|demo|test|conformance|compare"
     ;;
 esac

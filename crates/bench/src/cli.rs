@@ -1,11 +1,14 @@
 //! The arguments of `liana bench`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, value_parser};
 
+use crate::hits::{Fill, Hits};
+use crate::net::resolve;
 use crate::workload::{Mix, Named, Workload};
 
 #[derive(Args)]
@@ -30,6 +33,10 @@ pub(crate) enum Action {
     Run(Run),
     /// Find the highest rate at which 99.9% of each region's renders finish within 100 ms
     Peak(Peak),
+    /// Store the uniform items that `hits` reads, and read each back so that it is cached
+    Fill(Fill),
+    /// Measure one server's best case: renders of one round that always hit, in a closed loop
+    Hits(Hits),
     /// Join the JSON reports of generators that ran at the same time
     Merge {
         #[arg(required = true)]
@@ -87,16 +94,22 @@ pub(crate) struct Measure {
 #[derive(Args)]
 pub(crate) struct Setup {
     /// Any follower; it names the others
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
-    pub address: String,
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
+    pub address: SocketAddr,
+    /// Drive Redis as a look-aside cache instead of Liana, with keys spread over these servers
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve, requires = "postgres")]
+    pub redis: Vec<SocketAddr>,
+    /// The data folder of the running PostgreSQL behind --redis
+    #[arg(long, value_name = "DIR", requires = "redis")]
+    pub postgres: Option<PathBuf>,
     /// Use only the followers of these regions
     #[arg(long, value_delimiter = ',')]
     pub regions: Vec<String>,
     /// Generator threads for each region
-    #[arg(long, default_value_t = 1, value_parser = count(256))]
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub threads: usize,
     /// Connections for reads, from each thread to each follower of its region
-    #[arg(long, default_value_t = 2, value_parser = count(256))]
+    #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
     #[command(flatten)]
     pub workload: WorkloadArguments,
@@ -150,10 +163,6 @@ impl FromStr for Part {
         let (number, of) = numbers.filter(|&(i, n)| (1..=n).contains(&i)).ok_or("write it as 1/4 to 4/4")?;
         Ok(Part { index: u64::from(number) - 1, of: of.into() })
     }
-}
-
-fn count(most: u64) -> RangedU64ValueParser<usize> {
-    (1..=most).into()
 }
 
 fn skew(text: &str) -> Result<f64, &'static str> {

@@ -3,7 +3,8 @@
 //! It knows a cluster only as a client does. Each line uses only those below it:
 //!
 //! ```text
-//! cli       drive        arguments; threads, schedules and the search for the highest rate
+//! cli                    arguments
+//! drive     hits         the whole job, open-loop; one server's best case, closed-loop
 //! report                 tallies that merge, as text and JSON
 //! targets                the systems under test, behind one trait
 //! workload  check  net   what users do; what answers must hold; pipelined connections
@@ -15,6 +16,7 @@ mod check;
 mod cli;
 mod drive;
 mod graph;
+mod hits;
 mod net;
 mod op;
 mod report;
@@ -32,7 +34,7 @@ use cli::{Action, Peak, Run, Setup};
 use drive::{Bench, Pace, Trial};
 use graph::Graph;
 use report::Report;
-use targets::{Liana, Target};
+use targets::{Liana, LookAside, Target};
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match &arguments.action {
@@ -40,6 +42,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             println!("{}", Graph::new(workload.workload().shape).census(0, 1).logical_bytes);
             Ok(())
         }
+        Action::Fill(fill) => fill.run(),
+        Action::Hits(hits) => hits.run(),
         Action::Merge { reports, json } => {
             let rest = &mut reports.iter().map(|path| Report::read(path));
             let first = rest.next().expect("clap requires one")?;
@@ -47,10 +51,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         action @ (Action::Load { setup, .. }
         | Action::Run(Run { setup, .. })
-        | Action::Peak(Peak { setup, .. })) => {
-            let address = targets::resolve(&setup.address)?;
-            drive(&Liana::discover(address, &setup.regions, setup.connections)?, setup, action)
-        }
+        | Action::Peak(Peak { setup, .. })) => match &setup.postgres {
+            Some(data) => drive(&LookAside::discover(setup.redis.clone(), data)?, setup, action),
+            None => drive(&Liana::discover(setup.address, &setup.regions, setup.connections)?, setup, action),
+        },
     }
 }
 
@@ -72,7 +76,7 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
             println!("{:.0} renders/s/core", report.renders_per_core());
             Ok(())
         }
-        Action::Size(_) | Action::Merge { .. } => unreachable!("these need no target"),
+        _ => unreachable!("the other actions have no setup"),
     }
 }
 

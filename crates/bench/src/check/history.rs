@@ -1,15 +1,15 @@
 //! What was seen and written lately. Both tables are of fixed size, and an item evicts whichever
 //! shares its slot: forgetting weakens a check, but never raises a false alarm.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use super::{Round, Wrong, require};
 use crate::graph::mix;
 
-const MEMORY_SLOTS: usize = 1 << 13;
-const LEDGER_SLOTS: usize = 1 << 17;
+const MEMORY_SLOTS: usize = 1 << 11;
+const LEDGER_SLOTS: usize = 1 << 16;
 
 /// An item as one answer showed it. `state` is an object's stamp or a list's count.
 #[derive(Clone, Copy, Default)]
@@ -50,23 +50,28 @@ impl Memory {
 }
 
 /// The last acknowledged write to each item, shared by all threads without a lock.
-///
-/// A slot is a checksum over the key, then the version and the time, so one that is half written matches no key.
-pub struct Ledger(Vec<[AtomicU64; 3]>);
+pub struct Ledger {
+    /// A checksum over the key, then the version and the time. A half-written slot matches no key.
+    slots: Vec<[AtomicU64; 3]>,
+    /// A byte of each slot's key. These fit in the processor's cache, and spare most reads the slot.
+    tags: Vec<AtomicU8>,
+}
 
 impl Default for Ledger {
     fn default() -> Ledger {
-        Ledger((0..LEDGER_SLOTS).map(|_| Default::default()).collect())
+        let (slots, tags) = (0..LEDGER_SLOTS).map(|_| Default::default()).unzip();
+        Ledger { slots, tags }
     }
 }
 
 impl Ledger {
     pub fn record(&self, key: u64, version: u64, acknowledged: Duration) {
         if self.find(key).is_none_or(|(known, _)| known < version) {
-            let time = acknowledged.as_nanos() as u64;
-            for (word, value) in self.slot(key).iter().zip([key ^ mix(version, time), version, time]) {
+            let ((place, tag), time) = (place_and_tag(key), acknowledged.as_nanos() as u64);
+            for (word, value) in self.slots[place].iter().zip([key ^ mix(version, time), version, time]) {
                 word.store(value, Relaxed);
             }
+            self.tags[place].store(tag, Relaxed);
         }
     }
 
@@ -77,11 +82,14 @@ impl Ledger {
     }
 
     fn find(&self, key: u64) -> Option<(u64, Duration)> {
-        let [sum, version, time] = self.slot(key).each_ref().map(|word| word.load(Relaxed));
+        let (place, tag) = place_and_tag(key);
+        let slot = (self.tags[place].load(Relaxed) == tag).then(|| &self.slots[place])?;
+        let [sum, version, time] = slot.each_ref().map(|word| word.load(Relaxed));
         (sum == key ^ mix(version, time)).then(|| (version, Duration::from_nanos(time)))
     }
+}
 
-    fn slot(&self, key: u64) -> &[AtomicU64; 3] {
-        &self.0[mix(key, 0) as usize % LEDGER_SLOTS]
-    }
+fn place_and_tag(key: u64) -> (usize, u8) {
+    let hash = mix(key, 0);
+    (hash as usize % LEDGER_SLOTS, (hash >> 56) as u8)
 }

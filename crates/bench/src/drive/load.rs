@@ -46,8 +46,7 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
         census.links as f64 / seconds,
         census.objects as f64 / seconds,
     );
-    target.settle();
-    Ok(())
+    target.settle()
 }
 
 /// The writes in flight. Each is harmless to repeat, so any that fails is sent again. The window

@@ -60,6 +60,13 @@ pub enum Unreadable {
     Malformed,
 }
 
+impl Unreadable {
+    /// What to say of bytes that are malformed.
+    pub fn describe(bytes: &[u8]) -> String {
+        format!("a reply is not as expected: {}", bytes[..bytes.len().min(300)].escape_ascii())
+    }
+}
+
 pub type Parsed<T> = Result<T, Unreadable>;
 
 /// Reads the values that the caller expects, from the start of some bytes.

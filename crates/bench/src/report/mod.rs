@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use tally::Tally;
+pub use tally::{Latencies, Tally};
 
 use crate::targets::Process;
 use crate::workload::Workload;

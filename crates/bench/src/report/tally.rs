@@ -85,11 +85,11 @@ impl Tally {
     }
 
     pub fn failed_writes(&self) -> u64 {
-        self.writes.saturating_sub(self.write_latency.0.len())
+        self.writes.saturating_sub(self.write_latency.count())
     }
 
     pub fn add(&mut self, other: &Tally) {
-        self.latency.0 += &other.latency.0;
+        self.latency.add(&other.latency);
         (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
         self.failed += other.failed;
         self.first_error = self.first_error.take().or(other.first_error.clone());
@@ -100,8 +100,8 @@ impl Tally {
         self.stalest_seconds = self.stalest_seconds.max(other.stalest_seconds);
         self.overdue += other.overdue;
         self.writes += other.writes;
-        self.write_latency.0 += &other.write_latency.0;
-        self.start_delay.0 += &other.start_delay.0;
+        self.write_latency.add(&other.write_latency);
+        self.start_delay.add(&other.start_delay);
         self.generator_cpu_seconds += other.generator_cpu_seconds;
         self.busiest_thread_cpu_seconds =
             self.busiest_thread_cpu_seconds.max(other.busiest_thread_cpu_seconds);
@@ -123,6 +123,14 @@ pub struct Latencies(Histogram<u64>);
 impl Latencies {
     pub fn record(&mut self, latency: Duration) {
         self.0.saturating_record(latency.min(NEVER).as_micros() as u64);
+    }
+
+    pub fn add(&mut self, other: &Latencies) {
+        self.0 += &other.0;
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.len()
     }
 
     pub fn quantile(&self, quantile: f64) -> Duration {

@@ -1,13 +1,15 @@
 //! The systems that can be driven, behind one interface.
 
 pub mod liana;
+mod lookaside;
+mod process;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-pub use liana::{Liana, resolve};
+pub use liana::Liana;
+pub use lookaside::LookAside;
+pub use process::{Process, family_usage};
 
 use crate::graph::Payloads;
 use crate::op::{Answers, Read, Write};
@@ -30,7 +32,7 @@ pub trait Target: Sync {
     fn prepare(&self) -> anyhow::Result<()>;
 
     /// Returns once every region must have what was loaded.
-    fn settle(&self);
+    fn settle(&self) -> anyhow::Result<()>;
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<Self::Client<'a>>;
 
@@ -88,33 +90,5 @@ impl Failure<'_> {
             Failure::Lost => "the connection was lost".into(),
             Failure::Refused(message) => String::from_utf8_lossy(message).into(),
         }
-    }
-}
-
-/// One server process's counters, or their growth during a run.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Process {
-    pub region: String,
-    pub cpu_seconds: f64,
-    pub hits: f64,
-    pub misses: f64,
-    pub fills: f64,
-    pub store_reads: f64,
-    pub resident_bytes: f64,
-    pub cache_bytes: f64,
-    pub cache_entries: f64,
-}
-
-impl Process {
-    /// Counters become differences, and sizes stay. A process that restarted counts from zero.
-    pub fn since(mut self, before: &Process) -> Process {
-        if self.cpu_seconds >= before.cpu_seconds {
-            self.cpu_seconds -= before.cpu_seconds;
-            self.hits -= before.hits;
-            self.misses -= before.misses;
-            self.fills -= before.fills;
-            self.store_reads -= before.store_reads;
-        }
-        self
     }
 }

@@ -130,9 +130,10 @@ impl Target for Model {
         Ok(())
     }
 
-    fn settle(&self) {
+    fn settle(&self) -> anyhow::Result<()> {
         let state = &mut *self.0.lock().unwrap();
         state.loaded = state.store.clone();
+        Ok(())
     }
 
     fn connect<'a>(&self, _: &str, payloads: &'a Payloads) -> anyhow::Result<ModelClient<'a>> {

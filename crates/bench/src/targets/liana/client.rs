@@ -66,9 +66,7 @@ impl Client for LianaClient<'_> {
                 match parsed {
                     Ok(()) => pipe.consume(reader.at),
                     Err(Unreadable::Incomplete) => break,
-                    Err(Unreadable::Malformed) => {
-                        bail!("a reply has the wrong shape: {}", bytes[..bytes.len().min(200)].escape_ascii())
-                    }
+                    Err(Unreadable::Malformed) => bail!(Unreadable::describe(bytes)),
                 }
             }
             while let Some(ticket) = pipe.lost() {

@@ -4,15 +4,16 @@ mod client;
 pub mod protocol;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 
 use super::{Process, Target};
 use crate::check::CONVERGENCE;
 use crate::graph::{LinkType, Payloads};
+use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
 use client::LianaClient;
 
@@ -61,8 +62,9 @@ impl Target for Liana {
         })
     }
 
-    fn settle(&self) {
+    fn settle(&self) -> anyhow::Result<()> {
         thread::sleep(CONVERGENCE);
+        Ok(())
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
@@ -83,11 +85,6 @@ impl Target for Liana {
                 .collect()
         })
     }
-}
-
-pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
-    let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());
-    found.with_context(|| format!("cannot resolve {address}; it should be host:port"))
 }
 
 fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {

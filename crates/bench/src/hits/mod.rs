@@ -1,0 +1,197 @@
+//! One server's best case, for comparing cost for cost with Redis.
+//!
+//! A render here is one round of four objects, three ranges and three counts, with ids drawn by
+//! Zipf 0.99, and every read hits. The loop is closed, so the latencies are those of saturation.
+
+mod layout;
+mod pump;
+
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use clap::{Args, ValueEnum, value_parser};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+
+use crate::graph::{Id, Kind};
+use crate::net::resolve;
+use crate::op::{Answers, Query, Read};
+use crate::report::Latencies;
+use crate::targets::{Liana, Target, family_usage};
+use layout::{EMPTY, FULL, LINKS, Layout, SHOWN};
+use pump::Pump;
+
+const WARM_UP: Duration = Duration::from_secs(1);
+
+#[derive(Args)]
+struct Server {
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
+    address: SocketAddr,
+    #[arg(long, value_enum, default_value = "liana")]
+    layout: Layout,
+    /// How many objects, and how many lists. With 1, every read is of one post
+    #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1..))]
+    ids: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Items {
+    Objects,
+    Lists,
+    /// Only Liana caches these
+    EmptyLists,
+}
+
+#[derive(Args)]
+pub struct Fill {
+    #[command(flatten)]
+    server: Server,
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "objects,lists")]
+    items: Vec<Items>,
+    /// The items are stored already: only read them
+    #[arg(long)]
+    stored: bool,
+}
+
+#[derive(Args)]
+pub struct Hits {
+    #[command(flatten)]
+    server: Server,
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
+    connections: u16,
+    /// Renders in flight on each connection
+    #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
+    in_flight: u16,
+    /// Generator threads, which share the connections
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    threads: u16,
+    #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
+    seconds: u16,
+    /// The server's process, to report its CPU
+    #[arg(long)]
+    pid: Option<u32>,
+}
+
+impl Fill {
+    pub fn run(&self) -> anyhow::Result<()> {
+        let Server { address, layout, ids } = self.server;
+        if layout == Layout::Liana {
+            Liana::discover(address, &[], 1)?.prepare()?;
+        }
+        let pump = Pump { address, connections: 16, in_flight: 32 };
+        let all = Query::Range { offset: 0, limit: LINKS };
+        for &items in &self.items {
+            ensure!(items != Items::EmptyLists || layout == Layout::Liana, "only Liana caches empty lists");
+            let reads = (1..=u64::from(ids)).map(post).map(|id| match items {
+                Items::Objects => Read::Object(id),
+                Items::Lists => Read::List(FULL.of(id), all),
+                Items::EmptyLists => Read::List(EMPTY.of(id), all),
+            });
+            if !self.stored && items != Items::EmptyLists {
+                store(pump, layout, reads.clone())?;
+            }
+            // Twice, since a cache may not keep what it has seen once.
+            let (mut reads, mut answers) = (reads.clone().chain(reads), Answers::default());
+            pump.run(
+                |out| reads.next().inspect(|&read| layout.ask(out, &[read])),
+                |&read, reply| layout.check(reply, &[read], &mut answers),
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Stores each item. One that is refused is sent again, up to a bound.
+fn store(pump: Pump, layout: Layout, mut items: impl Iterator<Item = Read>) -> anyhow::Result<()> {
+    const MOST_REFUSALS_IN_A_ROW: u32 = 100_000;
+    let (again, mut refusals) = (RefCell::new(Vec::new()), 0);
+    pump.run(
+        |out| again.borrow_mut().pop().or_else(|| items.next()).map(|item| (item, layout.store(out, item))),
+        |&(item, commands), reply| {
+            if (0..commands).try_fold(true, |all, _| layout.stored(reply).map(|stored| all && stored))? {
+                refusals = 0;
+            } else {
+                refusals += 1;
+                again.borrow_mut().push(item);
+            }
+            layout::require(refusals < MOST_REFUSALS_IN_A_ROW)
+        },
+    )
+}
+
+impl Hits {
+    pub fn run(&self) -> anyhow::Result<()> {
+        let Server { address, layout, .. } = self.server;
+        let liana = (layout == Layout::Liana).then(|| Liana::discover(address, &[], 1)).transpose()?;
+        let misses =
+            || liana.iter().flat_map(Target::sample).filter_map(|(_, node)| Some(node?.misses)).sum::<f64>();
+        let cpu_at = |moment: Instant| {
+            thread::sleep(moment.saturating_duration_since(Instant::now()));
+            self.pid.and_then(family_usage).map(|usage| usage.cpu_seconds)
+        };
+        let (misses_before, start, seconds) = (misses(), Instant::now() + WARM_UP, f64::from(self.seconds));
+        let window = &(start..start + Duration::from_secs_f64(seconds));
+        let (mut latencies, lanes) = (Latencies::default(), self.threads.min(self.connections));
+        let cpu = thread::scope(|scope| {
+            let spawn = |lane| scope.spawn(move || self.render((self.connections + lane) / lanes, window));
+            let threads: Vec<_> = (0..lanes).map(spawn).collect();
+            let cpu = cpu_at(window.start).zip(cpu_at(window.end));
+            for thread in threads {
+                latencies.add(&thread.join().ok().context("a thread panicked")??);
+            }
+            anyhow::Ok(cpu)
+        })?;
+        ensure!(
+            misses() <= misses_before,
+            "some reads missed: run `fill` first, with a cache that holds it all"
+        );
+        let millis = |quantile| latencies.quantile(quantile).as_secs_f64() * 1e3;
+        let cores = cpu.map(|(before, after)| format!(", {:.2} server cores", (after - before) / seconds));
+        let rate = latencies.count() as f64 / seconds;
+        println!(
+            "{rate:.0} renders/s, p50 {:.2} ms, p99 {:.2} ms{}",
+            millis(0.5),
+            millis(0.99),
+            cores.unwrap_or_default()
+        );
+        Ok(())
+    }
+
+    /// One thread's work. Returns the latencies of the renders that ended in the window.
+    fn render(&self, connections: u16, window: &Range<Instant>) -> anyhow::Result<Latencies> {
+        let Server { address, layout, ids } = self.server;
+        let (popularity, mut rng) = (Zipf::new(f64::from(ids), 0.99)?, SmallRng::from_os_rng());
+        let mut draw = |place| match (place, post(rng.sample(popularity) as u64)) {
+            (0..4, id) => Read::Object(id),
+            (4..7, id) => Read::List(FULL.of(id), Query::Range { offset: 0, limit: SHOWN }),
+            (_, id) => Read::List(FULL.of(id), Query::Count),
+        };
+        let (mut latencies, mut answers) = (Latencies::default(), Answers::default());
+        Pump { address, connections: connections.into(), in_flight: self.in_flight.into() }.run(
+            |out| {
+                let sent = Some(Instant::now()).filter(|&now| now < window.end)?;
+                let reads: [Read; 10] = std::array::from_fn(&mut draw);
+                layout.ask(out, &reads);
+                Some((reads, sent))
+            },
+            |(reads, sent), reply| {
+                layout.check(reply, reads, &mut answers)?;
+                if let Some(now) = Some(Instant::now()).filter(|now| window.contains(now)) {
+                    latencies.record(now - *sent);
+                }
+                Ok(())
+            },
+        )?;
+        Ok(latencies)
+    }
+}
+
+/// These ids are apart from the generated graph's.
+fn post(number: u64) -> Id {
+    Id::fresh(Kind::Post, number)
+}

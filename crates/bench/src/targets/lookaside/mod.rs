@@ -1,0 +1,89 @@
+//! Redis as a look-aside cache over PostgreSQL, on this machine: what a team would build instead.
+
+mod client;
+mod round;
+mod sql;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+
+use super::{Process, Target, family_usage};
+use crate::graph::Payloads;
+use crate::net::resp;
+use client::LookAsideClient;
+
+const REGION: &str = "local";
+
+pub struct LookAside {
+    /// Keys are spread over these by hash.
+    redis: Vec<SocketAddr>,
+    database: SocketAddr,
+    postmaster: u32,
+}
+
+impl LookAside {
+    /// Finds PostgreSQL through its data folder. It must trust the user `postgres` on loopback.
+    pub fn discover(redis: Vec<SocketAddr>, data: &Path) -> anyhow::Result<LookAside> {
+        let file = fs::read_to_string(data.join("postmaster.pid")).unwrap_or_default();
+        let found = || Some((file.lines().next()?.parse().ok()?, file.lines().nth(3)?.parse().ok()?));
+        let (postmaster, port) =
+            found().with_context(|| format!("no PostgreSQL runs in {}", data.display()))?;
+        Ok(LookAside { redis, database: SocketAddr::from(([127, 0, 0, 1], port)), postmaster })
+    }
+
+    fn psql(&self, commands: &[&str]) -> anyhow::Result<()> {
+        let mut psql = Command::new("psql");
+        psql.args(["-qX", "-v", "ON_ERROR_STOP=1", &format!("postgres://postgres@{}", self.database)]);
+        psql.args(commands.iter().flat_map(|command| ["-c", command]));
+        ensure!(psql.status().context("cannot run psql")?.success(), "psql failed");
+        Ok(())
+    }
+}
+
+impl Target for LookAside {
+    type Client<'a> = LookAsideClient<'a>;
+    const CONSISTENT: bool = false;
+
+    fn regions(&self) -> Vec<String> {
+        vec![REGION.into()]
+    }
+
+    fn prepare(&self) -> anyhow::Result<()> {
+        self.psql(&[include_str!("schema.sql")])
+    }
+
+    /// Puts each list's links side by side, and leaves no work for the measured run.
+    fn settle(&self) -> anyhow::Result<()> {
+        self.psql(&["CLUSTER links USING newest", "VACUUM FULL lists", "VACUUM FREEZE ANALYZE", "CHECKPOINT"])
+    }
+
+    fn connect<'a>(&self, _: &str, payloads: &'a Payloads) -> anyhow::Result<LookAsideClient<'a>> {
+        LookAsideClient::connect(&self.redis, self.database, payloads)
+    }
+
+    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+        let caches =
+            self.redis.iter().map(|&address| (format!("redis-{}", address.port()), sample_redis(address)));
+        let all = caches.chain([("postgresql".into(), family_usage(self.postmaster))]);
+        all.map(|(name, process)| (name, process.map(|process| Process { region: REGION.into(), ..process })))
+            .collect()
+    }
+}
+
+fn sample_redis(address: SocketAddr) -> Option<Process> {
+    let info = resp::call(address, &["INFO"], |reply| reply.bulk().map(<[u8]>::to_vec)).ok()?;
+    let info = String::from_utf8(info).ok()?;
+    let field =
+        |name| info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.parse::<f64>().ok());
+    Some(Process {
+        hits: field("keyspace_hits")?,
+        misses: field("keyspace_misses")?,
+        cache_bytes: field("used_memory")?,
+        ..family_usage(field("process_id")? as u32)?
+    })
+}

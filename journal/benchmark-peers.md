@@ -1,0 +1,30 @@
+# Giving Redis and PostgreSQL their best chance
+
+A ratio against a badly used peer says nothing. These are the choices behind `make compare-job`. The numbers
+are from single trial runs on a shared machine, and served only to choose.
+
+**One driver.** Look-aside is a second target of `liana bench`, so it gets the same graph, traffic, search and
+checks. Only the promises that it does not make (own writes, one version in a reply, no going back) are waived.
+Its stale reads are counted as Liana's are. It is also a second, independent server for the checks, which have
+found no wrong answer in it.
+
+**Redis holds blobs**, not sorted sets: an object, or a list's version, count and 16 newest links. On one core,
+blobs served 3.5 times the renders. Absence is cached. The client picks what it needs out of a blob, on CPU that is
+not counted. Reads that go beyond the 16 links are put to PostgreSQL, and are not cached.
+
+**Everything is batched.** All that a generator thread needs in half a millisecond is one `MGET` and one `MSET`
+for each Redis, and one prepared, binary statement over arrays for each kind of miss. Few applications do as well.
+
+**Eviction.** At 50,000 renders/s, `allkeys-lfu` hit 84.0% and used 2.95 cores; `allkeys-lru` hit 83.2% and used
+3.06. So it is LFU. PostgreSQL took two thirds of that CPU, and the two Redis servers half a core each.
+
+**The same means.** Both sides are pinned to the same cores, and keep one copy of the data, with fsync before each
+acknowledgment. Redis gets the follower's memory, and `shared_buffers` the leader's. Both may use the page cache.
+PostgreSQL's links are clustered by list and vacuumed after loading, which it does without fsync (12 s against 81).
+
+## What the generator costs
+
+The first profile gave 10.6 µs for a render, a third of it in the kernel, and 14% in cache misses on the two
+tables of recent versions. With smaller tables, and a byte of each key in front of the shared one, it is 8.7 µs,
+or 7.9 with fewer connections. The guess beforehand was 5. So a thread offers about 100,000 renders/s, and
+`make bench` runs two for each region on a large machine.

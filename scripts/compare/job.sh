@@ -1,0 +1,86 @@
+#!/usr/bin/env bash
+# The whole job in one region: Liana against Redis as a look-aside cache over PostgreSQL. Both get the same
+# graph, traffic and cores, and fsync every write. Redis gets the follower's memory, and PostgreSQL the leader's.
+#
+#   CORES        for all of a side's servers    4, or 1 on a small machine
+#   PEAK_FLAGS   for `liana bench peak`
+#   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
+. "$(dirname "$0")/common.sh"
+. scripts/graph.sh
+
+server_cores=${CORES:-$((cores >= 8 ? 4 : 1))}
+give_servers "$server_cores"
+halves=$(((server_cores + 1) / 2))
+database=$scratch/postgres
+PATH=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
+
+as_owner() {
+    if [ "$(id -u)" = 0 ]; then (cd / && runuser -u postgres -- "$@"); else "$@"; fi
+}
+
+# start_postgres CORES SYNCHRONOUS_COMMIT
+start_postgres() {
+    as_owner taskset -c "$1" pg_ctl start --silent -D "$database" -l "$database/log" -o "-c synchronous_commit=$2"
+    peers+=("$(head -1 "$database/postmaster.pid")")
+}
+
+# Redis has one thread, so it runs as several servers. EVICTION is its policy.
+start_caches() {
+    caches=
+    for number in $(seq "$halves"); do
+        start_redis $((port + 900 + number)) --maxmemory $((cache_kib / halves))kb --maxmemory-policy "${EVICTION:-allkeys-lfu}"
+        caches+=${caches:+,}127.0.0.1:$((port + 900 + number))
+    done
+    look_aside=(--redis "$caches" --postgres "$database")
+}
+
+mkdir "$database"
+[ "$(id -u)" != 0 ] || { chmod 711 "$scratch" && chown postgres "$database"; }
+as_owner initdb --username postgres --auth trust --no-locale --no-sync -D "$database" >/dev/null
+cat >>"$database/postgresql.conf" <<SETTINGS
+listen_addresses = '127.0.0.1'
+port = $((port + 900))
+unix_socket_directories = ''
+max_connections = 200
+shared_buffers = ${cache_kib}kB
+maintenance_work_mem = 256MB
+max_wal_size = 16GB
+checkpoint_timeout = 30min
+wal_level = minimal
+max_wal_senders = 0
+random_page_cost = 1.1
+enable_seqscan = off
+enable_bitmapscan = off
+enable_sort = off
+plan_cache_mode = force_generic_plan
+jit = off
+SETTINGS
+
+echo "Loading PostgreSQL, which alone is spared fsync while it loads."
+start_postgres "0-$((cores - 1))" off
+start_caches
+"$liana" bench load "${look_aside[@]}" "${graph[@]}" --threads "$server_cores"
+stop_peers
+start_postgres "$pinned" on
+start_caches
+
+echo "Loading Liana."
+start_liana --threads "$halves" --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB"
+"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads "$server_cores"
+pin "$follower" "$leader"
+
+# peak NAME FLAGS...
+peak() {
+    "$liana" bench peak "${@:2}" "${graph[@]}" --threads "$server_cores" ${PEAK_FLAGS:---warm-up 15 --seconds 6 --budget 75} |
+        tee "$scratch/peak"
+    record "$1, per core" "$(tail -1 "$scratch/peak")"
+    record "$1" "$(awk '$1 == "all" { print $2 }' "$scratch/peak") renders/s on $server_cores cores"
+    echo
+}
+
+for _ in $(seq "$runs"); do
+    peak liana --address "127.0.0.1:$port"
+    peak look-aside "${look_aside[@]}"
+done
+ratio liana look-aside
+ratio "liana, per core" "look-aside, per core"

@@ -1,0 +1,14 @@
+# Sourced after server.sh. It sizes the benchmark's graph and the caches, as $graph (flags) and $cache_kib.
+#
+#   WORKLOAD     a name from `liana bench run --help`                 feed
+#   USERS        the size of the graph                                1,500 for each core, up to 48,000
+#   CACHE_SHARE  each cache holds 1/CACHE_SHARE of its logical bytes  4
+
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+users=$((1500 * (cores < 32 ? cores : 32)))
+[ "${WORKLOAD:-}" != fat-payloads ] || users=$((users / 8))
+graph=(--workload "${WORKLOAD:-feed}" --users "${USERS:-$users}")
+
+bytes=$("$liana" bench size "${graph[@]}")
+cache_kib=$((bytes / ${CACHE_SHARE:-4} / 1024))
+echo "The graph (${graph[*]}) has $((bytes / 1024)) KiB, and each cache has $cache_kib KiB."

@@ -100,7 +100,7 @@ impl Replica {
 
         let (needs_sync, number) = (ready.must_sync(), ready.number());
         self.raft.advance_append_async(ready);
-        self.raft.advance_apply();
+        self.tell_raft_applied();
         match if needs_sync { Some(sync) } else { self.unsynced.back().map(|earlier| earlier.sync) } {
             Some(sync) => self.unsynced.push_back(Unsynced { sync, ready: number, messages }),
             None => {
@@ -109,6 +109,13 @@ impl Replica {
             }
         }
         Ok(needs_sync)
+    }
+
+    /// A snapshot is applied before it is synced. Raft's own call would panic at that, and so would an
+    /// election that looked for unapplied entries in the log which the snapshot has replaced.
+    fn tell_raft_applied(&mut self) {
+        let (log, (applied, _)) = (&mut self.raft.raft.raft_log, self.machine.applied());
+        if applied > log.persisted { log.applied = applied } else { self.raft.advance_apply() }
     }
 
     pub(crate) fn awaits_sync(&self) -> bool {

@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test bench
+.PHONY: build demo test fuzz bench
 
 build:
 	@scripts/install.sh build
@@ -19,6 +19,9 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 	@scripts/conformance.sh
+
+fuzz: build
+	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done
 
 bench: build
 	@scripts/bench.sh

@@ -30,7 +30,7 @@ impl Writer<'_> {
 
     pub fn settle(&mut self, to: ShardId, through: u64) {
         let Some(&Account { issued, settled, .. }) = self.accounts.get(&to) else { return };
-        let through = through.clamp(settled, issued);
+        let through = through.min(issued).max(settled);
         for number in settled + 1..=through {
             self.draft.delete(Space::Graph, self.area.duty(to, number));
         }

@@ -119,7 +119,9 @@ impl Writer<'_> {
             return Ok(Outcome::Refused(Refusal::Expired).into());
         }
         let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
-        if shard != self.area.shard {
+        // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.
+        let defines = matches!(operation, Operation::Define { .. });
+        if shard != self.area.shard || defines != (shard == self.topology.catalog_shard()) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
         if let Some((digest, (result, version))) = self.recall(once)? {

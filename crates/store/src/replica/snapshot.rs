@@ -98,13 +98,12 @@ impl Replica {
                 .map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value)))
                 .collect(),
         })?;
-        if last {
+        let applied = last.then(|| Machine::open(&**engine, spare)).transpose()?.map(|whole| whole.applied());
+        // Raft takes a term of 0 to match an entry that it lacks, and panics.
+        if let Some(applied) = applied.filter(|applied| (1..=term).contains(&applied.1)) {
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
-            message.set_snapshot(snapshot_at(
-                Machine::open(&**engine, spare)?.applied(),
-                self.raft.store().members(),
-            ));
+            message.set_snapshot(snapshot_at(applied, self.raft.store().members()));
             self.step(message);
         }
         Ok(())

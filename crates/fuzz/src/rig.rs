@@ -1,0 +1,174 @@
+//! Leaders, a follower and one client in memory, on perfect links and disks. Only the input is bad.
+
+use std::sync::Arc;
+
+use liana_follower::{ClientId, Desk, Follower, Session, View};
+use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+use liana_graph::{NodeId, Now};
+use liana_leader::{Leader, Settings};
+use liana_store::disk::{self, MemoryEngine};
+use liana_wire::peer::{self, LinkEvent, Links, Message};
+
+use crate::commands::TYPES;
+
+/// Nodes that are still talking after this many turns, with no time passing, will never stop.
+const MAX_TURNS: usize = 5000;
+/// Small, so that evictions, truncations and snapshots all happen within a round.
+const CACHE_BYTES: usize = 256 << 10;
+
+pub struct Rig {
+    pub topology: Arc<Topology>,
+    leaders: Vec<(Leader, Arc<MemoryEngine>)>,
+    follower: Follower,
+    view: View,
+    desk: Desk,
+    client: ClientId,
+    pub session: Session,
+    /// What the client has been sent.
+    pub replies: Vec<u8>,
+    /// If set, gathers each message with its sender and receiver.
+    pub tap: Option<Vec<(NodeId, NodeId, Message)>>,
+    /// Names sessions and starts of leaders.
+    serial: u64,
+}
+
+impl Rig {
+    /// Returns once the link types are defined. The follower's id comes after the leaders'.
+    pub fn new(survive: Survive, tap: bool) -> Rig {
+        let spec =
+            ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, survive.leaders_needed(1), 1, survive) };
+        let (topology, now) = (Arc::new(Topology::new(spec).unwrap()), Now { steady: 0, wall_us: 1 << 50 });
+        let last = topology.nodes().len() as NodeId - 1;
+        let view = View::new(topology.clone(), last, CACHE_BYTES, 0);
+        let mut rig = Rig {
+            leaders: (0..last).map(|me| open(&topology, me, me.into())).collect(),
+            topology,
+            follower: Follower::new(&view, 0, now),
+            view,
+            desk: Desk::default(),
+            client: 0,
+            session: Session::new(0),
+            replies: Vec::new(),
+            tap: tap.then(Vec::new),
+            serial: last.into(),
+        };
+        rig.desk.now = now;
+        (0..last).for_each(|leader| rig.relink(leader));
+        while !rig.follower.is_ready(&rig.view, rig.desk.now) {
+            rig.tick();
+        }
+        rig.send(TYPES);
+        assert_eq!(std::mem::take(&mut rig.replies), b"+OK\r\n".repeat(4));
+        rig
+    }
+
+    pub fn nodes(&self) -> NodeId {
+        self.leaders.len() as NodeId + 1
+    }
+
+    pub fn reconnect(&mut self) {
+        self.serial += 1;
+        (self.client, self.session, self.replies) = (self.serial, Session::new(self.serial), Vec::new());
+    }
+
+    pub fn send(&mut self, bytes: &[u8]) {
+        self.session.receive(bytes, &self.view, &mut self.desk);
+        self.settle();
+    }
+
+    /// Lets [`liana_store::TICK`] pass.
+    pub fn tick(&mut self) {
+        self.desk.now.steady += liana_store::TICK;
+        self.desk.now.wall_us += liana_store::TICK * 1000;
+        self.leaders.iter_mut().for_each(|(leader, _)| leader.tick(self.desk.now));
+        self.follower.tick(&self.view, self.desk.now);
+        self.settle();
+    }
+
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, event: LinkEvent) {
+        match self.leaders.get_mut(usize::from(to)) {
+            Some((leader, _)) => leader.handle(from, event, self.desk.now).unwrap_or_else(|_| self.wipe(to)),
+            None => self.follower.handle(from, event, &mut self.view, self.desk.now),
+        }
+    }
+
+    /// Starts a leader again with an empty disk, as a node does when it finds its data damaged.
+    pub fn wipe(&mut self, leader: NodeId) {
+        self.serial += 1;
+        self.leaders[usize::from(leader)] = open(&self.topology, leader, self.serial);
+        self.relink(leader);
+    }
+
+    /// Takes turns until there is nothing left to do.
+    pub fn settle(&mut self) {
+        assert!((0..MAX_TURNS).any(|_| !self.take_turn()), "the nodes never fall silent");
+    }
+
+    fn take_turn(&mut self) -> bool {
+        let mut busy = self.serve_client();
+        for from in 0..self.nodes() {
+            if let Some((leader, disk)) = self.leaders.get_mut(usize::from(from)) {
+                busy |= flush(leader, disk, self.desk.now).map_err(|_| self.wipe(from)).unwrap_or(true);
+            }
+            for to in self.links(from).take_unsent() {
+                busy = true;
+                self.carry(from, to);
+            }
+        }
+        busy
+    }
+
+    fn serve_client(&mut self) -> bool {
+        let Rig { follower, view, desk, session, client, .. } = self;
+        desk.jobs.drain(..).for_each(|job| follower.submit(job, view));
+        for answer in follower.flush(view, desk.now).filter(|answer| answer.client == *client) {
+            session.deliver(answer, desk);
+        }
+        let sent = session.sendable().len();
+        self.replies.extend_from_slice(session.sendable());
+        session.consume(sent);
+        if session.is_paused() {
+            session.resume(view, desk);
+        }
+        !desk.jobs.is_empty() || !session.sendable().is_empty()
+    }
+
+    fn carry(&mut self, from: NodeId, to: NodeId) {
+        let bytes = self.links(from).pending(to).to_vec();
+        self.links(from).consume(to, bytes.len());
+        let mut rest = &bytes[..];
+        while let Some(message) = peer::decode(&mut rest).expect("a node's own messages decode") {
+            self.tap.iter_mut().for_each(|tap| tap.push((from, to, message.clone())));
+            self.deliver(from, to, LinkEvent::Message(message));
+        }
+    }
+
+    fn relink(&mut self, node: NodeId) {
+        for peer in (0..self.nodes()).filter(|&peer| peer != node) {
+            self.deliver(node, peer, LinkEvent::Down);
+            self.deliver(node, peer, LinkEvent::Up);
+            self.deliver(peer, node, LinkEvent::Up);
+        }
+    }
+
+    fn links(&mut self, node: NodeId) -> &mut Links {
+        self.leaders.get_mut(usize::from(node)).map_or(self.follower.links(), |(leader, _)| leader.links())
+    }
+}
+
+fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> (Leader, Arc<MemoryEngine>) {
+    let store = liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, ..Default::default() };
+    let settings = Settings { cache_bytes: CACHE_BYTES, replay_bytes: 16 << 10, store };
+    let disk = Arc::new(MemoryEngine::default());
+    (Leader::open(disk.clone(), topology.clone(), me, nonce, settings).unwrap(), disk)
+}
+
+/// Returns whether the leader has more to do.
+fn flush(leader: &mut Leader, disk: &MemoryEngine, now: Now) -> disk::Result<bool> {
+    for batch in leader.flush(now)? {
+        leader.read_done(batch.run()?);
+    }
+    disk.sync(disk.unsynced());
+    leader.synced(leader.store().sync_wanted());
+    Ok(leader.store().is_busy())
+}

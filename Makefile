@@ -19,6 +19,7 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 	@scripts/conformance.sh
+	@scripts/web.sh
 
 fuzz: build
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

@@ -11,16 +11,9 @@ if [ ! -d "$suite" ]; then
     exit 0
 fi
 
-venv=${CARGO_TARGET_DIR:-target}/conformance
-if ! cmp -s "$suite/requirements.txt" "$venv/requirements.txt"; then
-    scripts/install.sh conformance
-    echo "Installing the conformance suite's Python packages into $venv."
-    python3 -m venv --clear "$venv"
-    "$venv/bin/python" -m pip install --quiet --disable-pip-version-check -r "$suite/requirements.txt"
-    cp "$suite/requirements.txt" "$venv/"
-fi
-
+. scripts/venv.sh
 . scripts/server.sh
+use_venv conformance "$suite/requirements.txt"
 
 conforms() {
     echo "Conformance of liana $1:"

@@ -62,7 +62,7 @@ pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()
         ],
     })?;
     options.memory /= 2;
-    let greeting = format!("ready: clients on {client_at}, metrics at http://{http_at}/metrics");
+    let greeting = format!("ready: clients on {client_at}, console at http://{http_at}/");
     run(topology, vec![(0, peer), (1, client)], http, options, Some(greeting))
 }
 
@@ -88,25 +88,32 @@ fn run(
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
-    let plan =
-        Plan { topology: Arc::new(topology), me: 0, options, metrics: metrics.clone(), stop: stop.clone() };
+    let door = Arc::new(follower::Door::default());
+    let web_door = roles.contains(&Role::Follower).then(|| door.clone());
+    let plan = Plan {
+        topology: Arc::new(topology),
+        me: tiers[0].0,
+        options,
+        metrics: metrics.clone(),
+        stop: stop.clone(),
+    };
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut running = JoinSet::new();
         for ((me, listener), role) in tiers.into_iter().zip(roles) {
-            let (plan, folder) = (Plan { me, ..plan.clone() }, folder.clone());
+            let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
             running.spawn_blocking(move || match role {
                 Role::Leader => leader::run(&plan, &folder, &listener),
-                Role::Follower => follower::run(&plan, listener),
+                Role::Follower => follower::run(&plan, listener, &door),
             });
         }
         tokio::spawn(greet_when_ready(metrics.clone(), greeting));
         let result = tokio::select! {
             _ = interrupt.recv() => Ok(()),
             _ = terminate.recv() => Ok(()),
-            failed = http::serve(http, metrics) => failed.context("serving HTTP"),
+            failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };
         stop.store(true, Ordering::Relaxed);

@@ -1,6 +1,7 @@
 //! What workers send each other, a turn's worth at a time.
 
 use std::io;
+use std::sync::Arc;
 
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use liana_follower::{Answer, Job};
@@ -17,15 +18,16 @@ pub enum Mail {
 }
 
 /// Its queue is bounded by the senders: each session limits its unanswered jobs, and the hub its clients.
+#[derive(Clone)]
 pub struct Mailbox {
     sender: Sender<Mail>,
-    waker: Waker,
+    waker: Arc<Waker>,
 }
 
 impl Mailbox {
     pub fn new(registry: &Registry) -> io::Result<(Mailbox, Receiver<Mail>)> {
         let (sender, inbox) = unbounded();
-        Ok((Mailbox { sender, waker: Waker::new(registry, MAIL)? }, inbox))
+        Ok((Mailbox { sender, waker: Arc::new(Waker::new(registry, MAIL)?) }, inbox))
     }
 
     /// Fails only when the node is stopping.

@@ -1,6 +1,7 @@
 //! A follower node: several workers that serve clients from one view. The first is the *hub*, which also
 //! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
 
+mod door;
 mod hub;
 mod mail;
 mod worker;
@@ -18,7 +19,9 @@ use self::mail::{Mail, Mailbox};
 use self::worker::Worker;
 use crate::plan::Plan;
 
-pub fn run(plan: &Plan, listener: TcpListener) -> Result<()> {
+pub use self::door::Door;
+
+pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     // Each reader locks a line of memory of its own, so hits on different threads do not contend.
     let view =
         &ShardedLock::new(View::new(plan.topology.clone(), plan.me, plan.options.memory, rand::random()));
@@ -30,6 +33,7 @@ pub fn run(plan: &Plan, listener: TcpListener) -> Result<()> {
         mailboxes.push(mailbox);
     }
     let mailboxes = &mailboxes;
+    door.open(mailboxes[mailboxes.len() - 1].clone(), plan.metrics.clone());
     std::thread::scope(|scope| {
         let spokes: Vec<_> =
             workers.drain(1..).map(|worker| scope.spawn(|| run_spoke(plan, worker, &mailboxes[0]))).collect();

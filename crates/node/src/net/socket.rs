@@ -19,7 +19,8 @@ pub struct Socket {
 
 impl Socket {
     pub fn register(mut stream: TcpStream, registry: &Registry, token: Token) -> io::Result<Socket> {
-        stream.set_nodelay(true)?;
+        // It fails on a socket pair, which has no delay to turn off.
+        _ = stream.set_nodelay(true);
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Socket { stream, readable: false, writable: false, hung_up: false })
     }

@@ -1,0 +1,31 @@
+//! The way in for a client inside the process, which is what the HTTP interface is.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
+
+use mio::net::TcpStream;
+use tokio::net::UnixStream;
+
+use super::mail::{Mail, Mailbox};
+use crate::metrics::Metrics;
+
+/// It is shut until the workers have started.
+#[derive(Default)]
+pub struct Door(OnceLock<(Mailbox, Arc<Metrics>)>);
+
+impl Door {
+    pub(super) fn open(&self, worker: Mailbox, metrics: Arc<Metrics>) {
+        _ = self.0.set((worker, metrics));
+    }
+
+    /// Hands a worker one end of a socket pair. Workers only read and write, so it passes for TCP.
+    pub fn connect(&self) -> io::Result<UnixStream> {
+        let (worker, metrics) = self.0.get().ok_or_else(|| io::Error::other("it is still starting"))?;
+        let (ours, theirs) = UnixStream::pair()?;
+        let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
+        metrics.connections.inc();
+        worker.send(Mail::Client(theirs));
+        Ok(ours)
+    }
+}

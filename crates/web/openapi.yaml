@@ -1,0 +1,426 @@
+openapi: 3.1.0
+info:
+  title: Liana
+  version: "1"
+  description: |
+    A social graph of objects and links. Any follower answers for any id.
+
+    Ids, times and versions are strings of digits, since JavaScript would round them as numbers. Bytes are
+    `data` when they are UTF-8, and `data_base64` otherwise.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+
+paths:
+  /v1/objects:
+    post:
+      operationId: addObject
+      summary: Create an object with a new id (OBJ.ADD)
+      parameters:
+        - {name: home, in: query, description: "Its home region; by default the follower's.", schema: &name {$ref: "#/components/schemas/Name"}}
+        - {name: near, in: query, description: "Instead of `home`: put it on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
+        - &session {$ref: "#/components/parameters/session"}
+        - &once {$ref: "#/components/parameters/once"}
+      requestBody: &newObject
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NewObject"}}}
+      responses:
+        "201":
+          description: Created.
+          headers: {Location: {schema: {type: string}}}
+          content:
+            application/json:
+              schema:
+                allOf: [&writtenSchema {$ref: "#/components/schemas/Written"}, {required: [id], properties: {id: *decimal}}]
+          links:
+            get: {operationId: getObject, parameters: {id: "$response.body#/id", session: "$response.body#/token"}}
+            delete: {operationId: deleteObject, parameters: {id: "$response.body#/id"}}
+        <<: &errors
+          4XX: {$ref: "#/components/responses/Refused"}
+          5XX: {$ref: "#/components/responses/Failed"}
+
+  /v1/objects/{id}:
+    parameters: [&id {name: id, in: path, required: true, schema: *decimal, example: "1"}]
+    get:
+      operationId: getObject
+      summary: Read an object (OBJ.GET)
+      parameters: &readOptions
+        - *session
+        - &maxAge {$ref: "#/components/parameters/max_age_ms"}
+        - &fresh {$ref: "#/components/parameters/fresh"}
+      responses:
+        "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Object"}}}}
+        <<: *errors
+    put:
+      operationId: putObject
+      summary: Create or replace an object (OBJ.PUT)
+      parameters: &conditional [{$ref: "#/components/parameters/if_version"}, *session, *once]
+      requestBody: *newObject
+      responses: &createdOrReplaced
+        "200": {description: Replaced., content: &written {application/json: {schema: *writtenSchema}}}
+        "201": {description: Created., content: *written}
+        <<: *errors
+    patch:
+      operationId: mergeObject
+      summary: Apply a JSON merge patch (RFC 7396) to an object whose data is JSON (OBJ.MERGE)
+      parameters: *conditional
+      requestBody:
+        required: true
+        content:
+          application/json: &patch {schema: {}, example: {title: Hello again}}
+          application/merge-patch+json: *patch
+      responses: &foundOrNot
+        "200": {description: Done., content: *written}
+        "404": {$ref: "#/components/responses/NothingToChange"}
+        <<: *errors
+    delete:
+      operationId: deleteObject
+      summary: Delete an object, and leave its links (OBJ.DEL)
+      parameters: *conditional
+      responses: *foundOrNot
+
+  /v1/objects/{id}/data:
+    parameters: [*id]
+    put:
+      operationId: updateObject
+      summary: Replace the data of an object that exists (OBJ.UPDATE)
+      parameters: *conditional
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties: &data {data: {type: string}, data_base64: {$ref: "#/components/schemas/Base64"}}
+              oneOf: &oneForm [{required: [data]}, {required: [data_base64]}]
+      responses: *foundOrNot
+
+  /v1/lists/{id1}/{type}:
+    parameters: &list
+      - &id1 {name: id1, in: path, required: true, schema: *decimal, example: "1"}
+      - &type {name: type, in: path, required: true, schema: *name, example: friend}
+    get:
+      operationId: range
+      summary: Read a list's links, newest first (LINK.RANGE)
+      parameters:
+        - {name: offset, in: query, schema: &offset {$ref: "#/components/schemas/Offset"}}
+        - &limitParameter {name: limit, in: query, schema: &limit {$ref: "#/components/schemas/Limit"}}
+        - *session
+        - *maxAge
+        - *fresh
+      responses: &links
+        "200": {description: The links., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        <<: *errors
+
+  /v1/lists/{id1}/{type}/count:
+    parameters: *list
+    get:
+      operationId: count
+      summary: Count a list's links (LINK.COUNT)
+      parameters: *readOptions
+      responses:
+        "200": {description: The count., content: {application/json: {schema: {$ref: "#/components/schemas/Count"}}}}
+        <<: *errors
+
+  /v1/lists/{id1}/{type}/timerange:
+    parameters: *list
+    get:
+      operationId: timeRange
+      summary: Read the newest links with low ≤ time ≤ high (LINK.TIMERANGE)
+      parameters:
+        - {name: high, in: query, required: true, schema: *decimal}
+        - {name: low, in: query, required: true, schema: *decimal}
+        - *limitParameter
+        - *session
+        - *maxAge
+        - *fresh
+      responses: *links
+
+  /v1/lists/{id1}/{type}/page:
+    parameters: *list
+    get:
+      operationId: page
+      summary: Read the links after a position, such as the last link of a page (LINK.PAGE)
+      parameters:
+        - {name: time, in: query, required: true, schema: *decimal}
+        - {name: id2, in: query, required: true, schema: *decimal}
+        - *limitParameter
+        - *session
+        - *maxAge
+        - *fresh
+      responses: *links
+
+  /v1/lists/{id1}/{type}/to/{ids}:
+    parameters:
+      - *id1
+      - *type
+      - {name: ids, in: path, required: true, description: "Up to 1,000, with commas between.", example: "2,3", schema: {type: string, pattern: "^[0-9]{1,19}(,[0-9]{1,19})*$"}}
+    get:
+      operationId: getLinks
+      summary: Read those of the links to these ids that exist (LINK.GET)
+      parameters: *readOptions
+      responses: *links
+
+  /v1/links/{id1}/{type}/{id2}:
+    parameters: &link [*id1, *type, {name: id2, in: path, required: true, schema: *decimal, example: "2"}]
+    put:
+      operationId: addLink
+      summary: Add a link and its inverse, or replace their time and data (LINK.ADD)
+      parameters: &writeOptions [*session, *once]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {}
+            schema:
+              type: object
+              description: By default the time is now, in Unix milliseconds, and the data is empty.
+              additionalProperties: false
+              properties: {time: *decimal, <<: *data}
+              not: {required: [data, data_base64]}
+      responses: *createdOrReplaced
+    delete:
+      operationId: deleteLink
+      summary: Delete a link and its inverse (LINK.DEL)
+      parameters: *writeOptions
+      responses: *foundOrNot
+
+  /v1/links/{id1}/{type}/{id2}/retype:
+    parameters: *link
+    post:
+      operationId: retypeLink
+      summary: Move a link to another of id1's lists (LINK.RETYPE)
+      parameters: *writeOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {type: close-friend}
+            schema: {type: object, additionalProperties: false, required: [type], properties: {type: *name}}
+      responses: *foundOrNot
+
+  /v1/read:
+    post:
+      operationId: read
+      summary: Read many items at once (READ)
+      description: Items that name the same list, or the same object, are answered from the same version.
+      parameters: *readOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {items: [{read: object, id: "1"}, {read: range, id1: "1", type: friend, limit: 10}]}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [items]
+              properties: {items: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Item"}}}
+      responses:
+        "200":
+          description: An answer or an error for each item. An absent object is null.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items]
+                properties:
+                  items:
+                    type: array
+                    items:
+                      anyOf:
+                        - {type: "null"}
+                        - {$ref: "#/components/schemas/Object"}
+                        - {$ref: "#/components/schemas/List"}
+                        - {$ref: "#/components/schemas/Count"}
+                        - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
+        <<: *errors
+
+  /v1/link-types:
+    get:
+      operationId: linkTypes
+      summary: List the link types (LINK.TYPES)
+      responses:
+        "200":
+          description: Each type, in both directions.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [types]
+                properties: {types: {type: array, items: &linkType {$ref: "#/components/schemas/LinkType"}}}
+        <<: *errors
+
+  /v1/link-types/{type}:
+    parameters: [*type]
+    put:
+      operationId: defineLinkType
+      summary: Define a link type, in every region (LINK.DEFINE)
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {inverse: friend}
+            schema: {type: object, additionalProperties: false, properties: {inverse: &nameOrNull {oneOf: [*name, {type: "null"}]}}}
+      responses:
+        "200": {description: "It is defined, now or earlier.", content: {application/json: {schema: *linkType}}}
+        <<: *errors
+
+  /v1/topology:
+    get:
+      operationId: topology
+      summary: List the nodes (TOPOLOGY)
+      responses:
+        "200":
+          description: Every node. Addresses are `host:port`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [nodes]
+                properties:
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, role, region, client, http]
+                      properties:
+                        name: *name
+                        role: {enum: [leader, follower]}
+                        region: *name
+                        client: {type: [string, "null"]}
+                        http: {type: string}
+        <<: *errors
+
+  /v1/locate/{id}:
+    parameters: [*id]
+    get:
+      operationId: locate
+      summary: Find an id's shard (LOCATE)
+      responses:
+        "200":
+          description: The shard, its home region, and the node that orders its writes, if one is known.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [shard, home, leader]
+                properties: {shard: {type: integer}, home: *name, leader: *nameOrNull}
+        <<: *errors
+
+components:
+  parameters:
+    session:
+      name: session
+      in: query
+      description: A token from an earlier write. A read sees all that it covers, and a write's token covers it too.
+      schema: {type: string}
+    max_age_ms:
+      name: max_age_ms
+      in: query
+      description: See every write acknowledged to anyone more than this long ago.
+      schema: *decimal
+    fresh:
+      name: fresh
+      in: query
+      description: See every write acknowledged to anyone before now. It may cross regions.
+      schema: {type: boolean}
+    once:
+      name: once
+      in: query
+      description: Sent again with the same key (1 to 64 bytes) within 5 minutes, the write takes effect at most once.
+      schema: {type: string, minLength: 1, maxLength: 64}
+    if_version:
+      name: if_version
+      in: query
+      description: Fail with 409 unless the object has this version. An absent object has version 0.
+      schema: *decimal
+
+  responses:
+    Refused:
+      description: |
+        Nothing changed.
+        - 400, 413, 415 `ERR`: the request does not follow this document.
+        - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
+        - 404 `NOTFOUND`.
+        - 409 `CONFLICT`: `if_version` did not match.
+        - 422 `ERR`: it is well formed and still wrong, as with an undefined link type or a garbled token.
+        - 429 `OVERLOADED`: try again later.
+      content: {application/json: {schema: *error}}
+    Failed:
+      description: |
+        - 503 `UNAVAILABLE`: a read cannot be answered rightly now; or a write was refused, and never takes effect.
+        - 504 `UNKNOWN`: the write may take effect or not. Send it again with the same `once`.
+      content: {application/json: {schema: *error}}
+    NothingToChange:
+      description: There is no such object or link. The `token` covers its absence.
+      content: {application/json: {schema: {allOf: [*error, {properties: {version: *decimal, token: {type: string}}}]}}}
+
+  schemas:
+    Decimal: {type: string, pattern: "^[0-9]{1,19}$", description: From 0 to 2^63-1.}
+    Name: {type: string, pattern: "^[a-z0-9_-]{1,64}$"}
+    Base64:
+      type: string
+      contentEncoding: base64
+      pattern: "^([A-Za-z0-9+/]{4})*([A-Za-z0-9+/][AQgw]==|[A-Za-z0-9+/]{2}[AEIMQUYcgkosw048]=)?$"
+    Offset: {type: integer, minimum: 0, maximum: 9223372036854775807, default: 0}
+    Limit: {type: integer, minimum: 0, maximum: 10000, default: 100}
+    NewObject:
+      type: object
+      description: The data is up to 1 MiB.
+      additionalProperties: false
+      required: [type]
+      properties: {type: *name, <<: *data}
+      oneOf: *oneForm
+      examples: [{type: post, data: '{"title":"Hello"}'}]
+    Object:
+      type: object
+      required: [id, version, type]
+      properties: {id: *decimal, version: *decimal, type: *name, <<: *data}
+      oneOf: *oneForm
+    Count:
+      type: object
+      required: [version, count]
+      properties: &count {version: *decimal, count: {type: integer, description: Of the whole list.}}
+    List:
+      type: object
+      required: [version, count, links]
+      properties:
+        <<: *count
+        links:
+          type: array
+          items: {type: object, required: [id2, time], properties: {id2: *decimal, time: *decimal, <<: *data}, oneOf: *oneForm}
+    Written:
+      type: object
+      required: [version, token]
+      properties:
+        version: *decimal
+        token: {type: string, description: "Pass it as `session`, at any follower, to see this write."}
+    LinkType:
+      type: object
+      required: [type, inverse]
+      properties: {type: *name, inverse: *nameOrNull}
+    Item:
+      oneOf:
+        - <<: &closed {type: object, additionalProperties: false}
+          required: [read, id]
+          properties: {read: {const: object}, id: *decimal}
+        - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: count}, <<: &ofList {id1: *decimal, type: *name}}
+        - <<: *closed
+          required: [read, id1, type]
+          properties: {read: {const: range}, <<: *ofList, offset: *offset, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, high, low]
+          properties: {read: {const: timerange}, <<: *ofList, high: *decimal, low: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, time, id2]
+          properties: {read: {const: page}, <<: *ofList, time: *decimal, id2: *decimal, limit: *limit}
+        - <<: *closed
+          required: [read, id1, type, id2]
+          properties: {read: {const: link}, <<: *ofList, id2: *decimal}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code: {enum: [ERR, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM]}
+        message: {type: string}

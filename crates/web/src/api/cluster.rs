@@ -1,0 +1,47 @@
+//! Link types, nodes and shards.
+
+use axum::Json;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::Follower;
+use super::input::{Body, Path};
+use super::values::{Decimal, Name};
+use crate::failure::Result;
+use crate::gateway::Command;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Definition {
+    inverse: Option<Name>,
+}
+
+pub async fn link_types(follower: Follower) -> Result<Json<Value>> {
+    let types = follower.send(Command::new("LINK.TYPES")).await?.each(|reply| {
+        let [name, inverse] = reply.fields()?;
+        Ok(json!({ "type": name.text()?, "inverse": inverse.text_or_nil()? }))
+    })?;
+    Ok(Json(json!({ "types": types })))
+}
+
+pub async fn define(
+    follower: Follower,
+    Path(name): Path<Name>,
+    Body(Definition { inverse }): Body<Definition>,
+) -> Result<Json<Value>> {
+    follower.send(Command::new("LINK.DEFINE").word(&name).option("INVERSE", inverse.as_ref())).await?;
+    Ok(Json(json!({ "type": name, "inverse": inverse })))
+}
+
+pub async fn topology(follower: Follower) -> Result<Json<Value>> {
+    let nodes = follower.send(Command::new("TOPOLOGY")).await?.each(|reply| {
+        let [name, role, region, client, http] = reply.fields()?;
+        Ok(json!({ "name": name.text()?, "role": role.text()?, "region": region.text()?, "client": client.text_or_nil()?, "http": http.text()? }))
+    })?;
+    Ok(Json(json!({ "nodes": nodes })))
+}
+
+pub async fn locate(follower: Follower, Path(id): Path<Decimal>) -> Result<Json<Value>> {
+    let [shard, home, leader] = follower.send(Command::new("LOCATE").word(id)).await?.fields()?;
+    Ok(Json(json!({ "shard": shard.number()?, "home": home.text()?, "leader": leader.text_or_nil()? })))
+}

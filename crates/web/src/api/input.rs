@@ -1,0 +1,110 @@
+//! The parts of a request. They are axum's, but are refused in our own form.
+
+use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::Uri;
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+
+use super::values::Decimal;
+use crate::failure::{Failure, Result};
+use crate::gateway::Command;
+
+pub struct Path<T>(pub T);
+
+/// A JSON object.
+pub struct Body<T>(pub T);
+
+/// Any JSON, as it was written.
+pub struct RawBody(pub Box<RawValue>);
+
+/// A query string: the parameters of the route itself, and the options that all its kind share. Any
+/// other is refused, since a misspelt `once` or `fresh` would silently give up a promise.
+pub struct Query<T, O>(pub T, pub O);
+
+pub trait Options: DeserializeOwned {
+    const NAMES: &[&str];
+    fn add_to(self, command: Command) -> Command;
+}
+
+/// For a route with no parameters of its own.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plain {}
+
+#[derive(Deserialize)]
+pub struct ReadOptions {
+    session: Option<String>,
+    max_age_ms: Option<Decimal>,
+    #[serde(default)]
+    fresh: bool,
+}
+
+#[derive(Deserialize)]
+pub struct WriteOptions {
+    session: Option<String>,
+    once: Option<String>,
+}
+
+impl Options for ReadOptions {
+    const NAMES: &[&str] = &["session", "max_age_ms", "fresh"];
+
+    fn add_to(self, command: Command) -> Command {
+        let command = command.option("SESSION", self.session).option("MAXAGE", self.max_age_ms);
+        if self.fresh { command.word("FRESH") } else { command }
+    }
+}
+
+impl Options for WriteOptions {
+    const NAMES: &[&str] = &["session", "once"];
+
+    fn add_to(self, command: Command) -> Command {
+        command.option("SESSION", self.session).option("ONCE", self.once)
+    }
+}
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
+        Ok(Path(extract::Path::from_request_parts(parts, state).await?.0))
+    }
+}
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        let RawBody(json) = RawBody::from_request(request, state).await?;
+        // Serde would take an array for the fields in their order.
+        if !json.get().starts_with('{') {
+            return Err(Failure::malformed("the body must be a JSON object"));
+        }
+        Ok(Body(axum::Json::from_bytes(json.get().as_bytes())?.0))
+    }
+}
+
+impl<S: Send + Sync> FromRequest<S> for RawBody {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        Ok(RawBody(axum::Json::from_request(request, state).await?.0))
+    }
+}
+
+impl<T: DeserializeOwned, O: Options, S: Sync> FromRequestParts<S> for Query<T, O> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
+        let is_option = |pair: &&str| pair.split('=').next().is_some_and(|name| O::NAMES.contains(&name));
+        let (options, own): (Vec<_>, _) = parts.uri.query().unwrap_or("").split('&').partition(is_option);
+        Ok(Query(parse(&own)?, parse(&options)?))
+    }
+}
+
+fn parse<T: DeserializeOwned>(pairs: &[&str]) -> Result<T> {
+    let uri = Uri::try_from(format!("/?{}", pairs.join("&")));
+    let uri = uri.map_err(|error| Failure::malformed(error.to_string()))?;
+    Ok(extract::Query::try_from_uri(&uri)?.0)
+}

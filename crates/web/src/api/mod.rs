@@ -1,0 +1,54 @@
+//! The graph's operations. Each route makes one command of the Redis protocol; `openapi.yaml` describes them.
+
+mod batch;
+mod cluster;
+mod input;
+mod links;
+mod objects;
+mod output;
+mod values;
+
+use std::sync::{Arc, LazyLock};
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use serde_yaml_ng::Value;
+
+use crate::gateway::Gateway;
+
+/// An object's mebibyte can take six in JSON's escapes.
+const MAX_BODY: usize = 7 << 20;
+
+static OPENAPI: LazyLock<Value> = LazyLock::new(|| {
+    let mut document: Value =
+        serde_yaml_ng::from_str(include_str!("../../openapi.yaml")).expect("the document is valid");
+    document.apply_merge().expect("its merges are of maps");
+    document
+});
+
+type Follower = State<Arc<Gateway>>;
+
+pub fn routes() -> Router<Arc<Gateway>> {
+    Router::new()
+        .route("/openapi.json", get(async || Json(&*OPENAPI)))
+        .route("/v1/objects", post(objects::add))
+        .route(
+            "/v1/objects/{id}",
+            get(objects::get).put(objects::put).patch(objects::merge).delete(objects::delete),
+        )
+        .route("/v1/objects/{id}/data", put(objects::update))
+        .route("/v1/lists/{id1}/{type}", get(links::range))
+        .route("/v1/lists/{id1}/{type}/count", get(links::count))
+        .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))
+        .route("/v1/lists/{id1}/{type}/page", get(links::page))
+        .route("/v1/lists/{id1}/{type}/to/{ids}", get(links::pick))
+        .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
+        .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
+        .route("/v1/read", post(batch::read))
+        .route("/v1/link-types", get(cluster::link_types))
+        .route("/v1/link-types/{type}", put(cluster::define))
+        .route("/v1/topology", get(cluster::topology))
+        .route("/v1/locate/{id}", get(cluster::locate))
+        .layer(DefaultBodyLimit::max(MAX_BODY))
+}

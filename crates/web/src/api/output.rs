@@ -1,0 +1,113 @@
+//! Replies, as JSON.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+
+use super::values::{Data, Decimal};
+use crate::failure::{Failure, Result};
+use crate::gateway::Reply;
+
+#[derive(Serialize)]
+pub struct Object {
+    id: Decimal,
+    version: Decimal,
+    #[serde(rename = "type")]
+    kind: String,
+    #[serde(flatten)]
+    data: Data,
+}
+
+#[derive(Serialize)]
+pub struct Count {
+    version: Decimal,
+    count: u64,
+}
+
+#[derive(Serialize)]
+pub struct List {
+    version: Decimal,
+    count: u64,
+    links: Vec<Link>,
+}
+
+#[derive(Serialize)]
+struct Link {
+    id2: Decimal,
+    time: Decimal,
+    #[serde(flatten)]
+    data: Data,
+}
+
+#[derive(Serialize)]
+pub struct Written {
+    #[serde(skip)]
+    pub result: u64,
+    version: Decimal,
+    token: String,
+}
+
+/// Two objects' fields as one.
+#[derive(Serialize)]
+pub struct Both<A, B> {
+    #[serde(flatten)]
+    pub first: A,
+    #[serde(flatten)]
+    pub second: B,
+}
+
+impl Object {
+    pub fn of(id: Decimal, reply: Reply) -> Result<Option<Object>> {
+        let Some(reply) = reply.or_nil() else { return Ok(None) };
+        let [version, kind, data] = reply.fields()?;
+        Ok(Some(Object {
+            id,
+            version: version.number()?.into(),
+            kind: kind.text()?,
+            data: data.bytes()?.into(),
+        }))
+    }
+}
+
+impl Count {
+    pub fn of(reply: Reply) -> Result<Count> {
+        let [version, count] = reply.fields()?;
+        Ok(Count { version: version.number()?.into(), count: count.number()? })
+    }
+}
+
+impl List {
+    pub fn of(reply: Reply) -> Result<List> {
+        let [version, count, links] = reply.fields()?;
+        Ok(List { version: version.number()?.into(), count: count.number()?, links: links.each(Link::of)? })
+    }
+}
+
+impl Link {
+    fn of(reply: Reply) -> Result<Link> {
+        let [id2, time, data] = reply.fields()?;
+        Ok(Link { id2: id2.number()?.into(), time: time.number()?.into(), data: data.bytes()?.into() })
+    }
+}
+
+impl Written {
+    pub fn of(reply: Reply) -> Result<Written> {
+        let [result, version, token] = reply.fields()?;
+        Ok(Written { result: result.number()?, version: version.number()?.into(), token: token.text()? })
+    }
+
+    /// For a write whose result says whether it made something new.
+    pub fn created_or_replaced(self) -> Response {
+        (if self.result == 1 { StatusCode::CREATED } else { StatusCode::OK }, Json(self)).into_response()
+    }
+
+    /// For one whose result says whether it found `what`. If not, the token still covers the absence.
+    pub fn found_or_not(self, what: &str) -> Response {
+        if self.result == 1 {
+            return Json(self).into_response();
+        }
+        let failure = Failure::not_found(format!("there is no such {what}"));
+        (StatusCode::NOT_FOUND, Json(Both { first: failure, second: self })).into_response()
+    }
+}

@@ -1,0 +1,91 @@
+"""The HTTP interface of one `liana serve`."""
+
+import base64
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import requests
+
+LARGEST = str(2**63 - 1)
+
+
+def ids(reply):
+    return [link["id2"] for link in reply.json()["links"]]
+
+
+def test_an_object_is_made_read_changed_and_deleted(server):
+    made = server("POST", "/v1/objects", {"type": "post", "data": '{"title":"a","views":1}'})
+    assert made.status_code == 201
+    path, version = made.headers["location"], made.json()["version"]
+    assert server("PATCH", path, {"views": 2**70}, if_version=version).status_code == 200
+    stale = server("PUT", path + "/data", {"data": "lost"}, if_version=version)
+    assert (stale.status_code, stale.json()["code"]) == (409, "CONFLICT")
+    read = server("GET", path, session=made.json()["token"]).json()
+    assert (read["id"], read["data"]) == (made.json()["id"], '{"title":"a","views":%d}' % 2**70)
+    assert server("DELETE", path).status_code == 200
+    assert server("GET", path, fresh="true").status_code == 404
+    again = server("DELETE", path)
+    assert again.status_code == 404 and again.json()["token"]
+
+
+def test_the_largest_id_and_the_largest_binary_data_come_back_unchanged(server):
+    data = base64.b64encode(bytes(range(256)) * 4096).decode()
+    path = f"/v1/objects/{LARGEST}"
+    assert server("PUT", path, {"type": "photo", "data_base64": data}).status_code == 201
+    read = server("GET", path).json()
+    assert (read["id"], read["data_base64"]) == (LARGEST, data)
+    assert server("PUT", path, {"type": "photo", "data": "\0" * 2**20}).status_code == 200
+    assert server("PUT", path, {"type": "photo", "data": "x" * (2**20 + 1)}).status_code == 422
+
+
+def test_a_list_is_read_in_every_way(server):
+    for post in range(11, 16):
+        assert server("PUT", f"/v1/links/7/likes/{post}", {"time": str(post * 10)}).status_code == 201
+    assert ids(server("GET", "/v1/lists/7/likes", offset=1, limit=2)) == ["14", "13"]
+    assert ids(server("GET", "/v1/lists/7/likes/timerange", high=130, low=120)) == ["13", "12"]
+    assert ids(server("GET", "/v1/lists/7/likes/page", time=120, id2=12)) == ["11"]
+    assert ids(server("GET", "/v1/lists/7/likes/to/11,99,15")) == ["15", "11"]
+    assert server("POST", "/v1/links/7/likes/11/retype", {"type": "friend"}).status_code == 200
+    assert server("DELETE", "/v1/links/7/likes/12").status_code == 200
+    assert server("GET", "/v1/lists/7/likes/count").json()["count"] == 3
+
+    items = [
+        {"read": "object", "id": "7"},
+        {"read": "count", "id1": "13", "type": "liked-by"},
+        {"read": "link", "id1": "11", "type": "friend", "id2": "7"},
+    ]
+    absent, count, link = server("POST", "/v1/read", {"items": items}).json()["items"]
+    assert (absent, count["count"], link["links"]) == (None, 1, [{"id2": "7", "time": "110", "data": ""}])
+
+
+def test_a_write_sent_again_with_its_key_takes_effect_once(server):
+    first, second = (server("POST", "/v1/objects", {"type": "post", "data": ""}, once="k") for _ in range(2))
+    assert first.json()["id"] == second.json()["id"]
+
+
+def test_a_misspelt_option_or_a_keyword_in_place_of_an_id_is_refused(server):
+    assert server("GET", "/v1/objects/1", frsh="true").status_code == 400
+    assert server("GET", "/v1/lists/7/likes/to/11,FRESH").status_code == 400
+    assert server("GET", "/v1/lists/7/undefined").status_code == 422
+
+
+def test_concurrent_requests_each_get_their_own_answer(server):
+    def write_and_read(number):
+        server("PUT", f"/v1/objects/{1000 + number}", {"type": "n", "data": str(number)})
+        return server("GET", f"/v1/objects/{1000 + number}").json()["data"]
+
+    with ThreadPoolExecutor(32) as pool:
+        assert list(pool.map(write_and_read, range(300))) == [str(number) for number in range(300)]
+
+
+def test_a_form_cannot_write_even_from_a_browser_that_names_no_origin(server):
+    body, headers = '{"type":"post","data":""}', {"content-type": "text/plain"}
+    assert requests.post(server.url + "/v1/objects", data=body, headers=headers).status_code == 415
+
+
+def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
+    program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
+    command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
+    assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path).returncode == 0

@@ -29,6 +29,8 @@ enum Command {
     Fault(liana_lab::fault::Args),
     /// Generate a graph, drive feed renders against a cluster, and check every answer
     Bench(liana_bench::Arguments),
+    /// Run whole clusters in virtual time, from seeds, and check every promise through every fault
+    Sim(liana_sim::Args),
     /// Record what clients see while a cluster fails, and check it against every promise
     Verify(liana_verify::Args),
 }
@@ -40,6 +42,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),
         Command::Bench(args) => liana_bench::run(args),
+        Command::Sim(args) => liana_sim::run(args),
         Command::Verify(args) => liana_verify::run(args),
     }
 }

@@ -17,7 +17,7 @@ mod settings;
 mod store;
 
 pub use event::{Event, Ticket};
-pub use machine::{Account, Verdict, Waiting};
+pub use machine::{Account, Entry, Verdict, Waiting};
 pub use reader::Reader;
 pub use replica::{Replica, TICK};
 pub use settings::{Settings, Start};

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
+use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
@@ -18,11 +19,6 @@ use slab::Slab;
 use super::addresses::Resolver;
 use super::socket::{SCRATCH, Socket};
 
-const PING_AFTER: Millis = 400;
-const SILENCE: Millis = 2000;
-/// For a connection and a greeting each way, besides the round trips that they take.
-const GREET_WITHIN: Millis = 800;
-const REDIAL_AFTER: Millis = 100;
 /// Connections that have not yet said who they are.
 const MAX_STRANGERS: usize = 4096;
 /// The mesh's tokens are this and above.

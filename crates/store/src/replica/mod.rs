@@ -5,6 +5,7 @@ mod doubt;
 mod envelope;
 mod flush;
 mod inbound;
+mod inspect;
 mod log;
 mod proposals;
 mod snapshot;

@@ -8,6 +8,7 @@ mod hello;
 mod links;
 mod message;
 pub mod raft;
+pub mod timing;
 
 pub use codec::{Malformed, decode, encode};
 pub use hello::Hello;

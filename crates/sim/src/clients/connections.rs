@@ -1,0 +1,259 @@
+//! Connections to followers, and the commands that wait on them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use liana_follower::ClientId;
+use liana_graph::{NodeId, ShardId};
+
+use super::command::{Options, Read, words_of_write};
+use super::knowledge::{Knowledge, User};
+use super::reads::{Memory, Moment, SentRead};
+use super::resp::{Reply, Words};
+use super::writes::{Pipeline, SentWrite};
+use crate::history::{Model, WriteId};
+use crate::violation::{broken, demand};
+use crate::world::World;
+use crate::{Checked, Micros, Promise, SECOND};
+
+const ANSWER_WITHIN: Micros = 5 * SECOND;
+
+/// Names a command that was sent.
+pub type Ticket = u64;
+
+/// What the faults of the moment leave no excuse for. By default, any command may fail.
+#[derive(Clone, Default)]
+pub struct Expectations {
+    /// Reads without options are answered, or else this promise is broken.
+    pub reads: Option<Promise>,
+    /// Every read shows what was committed a moment ago.
+    pub converged: bool,
+    /// Writes to these shards are acknowledged, and reads of them answered whatever their options.
+    pub writable: Vec<ShardId>,
+    /// Except through these followers.
+    pub lost: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub items_read: u64,
+    pub writes: u64,
+    pub failed: u64,
+}
+
+enum Command {
+    Read(SentRead),
+    Write(SentWrite),
+}
+
+struct Sent {
+    ticket: Ticket,
+    command: Command,
+    /// When it was sent, or its follower was last seen to be hindered.
+    since: Micros,
+    /// The promise that a failure would break.
+    must_succeed: Option<Promise>,
+}
+
+struct Connection {
+    follower: NodeId,
+    life: u32,
+    waiting: VecDeque<Sent>,
+    /// The start of a reply, whose end is still to come.
+    input: Vec<u8>,
+    memory: Memory,
+    pipeline: Pipeline,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    pub knowledge: Knowledge,
+    pub counts: Counts,
+    /// The replies that somebody has asked to have kept.
+    pub kept: BTreeMap<Ticket, Option<Reply>>,
+    connections: BTreeMap<ClientId, Connection>,
+    expectations: Expectations,
+    numbers: u64,
+}
+
+impl Clients {
+    pub fn connect(&mut self, follower: NodeId, world: &World) -> ClientId {
+        let (life, (waiting, input, memory, pipeline)) = (world.life(follower), Default::default());
+        self.numbers += 1;
+        self.connections
+            .insert(self.numbers, Connection { follower, life, waiting, input, memory, pipeline });
+        self.numbers
+    }
+
+    pub fn is_open(&self, client: ClientId, world: &World) -> bool {
+        self.connections.get(&client).is_some_and(|connection| connection.is_open(world))
+    }
+
+    /// Whatever was unanswered may still take effect.
+    pub fn hang_up(&mut self, client: ClientId, world: &mut World) {
+        self.connections.remove(&client).into_iter().for_each(|gone| world.hang_up(gone.follower, client));
+    }
+
+    pub fn hang_up_all(&mut self, world: &mut World) {
+        self.connections
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|client| self.hang_up(client, world));
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.connections.values().all(|connection| connection.waiting.is_empty())
+    }
+
+    /// These hold for the commands sent from now on.
+    pub fn expect(&mut self, expectations: Expectations) {
+        self.expectations = expectations;
+    }
+
+    /// Faults are about to strike, so any command may fail, even one that is already waiting.
+    pub fn excuse(&mut self) {
+        self.expectations = Expectations::default();
+        let waiting = self.connections.values_mut().flat_map(|connection| &mut connection.waiting);
+        waiting.for_each(|sent| sent.must_succeed = None);
+    }
+
+    pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> Ticket {
+        let words =
+            read.words(read.options.session.map(|user| self.knowledge.sessions[user].token().0).as_deref());
+        let shards = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id));
+        let must_succeed = match read.options == Options::default() {
+            true => self.expectations.reads,
+            false => self.are_writable(client, shards).then_some(Promise::Answers),
+        };
+        let moment = Moment { now: world.now(), skew: world.skew(), converged: self.expectations.converged };
+        let read = SentRead::new(read, &moment, &self.connections[&client].memory, &self.knowledge, model);
+        self.send(client, &words, Command::Read(read), must_succeed, world)
+    }
+
+    pub fn write(
+        &mut self,
+        client: ClientId,
+        id: WriteId,
+        user: Option<User>,
+        world: &mut World,
+        model: &mut Model,
+    ) -> Ticket {
+        let write = &mut model.ledger.writes[id];
+        write.sent += 1;
+        let (token, covers) = user.map(|user| self.knowledge.sessions[user].token()).unzip();
+        let mut words = words_of_write(&write.operation);
+        words.option("ONCE", write.once.then_some(id)).option("SESSION", token);
+        let writable = match world.topology().shards_for(&write.operation) {
+            Some((near, far)) => self.are_writable(client, far.into_iter().chain([near])),
+            None => self.are_writable(client, world.topology().shards()),
+        };
+        let command = Command::Write(SentWrite { id, session: user.zip(covers) });
+        self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
+    }
+
+    /// To be called after each of a follower's turns.
+    pub fn hear(&mut self, follower: NodeId, world: &mut World, model: &mut Model) -> Checked {
+        for (client, bytes) in world.take_replies(follower) {
+            let mut connection =
+                self.connections.remove(&client).expect("a follower answers only its clients");
+            connection.input.extend(bytes);
+            let input = std::mem::take(&mut connection.input);
+            let (mut rest, mut ahead) = (&input[..], &input[..]);
+            while let Some(reply) = Reply::take(&mut ahead) {
+                world.trace(follower, format_args!("to client {client}: {reply:?}"));
+                self.check(reply, &mut connection, world, model)?;
+                rest = ahead;
+            }
+            connection.input = rest.to_vec();
+            self.connections.insert(client, connection);
+        }
+        Ok(())
+    }
+
+    /// To be called often, and just before a follower stops being hindered.
+    pub fn check_deadlines(&mut self, world: &World) -> Checked {
+        self.connections.retain(|_, connection| connection.is_open(world));
+        for connection in self.connections.values_mut() {
+            if world.is_hindered(connection.follower) {
+                connection.waiting.iter_mut().for_each(|sent| sent.since = world.now());
+            }
+            connection
+                .waiting
+                .front()
+                .map_or(Ok(()), |sent| sent.check_deadline(connection.follower, world))?;
+        }
+        Ok(())
+    }
+
+    fn are_writable(&self, client: ClientId, mut shards: impl Iterator<Item = ShardId>) -> bool {
+        let Expectations { writable, lost, .. } = &self.expectations;
+        !lost.contains(&self.connections[&client].follower) && shards.all(|shard| writable.contains(&shard))
+    }
+
+    fn send(
+        &mut self,
+        client: ClientId,
+        words: &Words,
+        command: Command,
+        must_succeed: Option<Promise>,
+        world: &mut World,
+    ) -> Ticket {
+        self.numbers += 1;
+        let (ticket, connection) =
+            (self.numbers, self.connections.get_mut(&client).expect("it is connected"));
+        world.trace(connection.follower, format_args!("from client {client}: {words}(command {ticket})"));
+        connection.waiting.push_back(Sent { ticket, command, since: world.now(), must_succeed });
+        world.send(connection.follower, client, words.encode());
+        ticket
+    }
+
+    fn check(
+        &mut self,
+        reply: Reply,
+        connection: &mut Connection,
+        world: &World,
+        model: &mut Model,
+    ) -> Checked {
+        let Connection { follower, waiting, memory, pipeline, .. } = connection;
+        let Some(sent) = waiting.pop_front() else { broken!(Promise::Answers, "nobody asked for {reply:?}") };
+        if !world.is_hindered(*follower) {
+            sent.check_deadline(*follower, world)?;
+        }
+        let succeeded = match &sent.command {
+            Command::Read(read) => {
+                self.counts.items_read += read.read.items.len() as u64;
+                read.check(&reply, memory, &mut self.knowledge, model)?
+            }
+            Command::Write(write) => {
+                self.counts.writes += 1;
+                let told = (&mut memory.written, pipeline);
+                write.check(&reply, told, &mut self.knowledge, &mut model.ledger, world.now())?
+            }
+        };
+        self.counts.failed += u64::from(!succeeded);
+        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded) {
+            broken!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.ticket);
+        }
+        self.kept.entry(sent.ticket).and_modify(|kept| *kept = Some(reply));
+        Ok(())
+    }
+}
+
+impl Connection {
+    fn is_open(&self, world: &World) -> bool {
+        world.is_running(self.follower) && world.life(self.follower) == self.life
+    }
+}
+
+impl Sent {
+    fn check_deadline(&self, follower: NodeId, world: &World) -> Checked {
+        let (ticket, waited) = (self.ticket, world.now() - self.since);
+        demand!(
+            waited <= ANSWER_WITHIN,
+            Promise::Answers,
+            "command {ticket} at {follower} waited {waited} us"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! Holds the reply to a read against the history.
+
+use liana_graph::{Key, Version};
+
+use super::command::{Options, Question, Read};
+use super::knowledge::{Floors, Knowledge};
+use super::resp::Reply;
+use crate::history::{Link, Model, State, Value};
+use crate::violation::{broken, demand};
+use crate::{Checked, MS, Micros, Promise, SECOND};
+
+/// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
+const VISIBLE_WITHIN: Micros = SECOND;
+
+pub struct SentRead {
+    pub read: Read,
+    /// For each item, the least version that it may show, and the promise that says so.
+    floors: Vec<(Version, Promise)>,
+}
+
+/// What a connection has been told.
+#[derive(Default)]
+pub struct Memory {
+    /// By its writes without `SESSION`.
+    pub written: Floors,
+    /// By its reads without options.
+    pub seen: Floors,
+}
+
+/// The moment at which a read is sent.
+pub struct Moment {
+    pub now: Micros,
+    pub skew: Micros,
+    pub converged: bool,
+}
+
+impl SentRead {
+    pub fn new(
+        read: Read,
+        moment: &Moment,
+        memory: &Memory,
+        knowledge: &Knowledge,
+        model: &Model,
+    ) -> SentRead {
+        let Options { session, max_age, fresh } = read.options;
+        let floor = |&(key, _): &(Key, Question)| {
+            let by_age =
+                |age| knowledge.acknowledged_before(key, moment.now.saturating_sub(age * MS + moment.skew));
+            let settled = |state: &State| state.committed_at <= moment.now.saturating_sub(VISIBLE_WITHIN);
+            let floors = [
+                session.map(|user| (knowledge.sessions[user].floors.of(key), Promise::OwnWrites)),
+                max_age.map(|age| (by_age(age), Promise::MaxAge)),
+                fresh.then(|| (knowledge.fresh.of(key), Promise::Fresh)),
+                (read.options == Options::default()).then(|| (memory.seen.of(key), Promise::NoGoingBack)),
+                moment
+                    .converged
+                    .then(|| (model.items.last_where(key, settled).version, Promise::Convergence)),
+            ];
+            floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
+        };
+        SentRead { floors: read.items.iter().map(floor).collect(), read }
+    }
+
+    /// Returns whether every item was answered.
+    pub fn check(
+        &self,
+        reply: &Reply,
+        memory: &mut Memory,
+        knowledge: &mut Knowledge,
+        model: &Model,
+    ) -> Checked<bool> {
+        let Read { items, options } = &self.read;
+        let whole = items.len() == 1 || reply.code().is_some();
+        let replies = if whole { std::slice::from_ref(reply) } else { reply.parts() };
+        demand!(whole || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
+        let mut shown: Vec<(Key, Version)> = Vec::new();
+        for (((key, question), &floor), reply) in items.iter().zip(&self.floors).zip(replies) {
+            if let Some(code) = reply.code() {
+                demand!(
+                    matches!(code, "UNAVAILABLE" | "OVERLOADED"),
+                    Promise::Answers,
+                    "{key:?} got {reply:?}"
+                );
+                continue;
+            }
+            // Replies come in order, so by now the writes pipelined before this read have had theirs.
+            let own = if options.session.is_none() { memory.written.of(*key) } else { 0 };
+            let version = identify(*key, question, reply, floor.max((own, Promise::OwnWrites)), model)?;
+            let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
+            demand!(
+                other.is_none(),
+                Promise::CountAndRange,
+                "one READ shows {other:?}, and version {version}"
+            );
+            shown.push((*key, version));
+        }
+        if options.fresh {
+            knowledge.fresh.raise(&shown);
+        } else if *options == Options::default() {
+            memory.seen.raise(&shown);
+        }
+        Ok(shown.len() == items.len())
+    }
+}
+
+/// Finds the state that the reply shows. Nil could be any absence, so it is taken for the first one allowed.
+fn identify(
+    key: Key,
+    question: &Question,
+    reply: &Reply,
+    (floor, promise): (Version, Promise),
+    model: &Model,
+) -> Checked<Version> {
+    let mut states = model.items.states(key).iter();
+    let state = match (reply, reply.parts()) {
+        (Reply::Nil, _) => {
+            states.find(|state| state.version >= floor && matches!(state.value, Value::Nothing))
+        }
+        (_, [Reply::Integer(version), ..]) => match states.rfind(|state| state.version == *version) {
+            None => broken!(Promise::OneOrder, "{key:?} never had the version in {reply:?}"),
+            found => found.filter(|state| state.version >= floor),
+        },
+        _ => broken!(Promise::Answers, "{question:?} of {key:?} got {reply:?}"),
+    };
+    let Some(state) = state else {
+        broken!(promise, "{key:?} must be at {floor} or later, but got {reply:?}")
+    };
+    let truth = answer(question, state, model);
+    let miscounted = !key.is_object() && truth.parts().get(1) != reply.parts().get(1);
+    let promise = if miscounted { Promise::CountAndRange } else { Promise::OneOrder };
+    demand!(truth == *reply, promise, "{question:?} of {key:?} should get {truth:?}, but got {reply:?}");
+    Ok(state.version)
+}
+
+fn answer(question: &Question, state: &State, model: &Model) -> Reply {
+    let (version, links) = (Reply::Integer(state.version), state.links());
+    let count = Reply::Integer(links.len() as u64);
+    let those = |wanted: &dyn Fn(&Link) -> bool, offset: u64, limit: u64| {
+        let show = |link: &Link| {
+            let data = Reply::Bulk(model.ledger.link_data(link.data).to_vec());
+            Reply::Array(vec![Reply::Integer(link.id2), Reply::Integer(link.time), data])
+        };
+        let links = links.iter().filter(|link| wanted(link)).skip(offset as usize).take(limit as usize);
+        Reply::Array(links.map(show).collect())
+    };
+    let links = match (question, &state.value) {
+        (Question::Object, Value::Object { kind, data }) => {
+            return Reply::Array(vec![version, Reply::Bulk(kind.clone().into()), Reply::Bulk(data.to_vec())]);
+        }
+        (Question::Object, _) => return Reply::Nil,
+        (Question::Count, _) => return Reply::Array(vec![version, count]),
+        (&Question::Range { offset, limit }, _) => those(&|_| true, offset, limit),
+        (&Question::TimeRange { high, low, limit }, _) => {
+            those(&|link| (low..=high).contains(&link.time), 0, limit)
+        }
+        (&Question::Page { time, id2, limit }, _) => {
+            those(&|link| (link.time, link.id2) < (time, id2), 0, limit)
+        }
+        (Question::Links(ids), _) => those(&|link| ids.contains(&link.id2), 0, u64::MAX),
+    };
+    Reply::Array(vec![version, count, links])
+}

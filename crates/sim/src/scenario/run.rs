@@ -1,0 +1,108 @@
+//! One seed's run: a few trials, each followed by a full recovery.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use liana_graph::cluster::Role;
+
+use super::storm::{Fault, Storm};
+use super::tally::Tally;
+use super::traffic::Traffic;
+use super::{loss, shape};
+use crate::clients::{Expectations, Read};
+use crate::dice::Dice;
+use crate::violation::{broken, demand};
+use crate::world::World;
+use crate::{Checked, Cluster, MS, Micros, Promise, SECOND, Violation};
+
+const CONVERGE_WITHIN: Micros = 5 * SECOND;
+
+pub struct Run {
+    pub cluster: Cluster,
+    pub traffic: Traffic,
+    pub dice: Dice,
+    pub tally: Tally,
+}
+
+/// The same seed always gives the same run. With `trace`, all that happens in it is printed.
+pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(shape::draw(&mut dice), dice.roll(..));
+    if trace {
+        println!("{:?}", world.plan());
+        world.start_tracing();
+    }
+    let cluster = Cluster::new(world);
+    let mut run =
+        Run { traffic: Traffic::new(dice.fork(), &cluster), cluster, dice, tally: Tally::default() };
+    let outcome = catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        broken!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
+    });
+    let seconds = run.cluster.world.now() as f64 / SECOND as f64;
+    outcome.map(|()| run.tally.of(&run.cluster)).map_err(|Violation { promise, detail }| Violation {
+        promise,
+        detail: format!("at {seconds} s, {detail}"),
+    })
+}
+
+impl Run {
+    pub fn run_for(&mut self, time: Micros) -> Checked {
+        self.traffic.run_for(time, &mut self.cluster)
+    }
+
+    pub fn count(&mut self, fault: Fault) {
+        *self.tally.faults.entry(format!("{fault:?}")).or_default() += 1;
+    }
+
+    fn play(&mut self) -> Checked {
+        self.cluster.boot()?;
+        self.traffic.load(&mut self.cluster);
+        for _ in 0..self.dice.pick(&[1, 1, 1, 2]) {
+            self.be_calm()?;
+            if self.dice.one_in(4) { loss::suffer(self) } else { Storm::rage(self) }?;
+            self.recover()?;
+        }
+        self.be_calm()?;
+        self.come_to_rest()
+    }
+
+    /// With nothing wrong, nothing may fail.
+    fn be_calm(&mut self) -> Checked {
+        let (reads, writable) = (Some(Promise::Answers), self.cluster.world.topology().shards().collect());
+        self.cluster.clients.expect(Expectations { reads, converged: true, writable, lost: Vec::new() });
+        let time = self.dice.roll(300 * MS..SECOND);
+        self.run_for(time)
+    }
+
+    fn recover(&mut self) -> Checked {
+        self.cluster.world.heal()?;
+        self.run_for(CONVERGE_WITHIN)?;
+        let reads = Some(Promise::Convergence);
+        self.cluster.clients.expect(Expectations { reads, converged: true, ..Expectations::default() });
+        self.read_everything()?;
+        self.cluster.await_well()
+    }
+
+    /// At every follower.
+    fn read_everything(&mut self) -> Checked {
+        let cluster = &mut self.cluster;
+        let items: Vec<_> = cluster.model.items.keys().flat_map(|key| Read::whole(key).items).collect();
+        for follower in cluster.world.tier(Role::Follower) {
+            let client = cluster.connect(follower);
+            for items in items.chunks(100) {
+                cluster.send_read(client, Read { items: items.to_vec(), options: Default::default() });
+            }
+        }
+        cluster.run_until(6 * SECOND, |cluster| cluster.clients.is_idle())?;
+        cluster.clients.hang_up_all(&mut cluster.world);
+        Ok(())
+    }
+
+    fn come_to_rest(&mut self) -> Checked {
+        let cluster = &mut self.cluster;
+        let agreed = cluster
+            .run_until(5 * SECOND, |cluster| cluster.clients.is_idle() && cluster.model.owes_nothing())?;
+        demand!(agreed, Promise::Inverses, "some link never reached its inverse list");
+        cluster.audit()
+    }
+}

@@ -1,0 +1,121 @@
+//! Keeps commands coming, at every follower, whatever becomes of them.
+
+use liana_follower::ClientId;
+use liana_graph::cluster::Role;
+use liana_graph::command::Operation;
+use liana_graph::{Key, NodeId, RegionId};
+
+use super::commands::Commands;
+use crate::clients::USERS;
+use crate::dice::Dice;
+use crate::history::WriteId;
+use crate::{Checked, Cluster, MS, Micros, SECOND};
+
+const CONNECTIONS_PER_FOLLOWER: usize = 3;
+/// How long after its first attempt a write may be sent again with its `ONCE` key.
+const RETRY_WITHIN: Micros = 300 * SECOND;
+
+pub struct Traffic {
+    pub commands: Commands,
+    dice: Dice,
+    /// The longest gap between bursts.
+    gap: Micros,
+    next_burst: Micros,
+    /// Each with its follower. One that has broken is replaced when it is next wanted.
+    connections: Vec<(NodeId, ClientId)>,
+    /// The writes with a `ONCE` key: when, and in which region, each was first sent.
+    keyed: Vec<(WriteId, Micros, RegionId)>,
+}
+
+impl Traffic {
+    pub fn new(mut dice: Dice, cluster: &Cluster) -> Traffic {
+        let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
+        let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
+        let (commands, gap) = (Commands::new(dice.fork()), dice.pick(&[60 * MS, 200 * MS, 200 * MS]));
+        Traffic { commands, dice, gap, next_burst: 0, connections, keyed: Vec::new() }
+    }
+
+    /// Writes the long list.
+    pub fn load(&mut self, cluster: &mut Cluster) {
+        let client = cluster.connect(self.connections[0].0);
+        for id2 in 1..=self.commands.length {
+            let write = cluster.model.ledger.enter(self.commands.lengthen_list(id2), false);
+            cluster.send_write(client, write.expect("its data is new"), None);
+        }
+    }
+
+    pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
+        let end = cluster.world.now() + time;
+        while self.next_burst < end {
+            cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
+            self.burst(cluster);
+            self.next_burst = cluster.world.now() + 2 * self.dice.skewed(2 * self.gap);
+        }
+        cluster.run_for(end - cluster.world.now())
+    }
+
+    /// Pipelines a few commands on one connection.
+    fn burst(&mut self, cluster: &mut Cluster) {
+        let place = self.dice.roll(..self.connections.len() as u64) as usize;
+        let (follower, client) = &mut self.connections[place];
+        if !cluster.world.is_running(*follower) {
+            return;
+        }
+        if !cluster.clients.is_open(*client, &cluster.world) || self.dice.one_in(50) {
+            cluster.clients.hang_up(*client, &mut cluster.world);
+            *client = cluster.connect(*follower);
+        }
+        let (client, region) = (*client, cluster.world.topology().region_of(*follower));
+        // Reads wait behind their connection's writes, so a third of the connections only read.
+        let writes = place >= self.connections.len() / CONNECTIONS_PER_FOLLOWER;
+        let mut last = None;
+        for _ in 0..self.dice.pick(&[1, 1, 2, 3, 6]) {
+            match self.dice.roll(..16) {
+                0 if writes => self.retry(client, region, cluster),
+                1..=7 if writes => last = self.write(client, region, last, cluster),
+                _ => self.read(client, last.as_ref(), cluster),
+            }
+        }
+    }
+
+    fn read(&mut self, client: ClientId, last: Option<&Operation>, cluster: &mut Cluster) {
+        let recent = match last {
+            Some(&Operation::Object { id, .. }) => vec![Key::object(id)],
+            Some(&Operation::Link { id1, kind, .. }) => vec![Key::list(id1, kind.id)],
+            _ => cluster.clients.knowledge.latest.iter().map(|item| item.0).collect(),
+        };
+        let read = self.commands.read(&recent, &cluster.model);
+        cluster.send_read(client, read);
+    }
+
+    fn write(
+        &mut self,
+        client: ClientId,
+        region: RegionId,
+        last: Option<Operation>,
+        cluster: &mut Cluster,
+    ) -> Option<Operation> {
+        let operation = match last.filter(|_| self.dice.one_in(2)) {
+            Some(last) => self.commands.write_like(&last, &cluster.model),
+            None => self.commands.write(&cluster.model),
+        };
+        let once = self.dice.one_in(3);
+        let write = cluster.model.ledger.enter(operation.clone(), once)?;
+        self.keyed.extend(once.then_some((write, cluster.world.now(), region)));
+        cluster.send_write(client, write, self.user());
+        Some(operation)
+    }
+
+    /// Sends a write again, whether its first attempt was acknowledged, failed, or is still on its way.
+    fn retry(&mut self, client: ClientId, region: RegionId, cluster: &mut Cluster) {
+        self.keyed.retain(|&(_, first, _)| cluster.world.now() - first < RETRY_WITHIN);
+        let here: Vec<_> = self.keyed.iter().rev().filter(|keyed| keyed.2 == region).collect();
+        if let Some(&&(write, ..)) = here.get(self.dice.skewed(here.len() as u64) as usize) {
+            cluster.send_write(client, write, self.user());
+        }
+    }
+
+    fn user(&mut self) -> Option<usize> {
+        self.dice.one_in(2).then(|| self.dice.roll(..USERS as u64) as usize)
+    }
+}

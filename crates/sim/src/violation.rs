@@ -1,0 +1,58 @@
+//! How a run fails.
+
+use std::fmt;
+
+/// The numbered promises of the contract, and the smaller ones that it makes along the way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    Saved,
+    OwnWrites,
+    OneOrder,
+    Convergence,
+    CountAndRange,
+    OneLeader,
+    WritesResume,
+    ReadsOutliveTheWan,
+    NoGoingBack,
+    Fresh,
+    MaxAge,
+    Once,
+    Inverses,
+    PipelineOrder,
+    /// Every command gets a well-formed answer within five seconds, and no error without cause.
+    Answers,
+    BoundedLogs,
+    /// The server does not panic, or find its own data damaged.
+    NoCrash,
+}
+
+#[derive(Debug)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+pub type Checked<T = ()> = Result<T, Violation>;
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:?}: {}", self.promise, self.detail)
+    }
+}
+
+/// Ends the run with a violation of the promise.
+macro_rules! broken {
+    ($promise:expr, $($detail:tt)+) => {
+        return Err($crate::Violation { promise: $promise, detail: format!($($detail)+) })
+    };
+}
+
+macro_rules! demand {
+    ($condition:expr, $promise:expr, $($detail:tt)+) => {
+        if !$condition {
+            $crate::violation::broken!($promise, $($detail)+);
+        }
+    };
+}
+
+pub(crate) use {broken, demand};

@@ -1,0 +1,139 @@
+//! What can be done to the world, and undone.
+
+use std::sync::Arc;
+
+use liana_graph::NodeId;
+use liana_store::Start;
+use liana_store::disk::MemoryEngine;
+
+use super::machine::Machine;
+use super::outside::{Outside, Weather};
+use super::plan::Pace;
+use super::state::World;
+use crate::Checked;
+
+impl World {
+    /// Does nothing to a node that is running.
+    pub fn start(&mut self, node: NodeId) -> Checked {
+        match self.is_running(node) {
+            true => Ok(()),
+            false => self.machines[usize::from(node)].start(Start::InDoubt, &self.plan, &mut self.outside),
+        }
+    }
+
+    pub fn kill(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "is killed");
+        machine.kill(outside);
+    }
+
+    pub fn cut_power(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "loses power");
+        machine.cut_power(outside);
+    }
+
+    pub fn pause(&mut self, node: NodeId) {
+        self.strike(node, "is paused").0.paused = true;
+    }
+
+    pub fn resume(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "resumes");
+        machine.paused = false;
+        machine.wake(outside);
+    }
+
+    pub fn set_pace(&mut self, node: NodeId, pace: Pace) {
+        self.trace(node, format_args!("goes at {pace:?}"));
+        self.machines[usize::from(node)].pace = pace;
+    }
+
+    /// Puts the node's wall clock this many microseconds ahead of the true time.
+    pub fn set_clock(&mut self, node: NodeId, skew: i64) {
+        self.trace(node, format_args!("has a clock {skew} us ahead"));
+        self.machines[usize::from(node)].skew = skew;
+        self.skews = (self.skews.0.min(skew), self.skews.1.max(skew));
+    }
+
+    /// A copy of what is safely on the node's disk.
+    pub fn back_up(&self, node: NodeId) -> MemoryEngine {
+        self.machine(node).disk.after_power_cut()
+    }
+
+    /// The node loses power, and will start with this disk.
+    pub fn swap_disk(&mut self, node: NodeId, disk: MemoryEngine) {
+        self.cut_power(node);
+        self.strike(node, "is given another disk").0.disk = Arc::new(disk);
+    }
+
+    pub fn fill_disk(&mut self, node: NodeId) {
+        self.strike(node, "has a full disk").0.disk.set_full(true);
+    }
+
+    /// A node that had turned read-only starts afresh, as the real one does when it finds room.
+    pub fn free_disk(&mut self, node: NodeId) -> Checked {
+        let machine = &mut self.machines[usize::from(node)];
+        machine.disk.set_full(false);
+        if machine.read_only && machine.process.is_some() {
+            self.kill(node);
+            self.start(node)?;
+        }
+        Ok(())
+    }
+
+    /// Holds whatever the senders send to the receivers.
+    pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+        for &from in senders {
+            self.trace(from, format_args!("cannot reach {receivers:?}"));
+            receivers.iter().for_each(|&to| self.outside.cut(from, to));
+        }
+    }
+
+    pub fn mend(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+        for &from in senders {
+            self.trace(from, format_args!("can reach {receivers:?}"));
+            receivers.iter().for_each(|&to| self.outside.mend(from, to));
+        }
+    }
+
+    pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|node| !nodes.contains(node)).collect()
+    }
+
+    pub fn isolate(&mut self, nodes: &[NodeId]) {
+        let others = self.others(nodes);
+        self.cut(nodes, &others);
+        self.cut(&others, nodes);
+    }
+
+    /// Breaks about half of the node's connections.
+    pub fn sever_connections(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "has connections broken");
+        for (peer, connection) in machine.mesh.connections() {
+            if outside.dice.one_in(2) {
+                outside.sever(connection, node, peer);
+            }
+        }
+    }
+
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.trace(0, format_args!("and every other node have {weather:?}"));
+        self.outside.weather = weather;
+    }
+
+    /// Ends every fault. Clocks stay wrong.
+    pub fn heal(&mut self) -> Checked {
+        self.set_weather(Weather::default());
+        self.outside.mend_all();
+        for node in self.nodes() {
+            self.machines[usize::from(node)].pace = self.plan.pace;
+            self.free_disk(node)?;
+            self.start(node)?;
+            self.resume(node);
+        }
+        Ok(())
+    }
+
+    fn strike(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Outside) {
+        self.trace(node, format_args!("{what}"));
+        (&mut self.machines[usize::from(node)], &mut self.outside)
+    }
+}

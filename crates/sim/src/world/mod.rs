@@ -1,0 +1,16 @@
+//! Machines, and what lies between them. It runs the production logic as the real node does, and knows
+//! nothing of the promises.
+
+mod agenda;
+mod faults;
+mod follower;
+mod leader;
+mod machine;
+mod mesh;
+mod outside;
+mod plan;
+mod state;
+
+pub use outside::Weather;
+pub use plan::{Pace, Plan};
+pub use state::World;

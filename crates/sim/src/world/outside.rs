@@ -1,0 +1,170 @@
+//! All that lies outside a machine: time, chance, and a network that behaves as TCP does. A connection
+//! keeps its order, so loss shows as a retransmission's delay, and a cut holds packets until it is mended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use liana_graph::NodeId;
+use liana_graph::cluster::Topology;
+use liana_leader::ReadBatch;
+use liana_wire::peer::Message;
+
+use super::agenda::Agenda;
+use crate::dice::Dice;
+use crate::{MS, Micros, SECOND};
+
+const RETRANSMISSION: Micros = 200 * MS;
+const LONGEST_BACKOFF: Micros = 3 * SECOND;
+
+pub type Connection = usize;
+
+pub struct Packet {
+    pub connection: Connection,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub payload: Payload,
+}
+
+pub enum Payload {
+    Hello,
+    Welcome,
+    Data(Vec<u8>),
+    Close,
+}
+
+/// Those that name a `life` are void once that run of the node's process has ended.
+pub enum Event {
+    Packet(Packet),
+    Turn(NodeId),
+    Tick { node: NodeId, life: u32 },
+    Disk { node: NodeId, life: u32, work: Box<DiskWork> },
+}
+
+pub enum DiskWork {
+    Sync { number: u64, batches: usize },
+    Read(ReadBatch),
+}
+
+/// How badly packets fare.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub jitter: Micros,
+    pub loss_percent: u64,
+}
+
+#[derive(Default)]
+struct Pipes {
+    /// When the last packet arrives, in each direction.
+    clear_at: [Micros; 2],
+    broken: bool,
+}
+
+pub struct Outside {
+    pub topology: Arc<Topology>,
+    pub agenda: Agenda<Event>,
+    pub dice: Dice,
+    pub weather: Weather,
+    pub tracing: bool,
+    /// If set, it collects each message that a node hears, after its sender and that node.
+    pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
+    connections: Vec<Pipes>,
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    /// By sender and receiver: the packets that a cut holds, and when each was sent.
+    held: BTreeMap<(NodeId, NodeId), Vec<(Micros, Packet)>>,
+}
+
+impl Outside {
+    pub fn new(topology: Arc<Topology>, dice: Dice) -> Outside {
+        let (weather, connections, cuts, held) = Default::default();
+        let agenda = Agenda::new();
+        Outside { topology, agenda, dice, weather, tracing: false, wiretap: None, connections, cuts, held }
+    }
+
+    pub fn now(&self) -> Micros {
+        self.agenda.now()
+    }
+
+    pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
+        if self.tracing {
+            println!(
+                "{:11.6} {node:2} {:14} {what:.400}",
+                self.now() as f64 / 1e6,
+                self.topology.node(node).name
+            );
+        }
+    }
+
+    pub fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        if self.tracing {
+            self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
+        }
+        if let Some(wiretap) = &mut self.wiretap {
+            wiretap.push((from, to, message.clone()));
+        }
+    }
+
+    pub fn dial(&mut self, from: NodeId, to: NodeId) -> Connection {
+        let (connection, shaken_hands) = (self.connections.len(), self.now() + 2 * self.latency(from, to));
+        self.connections.push(Pipes { clear_at: [shaken_hands; 2], broken: false });
+        if !self.cuts.contains(&(from, to)) {
+            self.send(Packet { connection, from, to, payload: Payload::Hello });
+        }
+        connection
+    }
+
+    pub fn send(&mut self, packet: Packet) {
+        let path = (packet.from, packet.to);
+        match self.cuts.contains(&path) {
+            true => self.held.entry(path).or_default().push((self.agenda.now(), packet)),
+            false => self.transmit(packet, 0),
+        }
+    }
+
+    pub fn cut(&mut self, from: NodeId, to: NodeId) {
+        self.cuts.insert((from, to));
+    }
+
+    /// The longer a packet was held, the longer its sender may have backed off.
+    pub fn mend(&mut self, from: NodeId, to: NodeId) {
+        self.cuts.remove(&(from, to));
+        for (sent_at, packet) in self.held.remove(&(from, to)).unwrap_or_default() {
+            let backoff = self.dice.skewed((self.now() - sent_at).min(LONGEST_BACKOFF));
+            self.transmit(packet, backoff);
+        }
+    }
+
+    pub fn mend_all(&mut self) {
+        self.cuts.clone().into_iter().for_each(|(from, to)| self.mend(from, to));
+    }
+
+    /// Drops all that is on the connection. Each end is told at its own time, or left to notice the silence.
+    pub fn sever(&mut self, connection: Connection, one: NodeId, other: NodeId) {
+        self.connections[connection].broken = true;
+        for (from, to) in [(one, other), (other, one)] {
+            let packet = Packet { connection, from, to, payload: Payload::Close };
+            self.agenda.after(self.dice.skewed(4 * SECOND), Event::Packet(packet));
+        }
+    }
+
+    pub fn is_lost(&self, packet: &Packet) -> bool {
+        self.connections[packet.connection].broken && !matches!(packet.payload, Payload::Close)
+    }
+
+    fn transmit(&mut self, packet: Packet, backoff: Micros) {
+        let latency = self.latency(packet.from, packet.to);
+        let mut delay = backoff + latency + self.dice.roll(..=latency / 16 + self.weather.jitter);
+        let mut timeout = RETRANSMISSION + 2 * latency;
+        while self.weather.loss_percent > 0 && self.dice.roll(..100) < self.weather.loss_percent {
+            (delay, timeout) = (delay + timeout, (2 * timeout).min(LONGEST_BACKOFF));
+        }
+        let clear_at =
+            &mut self.connections[packet.connection].clear_at[usize::from(packet.from < packet.to)];
+        *clear_at = (self.agenda.now() + delay).max(*clear_at);
+        self.agenda.at(*clear_at, Event::Packet(packet));
+    }
+
+    fn latency(&self, from: NodeId, to: NodeId) -> Micros {
+        200 + self.topology.distance(from, to) * MS / 2
+    }
+}

@@ -1,0 +1,39 @@
+//! What a world is built from.
+
+use liana_graph::cluster::{ClusterSpec, Survive};
+
+use crate::{MS, Micros};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub spec: ClusterSpec,
+    pub leader: liana_leader::Settings,
+    pub follower_cache_bytes: usize,
+    /// That of a machine with nothing wrong.
+    pub pace: Pace,
+}
+
+/// The longest that a machine takes to begin a turn, to sync its disk, and to read from it.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub turn: Micros,
+    pub sync: Micros,
+    pub read: Micros,
+}
+
+impl Plan {
+    /// Regions 40 ms apart, each with one follower and as few leaders as it needs, and limits that a short
+    /// run does not reach.
+    pub fn roomy(regions: usize, survive: Survive) -> Plan {
+        Plan {
+            spec: ClusterSpec::uniform(regions, survive.leaders_needed(1), 1, survive),
+            leader: liana_leader::Settings {
+                cache_bytes: 1 << 20,
+                replay_bytes: 1 << 20,
+                store: Default::default(),
+            },
+            follower_cache_bytes: 1 << 20,
+            pace: Pace { turn: 0, sync: 2 * MS, read: MS },
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Takes a session's commands in order, and its answers as they come.
 
-use liana_graph::Key;
 use liana_graph::command::Operation;
+use liana_graph::{Key, Millis};
 use liana_wire::client::{Code, Frame, Framing, ParseError, Request, WriteRequest};
 
 use super::reads::not_reading;
@@ -14,11 +14,15 @@ impl Session {
         if self.ended {
             return;
         }
-        self.arrived_at = desk.now.steady;
-        self.catalog_check = match self.catalog_check {
-            CatalogCheck::Running { .. } => CatalogCheck::Running { outdated: true },
-            _ => CatalogCheck::None,
-        };
+        if self.paused {
+            return self.ahead.get_or_insert((desk.now.steady, Vec::new())).1.extend_from_slice(bytes);
+        }
+        self.take_input(bytes, desk.now.steady, view, desk);
+    }
+
+    #[inline]
+    fn take_input(&mut self, bytes: &[u8], arrived_at: Millis, view: &View, desk: &mut Desk) {
+        (self.arrived_at, self.catalog_check) = (arrived_at, CatalogCheck::None);
         if self.input.is_empty() {
             let taken = self.take_commands(bytes, view, desk);
             self.input.extend_from_slice(&bytes[taken..]);
@@ -29,11 +33,15 @@ impl Session {
     }
 
     pub fn resume(&mut self, view: &View, desk: &mut Desk) {
+        let was_ended = self.ended;
         if self.input.len() >= self.needed {
             let mut input = std::mem::take(&mut self.input);
             input.drain(..self.take_commands(&input, view, desk));
             input.shrink_to(self.needed.max(4096));
             self.input = input;
+        }
+        if let Some((arrived_at, bytes)) = self.ahead.take_if(|_| !self.paused && self.ended == was_ended) {
+            self.take_input(&bytes, arrived_at.max(self.arrived_at), view, desk);
         }
     }
 
@@ -56,10 +64,7 @@ impl Session {
                     desk.jobs.extend(self.parked.pop_front().map(|read| Job(Work::Read(read))));
                 }
             }
-            Content::Catalog(result) => {
-                let outdated = matches!(self.catalog_check, CatalogCheck::Running { outdated: true });
-                self.catalog_check = if outdated { CatalogCheck::None } else { CatalogCheck::Done(result) };
-            }
+            Content::Catalog(result) => self.catalog_check = CatalogCheck::Done(result),
         }
     }
 
@@ -141,9 +146,9 @@ impl Session {
             CatalogCheck::Done(Err(error)) => {
                 error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message))
             }
-            CatalogCheck::Running { .. } => return false,
+            CatalogCheck::Running => return false,
             CatalogCheck::None => {
-                self.catalog_check = CatalogCheck::Running { outdated: false };
+                self.catalog_check = CatalogCheck::Running;
                 desk.jobs.push(Job(Work::Read(Read {
                     client: self.client,
                     protocol: self.protocol,

@@ -13,6 +13,8 @@ pub(super) const PAUSE_BYTES: usize = 32 << 20;
 pub(super) const PAUSE_HOLES: usize = 32_768;
 /// With this much unsent, even the reads that it has taken are answered with an error.
 pub(super) const MAX_BYTES: usize = 96 << 20;
+/// How much is taken from the socket of a session that waits for the catalog.
+const READ_AHEAD: usize = 1 << 20;
 
 /// What the sessions of one thread share.
 #[derive(Default)]
@@ -27,10 +29,8 @@ pub struct Desk {
 /// Whether a link type that the view's catalog lacks is known to be undefined.
 pub(super) enum CatalogCheck {
     None,
-    /// It speaks for the input that had come when it began, unless more has come since.
-    Running {
-        outdated: bool,
-    },
+    /// It speaks for the input that had come when it began.
+    Running,
     Done(Result<(), Error>),
 }
 
@@ -41,6 +41,9 @@ pub struct Session {
     pub(super) input: Vec<u8>,
     pub(super) needed: usize,
     pub(super) arrived_at: Millis,
+    /// What came while the session waited for the catalog, and since when. Left in the socket, its five
+    /// seconds would pass uncounted.
+    pub(super) ahead: Option<(Millis, Vec<u8>)>,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
     /// No more input will come, or be looked at.
@@ -62,6 +65,7 @@ impl Session {
             input: Vec::new(),
             needed: 0,
             arrived_at: 0,
+            ahead: None,
             paused: false,
             ended: false,
             output: Output::default(),
@@ -74,7 +78,10 @@ impl Session {
 
     /// While this is false, the client's bytes should be left in its socket.
     pub fn wants_input(&self) -> bool {
-        !self.paused && !self.ended
+        let awaits_catalog =
+            || matches!(self.catalog_check, CatalogCheck::Running) || !self.defines.is_empty();
+        let has_room = || self.ahead.as_ref().is_none_or(|(_, bytes)| bytes.len() < READ_AHEAD);
+        !self.ended && (!self.paused || (awaits_catalog() && has_room()))
     }
 
     /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.

@@ -87,11 +87,7 @@ impl Outside {
 
     pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
         if self.tracing {
-            println!(
-                "{:11.6} {node:2} {:14} {what:.400}",
-                self.now() as f64 / 1e6,
-                self.topology.node(node).name
-            );
+            println!("{:11.6} {node:2} {:14} {what}", self.now() as f64 / 1e6, self.topology.node(node).name);
         }
     }
 

@@ -1,0 +1,72 @@
+//! `liana serve`, with every tier in one process.
+
+use rustix::process::Signal;
+
+use crate::harness::{Client, Link, List, Site, reads, store_reads};
+
+#[test]
+fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
+    let site = Site::new();
+    let mut server = site.serve("");
+    let mut db = Client::connect(&site.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    let (alice, _, _) = db.write("OBJ.ADD user alice");
+    let (bob, _, _) = db.write("OBJ.ADD user bob");
+    let (_, version, token) = db.write(&format!("LINK.ADD {alice} follows {bob} TIME 5 DATA hello"));
+
+    for signal in [Signal::KILL, Signal::TERM] {
+        assert_eq!(server.stop(signal).success(), signal == Signal::TERM);
+        server = site.serve("");
+        let mut db = Client::connect(&site.address());
+        assert_eq!(db.data(alice).unwrap(), "alice");
+        let follows: List = db.call(&format!("LINK.RANGE {alice} follows 0 10 SESSION {token}"));
+        assert_eq!(follows, (version, 1, vec![(bob, 5, "hello".into())]));
+        let (_, _, fans): List = db.call(&format!("LINK.RANGE {bob} fans 0 10"));
+        assert_eq!(fans, [(alice, 5, "hello".into())]);
+        let (carol, _, _) = db.write("OBJ.ADD user carol");
+        assert!(carol != alice && carol != bob);
+    }
+}
+
+#[test]
+fn a_list_far_larger_than_the_caches_is_counted_and_read_at_any_depth() {
+    const LINKS: u64 = 200_000;
+    let link = |n: u64| (n, 10 * n, format!("{n:0100}"));
+    let site = Site::new();
+    let _server = site.serve("--memory 4MiB");
+    let mut db = Client::connect(&site.address());
+    db.call::<()>("LINK.DEFINE likes");
+    // Each once, in a scattered order.
+    let scattered = (0..LINKS).map(|n| link(n * 7919 % LINKS));
+    db.load(scattered.map(|(id2, time, data)| format!("LINK.ADD 1 likes {id2} TIME {time} DATA {data}")));
+
+    let mut read = |command: &str| -> Vec<Link> {
+        let (_, count, links): List = db.call(command);
+        assert_eq!(count, LINKS);
+        links
+    };
+    assert_eq!(read("LINK.RANGE 1 likes 0 2"), [199_999, 199_998].map(link));
+    assert_eq!(read("LINK.RANGE 1 likes 199998 10"), [1, 0].map(link));
+    assert_eq!(read("LINK.TIMERANGE 1 likes 505 490 10"), [50, 49].map(link));
+    assert_eq!(read("LINK.GET 1 likes 7 200000 123456"), [123_456, 7].map(link));
+    for last in (1..=20).map(|page| page * 10_000) {
+        let page = read(&format!("LINK.PAGE 1 likes {} {last} 10000", 10 * last));
+        assert!(page.into_iter().eq((last - 10_000..last).rev().map(link)), "the page after {last}");
+    }
+}
+
+#[test]
+fn metrics_count_each_item_as_a_hit_or_a_miss_and_only_misses_reach_the_store() {
+    let site = Site::new();
+    let _server = site.serve("");
+    let mut db = Client::connect(&site.address());
+    db.call::<()>("LINK.DEFINE likes");
+    let (follower, leader) = (db.http_of("follower").remove(0), db.http_of("leader").remove(0));
+    let counts = || [reads(&follower, "hit"), reads(&follower, "miss"), store_reads(&leader)];
+    let [hits, misses, stored] = counts();
+
+    db.call::<()>("READ OBJ 1 OBJ 2 COUNT 3 likes");
+    assert_eq!(counts(), [hits, misses + 3, stored + 3]);
+    db.call::<()>("READ OBJ 1 OBJ 2 COUNT 3 likes");
+    assert_eq!(counts(), [hits + 3, misses + 3, stored + 3]);
+}

@@ -1,0 +1,110 @@
+//! Each action of `liana fault` does what it says, and the cluster comes through it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use crate::harness::{Dev, Site, eventually, exists, timed};
+
+/// Three regions, and an object whose home is `a`, which every follower has cached.
+fn cluster_with_a_post(site: &Site) -> (Dev<'_>, u64) {
+    let regions = ["a", "b", "c"];
+    let dev = Dev::start(site, &regions, 20, "--followers 1");
+    let (post, _, _) = dev.client("a").write("OBJ.ADD post first");
+    regions.iter().for_each(|region| dev.client(region).comes_to_see(post, "first"));
+    (dev, post)
+}
+
+#[test]
+fn a_killed_region_stays_down_until_it_is_started_and_then_catches_up() {
+    let site = Site::new();
+    let (dev, post) = cluster_with_a_post(&site);
+    dev.fault("kill a");
+    assert!(!exists(dev.pid("a-leader-1")) && !exists(dev.pid("a-follower-1")));
+
+    dev.client("b").insist(&format!("OBJ.UPDATE {post} second"));
+    assert!(!exists(dev.pid("a-leader-1")));
+
+    dev.fault("start a");
+    assert!(exists(dev.pid("a-leader-1")));
+    dev.client("a").comes_to_see(post, "second");
+    dev.client("a").insist(&format!("OBJ.UPDATE {post} third"));
+}
+
+#[test]
+fn a_home_with_three_voters_takes_writes_while_the_one_that_ordered_them_is_dead() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1");
+    let mut db = dev.client("a");
+    let (post, _, _) = db.write("OBJ.ADD post first");
+    let (_, _, orderer): (u64, String, String) = db.call(&format!("LOCATE {post}"));
+    dev.fault(&format!("kill {orderer}"));
+    db.insist(&format!("OBJ.UPDATE {post} second"));
+    dev.client("a").comes_to_see(post, "second");
+}
+
+#[test]
+fn a_paused_follower_answers_only_once_it_is_resumed() {
+    let site = Site::new();
+    let (dev, post) = cluster_with_a_post(&site);
+    dev.fault("pause b-follower-1");
+    let mut socket = TcpStream::connect(dev.node("b-follower-1").client.as_ref().unwrap()).unwrap();
+    socket.write_all(b"*1\r\n$4\r\nPING\r\n").unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(500))).unwrap();
+    let mut answer = [0; 7];
+    assert!(socket.read(&mut answer).is_err());
+    dev.client("a").write(&format!("OBJ.UPDATE {post} second"));
+
+    dev.fault("resume b-follower-1");
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    socket.read_exact(&mut answer).unwrap();
+    assert_eq!(&answer, b"+PONG\r\n");
+    dev.client("b").comes_to_see(post, "second");
+}
+
+#[test]
+fn an_isolated_region_serves_what_it_has_and_refuses_to_pass_it_off_as_fresh() {
+    let site = Site::new();
+    let (dev, post) = cluster_with_a_post(&site);
+    dev.fault("isolate c");
+    let (_, _, token) = dev.client("a").write(&format!("OBJ.UPDATE {post} second"));
+
+    let mut cut_off = dev.client("c");
+    assert_eq!(cut_off.refusal(&format!("OBJ.GET {post} SESSION {token}")), "UNAVAILABLE");
+    assert_eq!(cut_off.refusal(&format!("OBJ.GET {post} FRESH")), "UNAVAILABLE");
+    assert_eq!(cut_off.data(post).unwrap(), "first");
+
+    dev.fault("heal");
+    cut_off.comes_to_see(post, "second");
+}
+
+#[test]
+fn a_cut_one_way_lets_a_write_reach_its_home_but_not_the_answer_come_back() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a", "b"], 20, "--followers 1 --survive nothing");
+    let mut away = dev.client("b");
+    let (post, _, _) = away.write("OBJ.ADD post first HOME a");
+    dev.fault("cut a b");
+    assert_eq!(away.refusal(&format!("OBJ.UPDATE {post} second")), "UNKNOWN");
+    assert_eq!(dev.client("a").data(format!("{post} FRESH")).unwrap(), "second");
+
+    dev.fault("heal");
+    away.comes_to_see(post, "second");
+}
+
+#[test]
+fn degraded_links_slow_writes_between_regions_until_they_are_healed() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a", "b"], 2, "--followers 1 --survive nothing");
+    let mut away = dev.client("b");
+    let (post, _, _) = away.write("OBJ.ADD post 0 HOME a");
+    let mut ten_writes =
+        || timed(|| (1..=10).for_each(|n| _ = away.insist(&format!("OBJ.UPDATE {post} {n}"))));
+
+    // Twenty crossings, of 200 ms or more on average.
+    dev.fault("degrade --jitter-ms 400 --loss 0.01");
+    assert!(ten_writes() > Duration::from_secs(2));
+    dev.fault("heal");
+    eventually("writes are quick again", || ten_writes() < Duration::from_secs(2));
+    dev.client("a").comes_to_see(post, "10");
+}

@@ -1,0 +1,42 @@
+//! What the tests share.
+
+mod client;
+mod dev;
+mod metrics;
+mod process;
+mod site;
+
+use std::time::{Duration, Instant};
+
+pub use client::{Client, Link, List};
+pub use dev::Dev;
+pub use metrics::{reads, store_reads};
+pub use process::{Process, exists};
+pub use site::Site;
+
+/// For what should take a moment. It is generous because these tests judge outcomes, not speed.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Tries until the attempt gives something.
+#[track_caller]
+pub fn obtain<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match attempt() {
+            Some(value) => return value,
+            None => assert!(Instant::now() < deadline, "gave up waiting for this: {what}"),
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    obtain(what, || holds().then_some(()));
+}
+
+pub fn timed(work: impl FnOnce()) -> Duration {
+    let start = Instant::now();
+    work();
+    start.elapsed()
+}

@@ -1,0 +1,68 @@
+//! One run of the program.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use tempfile::NamedTempFile;
+
+use super::{eventually, obtain};
+
+/// It is killed when dropped, and shows what it said if the test has failed.
+pub struct Process {
+    arguments: String,
+    child: Child,
+    output: NamedTempFile,
+}
+
+impl Process {
+    pub fn spawn(folder: &Path, arguments: &str) -> Process {
+        let output = NamedTempFile::new().unwrap();
+        let share = || output.as_file().try_clone().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
+        command.args(arguments.split_whitespace()).current_dir(folder);
+        let child = command.stdin(Stdio::null()).stdout(share()).stderr(share()).spawn().unwrap();
+        Process { arguments: arguments.to_owned(), child, output }
+    }
+
+    #[track_caller]
+    pub fn ready(mut self) -> Process {
+        eventually("a ready line", || {
+            assert_eq!(self.child.try_wait().unwrap(), None, "it ended before it was ready");
+            self.output().lines().any(|line| line.starts_with("ready"))
+        });
+        self
+    }
+
+    /// Standard output and standard error, so far.
+    pub fn output(&self) -> String {
+        String::from_utf8_lossy(&fs::read(self.output.path()).unwrap()).into_owned()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> ExitStatus {
+        obtain("the process ends", || self.child.try_wait().unwrap())
+    }
+
+    #[track_caller]
+    pub fn stop(&mut self, signal: Signal) -> ExitStatus {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.wait()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!("liana {} said:\n{}", self.arguments, self.output());
+        }
+    }
+}
+
+/// Whether there is such a process, even one that has ended and is not yet reaped.
+pub fn exists(pid: Pid) -> bool {
+    test_kill_process(pid).is_ok()
+}

@@ -1,0 +1,26 @@
+//! A cluster from `liana init`, started as an operator would start it.
+
+use crate::harness::{Client, Site, obtain};
+
+#[test]
+fn the_commands_that_init_prints_start_a_cluster_that_works() {
+    let site = Site::new();
+    let address = |node: u16| format!("127.0.0.1:{}", site.port + 2 * node);
+    let leaders = ["us", "eu", "asia"].iter().zip(2..);
+    let leaders: String =
+        leaders.map(|(region, node)| format!(" --leader {region}={}", address(node))).collect();
+    let advice =
+        site.run(&format!("init --follower us={} --follower eu={} {leaders}", address(0), address(1)));
+
+    let commands = advice.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
+    let nodes: Vec<_> = commands.map(|command| site.spawn(command)).collect();
+    assert_eq!(nodes.len(), 5);
+
+    let (mut us, mut eu) = (Client::connect(&address(0)), Client::connect(&address(1)));
+    let (id, _, token) = us.insist("OBJ.ADD post hello HOME asia ONCE first");
+    let read = format!("OBJ.GET {id} SESSION {token}");
+    let post: Option<(u64, String, String)> = obtain("eu answers", || eu.attempt(&read).ok());
+    assert_eq!(post.unwrap().2, "hello");
+    let (_, home, _): (u64, String, Option<String>) = eu.call(&format!("LOCATE {id}"));
+    assert_eq!(home, "asia");
+}

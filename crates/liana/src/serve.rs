@@ -44,7 +44,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    log.with_ansi(std::io::stderr().is_terminal()).init();
+    // Saying that the log cannot be written, as on a full disk, would panic.
+    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
     // A node with a dead thread would look alive to its peers. One that is gone is replaced by them.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

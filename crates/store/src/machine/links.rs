@@ -37,6 +37,7 @@ impl Writer<'_> {
         // Both sides agree, so the one that is here speaks for both.
         let (version, mut found) = (self.next_version(), false);
         for assignment in near {
+            *self.effort += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
             found |= self.assign(assignment, version)?;
         }
         let changed = adding || found;

@@ -21,6 +21,10 @@ pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
 
+/// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other
+/// writes are refused, to be sent again, and a turn's other entries wait for the next.
+pub const MAX_EFFORT: usize = 16 << 20;
+
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
@@ -36,6 +40,8 @@ pub struct Machine {
     area: Area,
     progress: Progress,
     accounts: BTreeMap<ShardId, Account>,
+    /// Of the last entry applied; see [`MAX_EFFORT`].
+    pub effort: usize,
 }
 
 impl Machine {
@@ -47,7 +53,7 @@ impl Machine {
             true
         })?;
         let accounts = accounts.into_iter().collect::<Result<_>>()?;
-        Ok(Machine { area, progress: progress.unwrap_or_default(), accounts })
+        Ok(Machine { area, progress: progress.unwrap_or_default(), accounts, effort: 0 })
     }
 
     pub fn area(&self) -> Area {
@@ -77,11 +83,11 @@ impl Machine {
         draft: &mut Draft,
         changes: &mut Vec<Change>,
     ) -> Result<Vec<Verdict>> {
-        (self.progress.index, self.progress.term) = (index, term);
+        (self.progress.index, self.progress.term, self.effort) = (index, term, 0);
         let mut verdicts = Vec::new();
         if let Some(entry) = entry {
             let (area, progress, accounts) = (self.area, &mut self.progress, &mut self.accounts);
-            let mut writer = Writer { area, progress, accounts, topology, draft, changes };
+            let mut writer = Writer { area, progress, accounts, topology, draft, changes, effort: &mut self.effort };
             writer.advance_clocks(&entry);
             for command in entry.commands {
                 verdicts.push(writer.execute(command)?);
@@ -117,6 +123,9 @@ impl Writer<'_> {
     fn write(&mut self, Write { operation, once, expires }: Write) -> Result<Verdict> {
         if self.progress.watermark.age > expires {
             return Ok(Outcome::Refused(Refusal::Expired).into());
+        }
+        if *self.effort > MAX_EFFORT {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.

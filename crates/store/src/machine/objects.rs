@@ -28,6 +28,7 @@ impl Writer<'_> {
     pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
         let key = Key::object(id);
         let state = self.draft.get(self.area.item(key))?.unwrap_or_default();
+        *self.effort += state.len();
         let old = Object::decode(&state);
         let present = old.map_or(0, |object| object.version);
         if if_version.is_some_and(|expected| expected != present) {
@@ -52,7 +53,9 @@ impl Writer<'_> {
     }
 
     pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
-        let mut catalog = Catalog::decode(&self.draft.get(self.area.item(Key::CATALOG))?.unwrap_or_default());
+        let state = self.draft.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
+        *self.effort += state.len();
+        let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse) {
             Ok(true) => _ = self.set_object(Key::CATALOG, Some((b"catalog", &catalog.data()))),
             Ok(false) => {}

@@ -52,6 +52,8 @@ pub struct Writer<'a> {
     pub topology: &'a Topology,
     pub draft: &'a mut Draft,
     pub changes: &'a mut Vec<Change>,
+    /// How many bytes of stored data the entry's commands have gone through.
+    pub effort: &'a mut usize,
 }
 
 impl Writer<'_> {

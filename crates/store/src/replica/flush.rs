@@ -13,7 +13,7 @@ use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
 use crate::disk::{Result, decode};
 use crate::event::{Event, Ticket};
-use crate::machine::{Entry, Verdict};
+use crate::machine::{Entry, MAX_EFFORT, Verdict};
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
@@ -23,6 +23,7 @@ impl Replica {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now);
         }
         let needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
+        self.apply(context)?;
         self.currency.applied(self.machine.applied().0);
         if self.announced != self.lead() {
             self.announced = self.lead();
@@ -33,7 +34,7 @@ impl Replica {
 
     /// Whether another flush would find work at once.
     pub(crate) fn is_busy(&self) -> bool {
-        self.raft.has_ready()
+        self.raft.has_ready() || !self.backlog.is_empty()
     }
 
     /// Returns whether it still waits for a later sync.
@@ -96,11 +97,10 @@ impl Replica {
             self.raft.mut_store().save_vote(state, context.draft);
         }
         self.raft.mut_store().append(ready.take_entries(), context.draft);
-        self.apply(ready.take_committed_entries(), context)?;
+        self.backlog.extend(ready.take_committed_entries());
 
         let (needs_sync, number) = (ready.must_sync(), ready.number());
         self.raft.advance_append_async(ready);
-        self.tell_raft_applied();
         match if needs_sync { Some(sync) } else { self.unsynced.back().map(|earlier| earlier.sync) } {
             Some(sync) => self.unsynced.push_back(Unsynced { sync, ready: number, messages }),
             None => {
@@ -115,7 +115,7 @@ impl Replica {
     /// election that looked for unapplied entries in the log which the snapshot has replaced.
     fn tell_raft_applied(&mut self) {
         let (log, (applied, _)) = (&mut self.raft.raft.raft_log, self.machine.applied());
-        if applied > log.persisted { log.applied = applied } else { self.raft.advance_apply() }
+        if applied > log.persisted { log.applied = applied } else { self.raft.advance_apply_to(applied) }
     }
 
     pub(crate) fn awaits_sync(&self) -> bool {
@@ -145,14 +145,16 @@ impl Replica {
         }
     }
 
-    fn apply(&mut self, entries: Vec<eraftpb::Entry>, context: &mut Context) -> Result<()> {
+    fn apply(&mut self, context: &mut Context) -> Result<()> {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
-        for eraftpb::Entry { index, term, data, .. } in entries {
+        let mut effort = 0;
+        while effort < MAX_EFFORT && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front() {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
             self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
             let verdicts =
                 self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
+            effort += self.machine.effort + data.len();
             let (ours, lost) = self.proposals.decide((index, term));
             decided
                 .extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
@@ -161,6 +163,7 @@ impl Replica {
             );
         }
         self.raft.mut_store().set_applied(self.machine.applied());
+        self.tell_raft_applied();
         if self.watermark().version != follows {
             context.events.push(Event::Advanced { shard, follows, changes });
         }

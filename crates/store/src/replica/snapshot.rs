@@ -112,6 +112,7 @@ impl Replica {
     /// Raft has accepted the snapshot in the spare area.
     pub(super) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
         let old = self.machine.area();
+        self.backlog.clear();
         self.machine = Machine::open(&**context.draft.engine(), old.other())?;
         self.raft.mut_store().restart(self.machine.applied(), old.other(), context.draft);
         context.draft.clear(Space::Graph, old.all());

@@ -7,7 +7,7 @@ use liana_graph::cluster::{Group, Topology};
 use liana_graph::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use liana_wire::peer::{Health, Lead, Links, Message};
-use raft::eraftpb::ConfState;
+use raft::eraftpb::{ConfState, Entry};
 use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
@@ -70,6 +70,8 @@ pub struct Replica {
     pub(super) host: Arc<Host>,
     pub(super) raft: RawNode<Log>,
     pub(super) machine: Machine,
+    /// Committed entries that the machine has not had time for yet.
+    pub(super) backlog: VecDeque<Entry>,
     pub(super) in_doubt: bool,
     pub(super) ballot: Ballot,
     pub(super) office: Option<Office>,
@@ -109,6 +111,7 @@ impl Replica {
             in_doubt: host.settings.start != Start::Trusted || machine.applied().0 == 0,
             host,
             machine,
+            backlog: VecDeque::new(),
             ballot: Ballot::default(),
             office: None,
             proposals: Proposals::default(),

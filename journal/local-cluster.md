@@ -59,3 +59,17 @@ nodes to be gone, instead of finding their ports in use.
 
 `liana fault` reaches `dev` over loopback TCP. A Unix socket in the folder would be neater, but its path may hold
 only about 100 bytes.
+
+## Testing with real processes
+
+`crates/liana/tests/processes` drives the program with a stock Redis client. A test claims a block of ports by
+listening on the one before it, which also keeps off the tests of another checkout, and one cluster runs for every
+four cores. The 25 tests take about 15 s on 32 cores, and 77 s on two.
+
+The tests were written before the server. On first meeting it 22 passed, and the other three were our wrong guesses:
+one about an error's words, and two that took `/metrics` for exact at the moment of a reply. A follower counts at the
+end of its turn and a leader at its next tick, and the catalog's fills count too. Those tests now let a counter stand
+still, and then demand an exact difference.
+
+`make test` builds, lints and tests in the release profile, so RocksDB is compiled once. We checked: after all three,
+`target/` holds one `librocksdb.a`.

@@ -29,4 +29,5 @@ Write there and read in Singapore, even while it is cut off:
   redis-cli -p $((port + 6)) OBJ.GET 1
   $liana fault --dir $scratch/dev heal
 TEXT
+trap 'exit 0' INT
 wait "$server"

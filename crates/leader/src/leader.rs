@@ -117,7 +117,7 @@ impl Leader {
 
     fn link_changed(&mut self, peer: NodeId, up: bool) {
         self.router.links.set_up(peer, up);
-        self.router.store.link_changed(peer);
+        self.router.store.link_changed(peer, up);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
             Role::Leader => self.topology.shards().for_each(|shard| self.announce_lead(shard)),

@@ -119,9 +119,9 @@ impl Store {
     }
 
     /// The link to the peer has come up, or gone down.
-    pub fn link_changed(&mut self, peer: NodeId) {
+    pub fn link_changed(&mut self, peer: NodeId, up: bool) {
         if self.peers.contains(&peer) {
-            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer));
+            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer, up));
         }
     }
 

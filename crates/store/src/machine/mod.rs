@@ -87,7 +87,8 @@ impl Machine {
         let mut verdicts = Vec::new();
         if let Some(entry) = entry {
             let (area, progress, accounts) = (self.area, &mut self.progress, &mut self.accounts);
-            let mut writer = Writer { area, progress, accounts, topology, draft, changes, effort: &mut self.effort };
+            let mut writer =
+                Writer { area, progress, accounts, topology, draft, changes, effort: &mut self.effort };
             writer.advance_clocks(&entry);
             for command in entry.commands {
                 verdicts.push(writer.execute(command)?);

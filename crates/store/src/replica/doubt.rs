@@ -21,9 +21,16 @@ use liana_wire::peer::raft::{Kind, RaftMessage};
 pub struct Ballot {
     round: Option<(Kind, u64)>,
     grants: BTreeMap<NodeId, RaftMessage>,
+    /// A better candidate is standing too.
+    given_way: bool,
 }
 
 impl Ballot {
+    /// Until the candidate next stands, it does not go on to a vote that needs every voter.
+    pub fn give_way(&mut self) {
+        self.given_way = true;
+    }
+
     /// Takes a grant from one of the other `voters - 1`, and returns those that Raft may now count.
     pub fn cast(
         &mut self,
@@ -36,7 +43,7 @@ impl Ballot {
             self.grants.clear();
         }
         self.grants.insert(from, grant.clone());
-        if self.grants.len() + 1 == voters {
+        if self.grants.len() + 1 == voters && !(self.given_way && grant.kind == Kind::PreVoteResponse) {
             return self.grants.clone().into_iter().collect();
         }
         // Raft always counts the candidate's own vote, so one in doubt may be shown no other.

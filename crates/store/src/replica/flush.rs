@@ -137,8 +137,9 @@ impl Replica {
     }
 
     fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+        let deaf = self.office.as_ref().is_some_and(|office| office.hearing.is_deaf());
         for (to, message) in messages {
-            let can_wait = !message.entries.is_empty() && links.is_congested(to);
+            let can_wait = deaf || (!message.entries.is_empty() && links.is_congested(to));
             if can_wait || !self.send(to, GroupMessage::Raft(message), links) {
                 self.raft.report_unreachable(raft_id(to));
             }
@@ -149,7 +150,9 @@ impl Replica {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
         let mut effort = 0;
-        while effort < MAX_EFFORT && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front() {
+        while effort < MAX_EFFORT
+            && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front()
+        {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
             self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
             let verdicts =

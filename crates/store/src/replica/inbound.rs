@@ -65,7 +65,10 @@ impl Replica {
 
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
     /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
-    pub(crate) fn link_changed(&mut self, peer: NodeId) {
+    pub(crate) fn link_changed(&mut self, peer: NodeId, up: bool) {
+        if up && self.group().rank(peer).is_some() {
+            self.meet_voter();
+        }
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| message.to != raft_id(peer));
         for unsynced in &mut self.unsynced {
@@ -117,6 +120,7 @@ impl Replica {
             }
             Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
                 let Some(office) = &mut self.office else { return };
+                office.hearing.hear(from);
                 office.tick_due |= office.doubted.hear(from, &message);
                 if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
                     message.index = 0;
@@ -125,6 +129,7 @@ impl Replica {
             // Raft would grant this to the candidate that it voted for. But that candidate may have led
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
+            Kind::PreVote if message.term > term => self.meet_rival(from, &message),
             Kind::TimeoutNow if self.in_doubt => return,
             Kind::Append if message.term >= term => self.currency.hear(message.commit, now),
             _ => {}

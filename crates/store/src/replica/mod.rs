@@ -2,6 +2,7 @@
 
 mod currency;
 mod doubt;
+mod elections;
 mod envelope;
 mod flush;
 mod inbound;

@@ -12,6 +12,7 @@ use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
 use super::doubt::{Ballot, Doubted};
+use super::elections::Hearing;
 use super::envelope::{node_id, raft_id};
 use super::log::Log;
 use super::proposals::Proposals;
@@ -48,6 +49,7 @@ pub struct Context<'a> {
 pub struct Office {
     pub term: u64,
     pub doubted: Doubted,
+    pub hearing: Hearing,
     pub last_entry_at: Option<Millis>,
     /// The next flush must propose an entry, even an empty one.
     pub tick_due: bool,

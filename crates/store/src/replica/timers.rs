@@ -1,4 +1,4 @@
-//! What a replica does as time passes: elections, ticks, handing leadership home, and truncation.
+//! What a replica does as time passes: ticks, handing leadership home, and truncation.
 
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::Health;
@@ -6,7 +6,7 @@ use liana_wire::peer::raft::GroupMessage;
 use raft::ProgressState;
 
 use super::envelope::raft_id;
-use super::state::{Context, LEASE_TICKS, Replica};
+use super::state::{Context, Replica};
 
 /// How often the store must be ticked.
 pub const TICK: Millis = 100;
@@ -14,8 +14,6 @@ pub const TICK: Millis = 100;
 const IDLE: Millis = 150;
 /// A leader that cannot commit stops adding ticks, so that its log does not grow.
 const MAX_UNCOMMITTED_FOR_TICK: u64 = 16;
-/// Each rank waits this much longer to stand, which is time enough for the one before it to win.
-const TICKS_PER_RANK: usize = 5;
 /// How long a voter at home must have been well before it asks to lead.
 const PROVEN_FIT: Millis = 1000;
 /// How long a handover waits for writes in progress, and then for the heir to take over.
@@ -35,17 +33,6 @@ impl Replica {
             self.claim_if_fit(context);
             self.truncate(context);
         }
-    }
-
-    fn tick_raft(&mut self) {
-        // Raft would draw the timeout at random, and among many shards some vote would always split.
-        let rank = self.group().rank(self.host.me).unwrap_or(0);
-        self.raft.raft.set_randomized_election_timeout(LEASE_TICKS + 2 + rank * TICKS_PER_RANK);
-        if self.group().voters == [self.host.me] && !self.leads() {
-            _ = self.raft.campaign();
-        }
-        self.raft.tick();
-        self.note_role();
     }
 
     fn beat(&mut self, now: Now) {

@@ -1,0 +1,96 @@
+//! Keeps elections short. None of this bears on who may win one, only on who stands, and when.
+//!
+//! Raft would draw each timeout at random, and among many shards some vote would always split. Here voters
+//! wait their turn by rank instead.
+
+use std::collections::BTreeSet;
+
+use liana_graph::NodeId;
+use liana_wire::peer::raft::RaftMessage;
+use raft::StateRole;
+
+use super::state::{LEASE_TICKS, Replica};
+
+/// Each rank waits this much longer to stand, which is time enough for the one before it to win.
+const TICKS_PER_RANK: usize = 5;
+/// A healthy majority answers every third tick.
+const DEAF_AFTER_TICKS: usize = 7;
+
+/// Whether a leader still hears from a majority.
+#[derive(Default)]
+pub struct Hearing {
+    answered: BTreeSet<NodeId>,
+    silent_ticks: usize,
+}
+
+impl Hearing {
+    pub fn hear(&mut self, from: NodeId) {
+        self.answered.insert(from);
+    }
+
+    /// Raft takes up to two leases to step down, and all that while each message would put off the
+    /// election of a leader that can hear. So a deaf one says nothing.
+    pub fn is_deaf(&self) -> bool {
+        self.silent_ticks >= DEAF_AFTER_TICKS
+    }
+
+    fn tick(&mut self, voters: &[NodeId]) {
+        self.silent_ticks += 1;
+        if 2 * (1 + voters.iter().filter(|voter| self.answered.contains(voter)).count()) > voters.len() {
+            *self = Hearing::default();
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn tick_raft(&mut self) {
+        self.raft.raft.set_randomized_election_timeout(self.election_timeout());
+        if self.group().voters == [self.host.me] && !self.leads() {
+            _ = self.raft.campaign();
+        }
+        if self.raft.tick() {
+            self.ballot = Default::default();
+        }
+        self.note_role();
+        if let Some(office) = &mut self.office {
+            office.hearing.tick(&self.host.topology.group(self.shard).voters);
+        }
+    }
+
+    /// When voters are in doubt a winner needs every vote, so two candidates at once both lose, and fixed
+    /// timeouts can bring them together again and again. Each sees the other's request before the other's
+    /// grant, so the worse one gives way. And a voter with a longer log than the rival's stands now,
+    /// because the rival cannot win.
+    pub(super) fn meet_rival(&mut self, rival: NodeId, request: &RaftMessage) {
+        let log = &self.raft.raft.raft_log;
+        let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
+        let outranked = self.group().rank(rival) < self.group().rank(self.host.me);
+        if theirs > mine || (theirs == mine && outranked) {
+            self.ballot.give_way();
+        } else if theirs < mine && (self.in_doubt || request.doubt.is_some()) {
+            self.stand_soon();
+        }
+    }
+
+    /// A voter that could not be asked for its vote can be now.
+    pub(super) fn meet_voter(&mut self) {
+        if matches!(self.raft.raft.state, StateRole::PreCandidate) {
+            self.stand_soon();
+        }
+    }
+
+    fn stand_soon(&mut self) {
+        if self.lead().is_none() && self.raft.raft.state != StateRole::Candidate {
+            let soon = self.election_timeout() - 1 - self.rank();
+            self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.max(soon);
+        }
+    }
+
+    fn election_timeout(&self) -> usize {
+        LEASE_TICKS + 2 + self.rank() * TICKS_PER_RANK
+    }
+
+    fn rank(&self) -> usize {
+        self.group().rank(self.host.me).unwrap_or(0)
+    }
+}

@@ -1,0 +1,31 @@
+"""When a call tries again, and when it gives up."""
+
+import math
+import random
+import time
+
+from ..errors import LianaError, Overloaded, Unavailable, UnknownOutcome
+from .steps import NoAnswer, Pause
+
+FIRST_PAUSE = 0.02
+LONGEST_PAUSE = 1.0
+
+
+class Attempts:
+    def __init__(self, seconds: float, refusals: float = math.inf) -> None:
+        self.tried: set[str] = set()
+        self._deadline = time.monotonic() + seconds
+        self._refusals_left = refusals
+        self._pause = FIRST_PAUSE
+
+    def after(self, error: LianaError) -> Pause | None:
+        """How long to wait before the next attempt, or None if there is to be none."""
+        if not isinstance(error, Unavailable | Overloaded | UnknownOutcome):
+            return None
+        if not isinstance(error, NoAnswer):
+            self._refusals_left -= 1
+        pause = self._pause * random.uniform(0.5, 1)
+        self._pause = min(self._pause * 2, LONGEST_PAUSE)
+        if self._refusals_left <= 0 or time.monotonic() + pause > self._deadline:
+            return None
+        return Pause(pause)

@@ -1,0 +1,120 @@
+"""The plan of each kind of call, with its retries."""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import Any
+
+from ..errors import InvalidCommand, LianaError, UnknownOutcome
+from ..query import Query
+from ..values import Location, Node
+from .attempts import Attempts
+from .region import Region, decode_nodes
+from .steps import Lane, NoAnswer, Outcome, Plan, Request, Words
+
+MAX_ITEMS = 1000
+# Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
+READ_REFUSALS = 3
+# A ONCE key lasts five minutes, and the last attempt must be well inside them.
+MAX_RETRY_SECONDS = 240
+
+
+class Calls:
+    def __init__(self, seeds: Sequence[str], region: str | None, retry_for: float) -> None:
+        if not 0 <= retry_for <= MAX_RETRY_SECONDS:
+            raise ValueError(f"retry_for must be from 0 to {MAX_RETRY_SECONDS} seconds")
+        self._region = Region(seeds, region)
+        self._retry_for = retry_for
+
+    def read(
+        self, queries: Sequence[Query[Any]], token: str, fresh: bool = False, max_age_ms: int | None = None
+    ) -> Plan[tuple[Any, ...]]:
+        """One READ for each follower. Queries of one id go, and go again, together: they share a version."""
+        if len(queries) > MAX_ITEMS:
+            raise InvalidCommand(f"a batch holds at most {MAX_ITEMS} queries")
+        options = present(SESSION=token or None, MAXAGE=max_age_ms) + (("FRESH",) if fresh else ())
+        attempts = Attempts(self._retry_for, READ_REFUSALS)
+        answers: dict[int, Any] = {}
+        while waiting := {at: query for at, query in enumerate(queries) if at not in answers}:
+            if error := (yield from self._read_once(waiting, options, attempts, answers)):
+                if not (pause := attempts.after(error)):
+                    raise error
+                yield pause
+        return tuple(query.decode(answers[at]) for at, query in enumerate(queries))
+
+    def _read_once(
+        self, waiting: dict[int, Query[Any]], options: Words, attempts: Attempts, answers: dict[int, Any]
+    ) -> Plan[LianaError | None]:
+        addresses = yield from self._region.choose([query.id for query in waiting.values()], attempts)
+        parts: dict[str, list[int]] = defaultdict(list)
+        for at, address in zip(waiting, addresses, strict=True):
+            parts[address].append(at)
+        requests = [
+            Request(address, "read", ("READ", *(word for at in part for word in waiting[at].words), *options))
+            for address, part in parts.items()
+        ]
+        outcomes = yield from self._region.send(requests)
+        failure = None
+        for (address, part), outcome in zip(parts.items(), outcomes, strict=True):
+            if error := _error_in(outcome):
+                attempts.tried.add(address)
+                failure = error
+            else:
+                answers.update(zip(part, outcome, strict=True))
+        return failure
+
+    def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
+        """Every attempt carries the same key, so at most one of them takes effect."""
+        once = secrets.token_urlsafe(16) if once is None else once
+        try:
+            # SESSION goes even when empty, or the shared connection would become the session.
+            return (yield from self._ask(id, "write", (*words, "SESSION", token, "ONCE", once)))
+        except UnknownOutcome as error:
+            error.once = once
+            raise
+
+    def define_link(self, type: str, inverse: str | None) -> Plan[None]:
+        yield from self._ask(0, "write", ("LINK.DEFINE", type, *present(INVERSE=inverse)))
+
+    def link_types(self) -> Plan[dict[str, str | None]]:
+        reply = yield from self._ask(0, "read", ("LINK.TYPES",))
+        return {type.decode(): inverse and inverse.decode() for type, inverse in reply}
+
+    def topology(self) -> Plan[list[Node]]:
+        return decode_nodes((yield from self._ask(0, "read", ("TOPOLOGY",))))
+
+    def locate(self, id: int) -> Plan[Location]:
+        shard, home, leader, *_ = yield from self._ask(id, "read", ("LOCATE", id))
+        return Location(shard, home.decode(), leader and leader.decode())
+
+    def _ask(self, id: int, lane: Lane, words: Words) -> Plan[Any]:
+        attempts = Attempts(self._retry_for)
+        in_doubt = False
+        while True:
+            [address] = yield from self._region.choose([id], attempts)
+            [outcome] = yield from self._region.send([Request(address, lane, words)])
+            if not isinstance(outcome, LianaError):
+                return outcome
+            attempts.tried.add(address)
+            in_doubt |= lane == "write" and _leaves_doubt(outcome)
+            if pause := attempts.after(outcome):
+                yield pause
+            elif in_doubt:
+                # An error speaks of its own attempt alone, and an earlier one may yet take effect.
+                raise UnknownOutcome(f"the write may or may not take effect; last: {outcome}") from outcome
+            else:
+                raise outcome
+
+
+def present(**options: str | bytes | int | None) -> Words:
+    """The options that have a value, as words."""
+    return tuple(word for name, value in options.items() if value is not None for word in (name, value))
+
+
+def _error_in(outcome: Outcome) -> LianaError | None:
+    items = outcome if isinstance(outcome, list) else [outcome]
+    return next((item for item in items if isinstance(item, LianaError)), None)
+
+
+def _leaves_doubt(error: LianaError) -> bool:
+    return error.sent if isinstance(error, NoAnswer) else isinstance(error, UnknownOutcome)

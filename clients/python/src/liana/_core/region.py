@@ -1,0 +1,87 @@
+"""The followers of one region: finding them, and sending to them."""
+
+import time
+from collections.abc import Sequence
+from typing import Any
+
+from ..errors import InvalidCommand, LianaError
+from ..values import Node
+from .attempts import Attempts
+from .health import Health
+from .routing import Router
+from .steps import NoAnswer, Outcome, Plan, Request
+
+REDISCOVER_SECONDS = 60
+
+
+class Region:
+    def __init__(self, seeds: Sequence[str], name: str | None) -> None:
+        self.name = name
+        self._seeds = seeds
+        self._health = Health()
+        self._router: Router | None = None
+        self._rediscover_at = 0.0
+        # A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's.
+        self._reached_at: dict[str, str] = {}
+
+    def choose(self, ids: Sequence[int], attempts: Attempts) -> Plan[list[str]]:
+        """A follower for each id."""
+        router = yield from self._current_router(attempts)
+        usable = self._health.usable(router.addresses, attempts.tried)
+        return [router.choose(id, usable) for id in ids]
+
+    def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
+        for request in requests:
+            self._health.asking(request.address)
+        outcomes = yield requests
+        for request, outcome in zip(requests, outcomes, strict=True):
+            note = self._health.failed if isinstance(outcome, NoAnswer) else self._health.answered
+            note(request.address)
+        return outcomes
+
+    def _current_router(self, attempts: Attempts) -> Plan[Router]:
+        if self._router and time.monotonic() > self._rediscover_at:
+            self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
+            yield from self._discover(self._router.addresses, set())
+        tried: set[str] = set()
+        while self._router is None:
+            if error := (yield from self._discover(self._seeds, tried)):
+                if not (pause := attempts.after(error)):
+                    raise error
+                yield pause
+        return self._router
+
+    def _discover(self, addresses: Sequence[str], tried: set[str]) -> Plan[LianaError | None]:
+        usable = self._health.usable(addresses, tried)
+        address = next(address for address in addresses if address in usable)
+        tried.add(address)
+        replies = []
+        for command in ("INFO", "TOPOLOGY"):
+            [reply] = yield from self.send([Request(address, "read", (command,))])
+            if isinstance(reply, LianaError):
+                return reply
+            replies.append(reply)
+        self._learn(address, _decode_info(replies[0]), decode_nodes(replies[1]))
+        return None
+
+    def _learn(self, address: str, info: dict[str, str], nodes: list[Node]) -> None:
+        self.name = self.name or info["region"]
+        if address in self._seeds:
+            self._reached_at[info["node"]] = address
+        addresses = [
+            self._reached_at.get(node.name, node.address)
+            for node in nodes
+            if node.region == self.name and node.address
+        ]
+        if not addresses:
+            raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
+        self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
+        self._router = Router(addresses)
+
+
+def decode_nodes(reply: Any) -> list[Node]:
+    return [Node(*(field and field.decode() for field in row[:5])) for row in reply]
+
+
+def _decode_info(reply: bytes) -> dict[str, str]:
+    return dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)

@@ -1,0 +1,95 @@
+"""The client for asyncio. Its methods are those of `liana.Client` and `liana.Session`, awaited."""
+
+import asyncio
+from collections.abc import AsyncIterator, Coroutine, Sequence
+from typing import Any, Self, Unpack, overload
+
+from ._async_io import Runner
+from ._core.calls import Calls
+from ._core.driver import seeds_of
+from ._core.hints import A, B, C, D, Freshness
+from ._core.steps import Plan
+from ._core.writes import Writes
+from .query import Query, page
+from .values import Added, Changed, Link, Location, Node, Put
+
+
+class Client:
+    """The followers of one region. Make one for each event loop."""
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7379",
+        *,
+        region: str | None = None,
+        retry_for: float = 10,
+        **options: Any,
+    ) -> None:
+        self._calls = Calls(seeds_of(addresses), region, retry_for)
+        self._runner = Runner(options)
+
+    def session(self, token: str | None = None) -> "Session":
+        return Session(self._calls, self._runner, token)
+
+    async def define_link(self, type: str, inverse: str | None = None) -> None:
+        await self._runner.run(self._calls.define_link(type, inverse))
+
+    async def link_types(self) -> dict[str, str | None]:
+        return await self._runner.run(self._calls.link_types())
+
+    async def topology(self) -> list[Node]:
+        return await self._runner.run(self._calls.topology())
+
+    async def locate(self, id: int) -> Location:
+        return await self._runner.run(self._calls.locate(id))
+
+    async def close(self) -> None:
+        await self._runner.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Coroutine[Any, Any, Changed]]):
+    """One user's view of the graph, in which they always see their own writes."""
+
+    def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
+        super().__init__(calls, token)
+        self._runner = runner
+        self._turn = asyncio.Lock()
+
+    async def get(self, query: Query[A], **freshness: Unpack[Freshness]) -> A:
+        return (await self.read(query, **freshness))[0]
+
+    @overload
+    async def read(self, a: Query[A], b: Query[B], /, **freshness: Unpack[Freshness]) -> tuple[A, B]: ...
+    @overload
+    async def read(
+        self, a: Query[A], b: Query[B], c: Query[C], /, **freshness: Unpack[Freshness]
+    ) -> tuple[A, B, C]: ...
+    @overload
+    async def read(
+        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **freshness: Unpack[Freshness]
+    ) -> tuple[A, B, C, D]: ...
+    @overload
+    async def read(self, *queries: Query[A], **freshness: Unpack[Freshness]) -> tuple[A, ...]: ...
+    async def read(self, *queries: Query[Any], **freshness: Unpack[Freshness]) -> tuple[Any, ...]:
+        return await self._runner.run(self._calls.read(queries, self.token, **freshness))
+
+    async def links(
+        self, id1: int, type: str, *, page_size: int = 1000, **freshness: Unpack[Freshness]
+    ) -> AsyncIterator[Link]:
+        last = None
+        while links := (await self.get(page(id1, type, page_size, after=last), **freshness)).links:
+            for link in links:
+                yield link
+            if len(links) < page_size:
+                return
+            last = links[-1]
+
+    async def _in_turn(self, plan: Plan[Any]) -> Any:
+        async with self._turn:
+            return await self._runner.run(plan)

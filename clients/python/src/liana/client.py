@@ -1,0 +1,104 @@
+"""The blocking client."""
+
+import threading
+from collections.abc import Iterator, Sequence
+from typing import Any, Self, Unpack, overload
+
+from ._blocking_io import Runner
+from ._core.calls import Calls
+from ._core.driver import seeds_of
+from ._core.hints import A, B, C, D, Freshness
+from ._core.steps import Plan
+from ._core.writes import Writes
+from .query import Query, page
+from .values import Added, Changed, Link, Location, Node, Put
+
+
+class Client:
+    """The followers of one region. Make one for the whole process; threads may share it.
+
+    The first call finds them through any of `addresses`. The region is that of the first to answer, unless
+    `region` names another. A call stops trying again after `retry_for` seconds. Other options, such as
+    `username`, `password`, `ssl` and `ssl_ca_certs`, go to redis-py.
+    """
+
+    def __init__(
+        self,
+        addresses: str | Sequence[str] = "127.0.0.1:7379",
+        *,
+        region: str | None = None,
+        retry_for: float = 10,
+        **options: Any,
+    ) -> None:
+        self._calls = Calls(seeds_of(addresses), region, retry_for)
+        self._runner = Runner(options)
+
+    def session(self, token: str | None = None) -> "Session":
+        """A new session, or the one that `token` came from. It costs no round trip."""
+        return Session(self._calls, self._runner, token)
+
+    def define_link(self, type: str, inverse: str | None = None) -> None:
+        """Makes a link type usable in every region. To repeat a definition is harmless."""
+        self._runner.run(self._calls.define_link(type, inverse))
+
+    def link_types(self) -> dict[str, str | None]:
+        """Every link type, with its inverse."""
+        return self._runner.run(self._calls.link_types())
+
+    def topology(self) -> list[Node]:
+        return self._runner.run(self._calls.topology())
+
+    def locate(self, id: int) -> Location:
+        return self._runner.run(self._calls.locate(id))
+
+    def close(self) -> None:
+        self._runner.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Session(Writes[Added, Put, Changed]):
+    """One user's view of the graph, in which they always see their own writes."""
+
+    def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
+        super().__init__(calls, token)
+        self._runner = runner
+        self._turn = threading.Lock()
+
+    def get(self, query: Query[A], **freshness: Unpack[Freshness]) -> A:
+        return self.read(query, **freshness)[0]
+
+    @overload
+    def read(self, a: Query[A], b: Query[B], /, **freshness: Unpack[Freshness]) -> tuple[A, B]: ...
+    @overload
+    def read(
+        self, a: Query[A], b: Query[B], c: Query[C], /, **freshness: Unpack[Freshness]
+    ) -> tuple[A, B, C]: ...
+    @overload
+    def read(
+        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **freshness: Unpack[Freshness]
+    ) -> tuple[A, B, C, D]: ...
+    @overload
+    def read(self, *queries: Query[A], **freshness: Unpack[Freshness]) -> tuple[A, ...]: ...
+    def read(self, *queries: Query[Any], **freshness: Unpack[Freshness]) -> tuple[Any, ...]:
+        """Answers up to 1,000 queries in one round trip. Those about one list see one version of it."""
+        return self._runner.run(self._calls.read(queries, self.token, **freshness))
+
+    def links(
+        self, id1: int, type: str, *, page_size: int = 1000, **freshness: Unpack[Freshness]
+    ) -> Iterator[Link]:
+        """Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once."""
+        last = None
+        while links := self.get(page(id1, type, page_size, after=last), **freshness).links:
+            yield from links
+            if len(links) < page_size:
+                return
+            last = links[-1]
+
+    def _in_turn(self, plan: Plan[Any]) -> Any:
+        with self._turn:
+            return self._runner.run(plan)

@@ -1,0 +1,71 @@
+"""One exception for each of the protocol's error codes."""
+
+from typing import ClassVar
+
+
+class LianaError(Exception):
+    code: ClassVar[str] = ""
+
+
+class InvalidCommand(LianaError):
+    """The input is wrong, and nothing changed."""
+
+    code = "ERR"
+
+
+class InvalidToken(InvalidCommand):
+    """The session's token is garbled, or is another cluster's. Drop the cookie and start afresh."""
+
+
+class Conflict(LianaError):
+    """The object is not at `if_version`, and nothing changed."""
+
+    code = "CONFLICT"
+
+
+class Unavailable(LianaError):
+    """The nodes that the call needs cannot be reached. A write so refused never takes effect."""
+
+    code = "UNAVAILABLE"
+
+
+class Overloaded(LianaError):
+    """The cluster is shedding load. A write so refused never takes effect."""
+
+    code = "OVERLOADED"
+
+
+class UnknownOutcome(LianaError):
+    """The write may take effect or not. To find out safely, repeat it with `once=error.once`.
+
+    That holds in the same region, for five minutes from the first try.
+    """
+
+    code = "UNKNOWN"
+    once: str | None = None
+
+
+class NoAuth(LianaError):
+    """The cluster wants a password."""
+
+    code = "NOAUTH"
+
+
+class WrongPassword(LianaError):
+    code = "WRONGPASS"
+
+
+class NoPermission(LianaError):
+    """This user may not run the command."""
+
+    code = "NOPERM"
+
+
+_BY_CODE = {kind.code: kind for kind in LianaError.__subclasses__()}
+
+
+def error_for(code: str, message: str) -> LianaError:
+    # A bad token has no code of its own, but it comes from a cookie, so an app must tell it from a bug.
+    if code == "ERR" and message.startswith(("the session token", "joined session tokens")):
+        return InvalidToken(message)
+    return _BY_CODE.get(code, LianaError)(message)

@@ -1,0 +1,53 @@
+"""The things that a session can read, alone or in a batch. Each knows the type of its answer."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+from .values import Count, Link, Links, Object
+
+T_co = TypeVar("T_co", covariant=True)
+
+
+@dataclass(frozen=True, slots=True)
+class Query(Generic[T_co]):
+    id: int
+    words: tuple[str | int, ...]
+    decode: Callable[[Any], T_co]
+
+
+def obj(id: int) -> Query[Object | None]:
+    """The object, or None if there is none."""
+    return Query(id, ("OBJ", id), lambda reply: reply and Object(id, reply[0], reply[1].decode(), reply[2]))
+
+
+def count(id1: int, type: str) -> Query[Count]:
+    """The length of a list."""
+    return Query(id1, ("COUNT", id1, type), lambda reply: Count(*reply))
+
+
+def newest(id1: int, type: str, limit: int, *, offset: int = 0) -> Query[Links]:
+    """A list's newest links, after skipping `offset` of them."""
+    return Query(id1, ("RANGE", id1, type, offset, limit), _links)
+
+
+def between(id1: int, type: str, limit: int, *, high: int, low: int) -> Query[Links]:
+    """The newest links with low <= time <= high."""
+    return Query(id1, ("TIMERANGE", id1, type, high, low, limit), _links)
+
+
+def page(id1: int, type: str, limit: int, *, after: Link | None) -> Query[Links]:
+    """The links that follow `after`, which need not be in the list any more. None gives the first page."""
+    if after is None:
+        return newest(id1, type, limit)
+    return Query(id1, ("PAGE", id1, type, after.time, after.id2, limit), _links)
+
+
+def link(id1: int, type: str, id2: int) -> Query[Link | None]:
+    """One link, or None if there is none."""
+    return Query(id1, ("LINK", id1, type, id2), lambda reply: Link(*reply[2][0]) if reply[2] else None)
+
+
+def _links(reply: Any) -> Links:
+    version, length, links = reply
+    return Links(version, length, [Link(*fields) for fields in links])

@@ -1,0 +1,71 @@
+"""What the cluster answers."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True, slots=True)
+class Object:
+    id: int
+    version: int
+    type: str
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Link:
+    id2: int
+    time: int
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class Count:
+    version: int
+    count: int
+
+
+@dataclass(frozen=True, slots=True)
+class Links:
+    """Part of a list, newest first. `count` is the whole list's, at the same version."""
+
+    version: int
+    count: int
+    links: list[Link]
+
+
+@dataclass(frozen=True, slots=True)
+class Added:
+    id: int
+    version: int
+
+
+@dataclass(frozen=True, slots=True)
+class Put:
+    """`created` is false if the write replaced something."""
+
+    created: bool
+    version: int
+
+
+@dataclass(frozen=True, slots=True)
+class Changed:
+    """`found` is false if there was nothing to change."""
+
+    found: bool
+    version: int
+
+
+@dataclass(frozen=True, slots=True)
+class Node:
+    name: str
+    role: str
+    region: str
+    address: str | None
+    http: str
+
+
+@dataclass(frozen=True, slots=True)
+class Location:
+    shard: int
+    home: str
+    leader: str | None

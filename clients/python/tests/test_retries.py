@@ -1,0 +1,62 @@
+"""Runs of answers that a real cluster cannot be made to give on cue."""
+
+import pytest
+
+import liana
+from liana import query
+from liana._core.calls import Calls
+from liana._core.steps import Pause
+from liana.errors import error_for
+
+DISCOVERY = [
+    b"node:one\r\nregion:here\r\nshards:4\r\n",
+    [[b"one", b"follower", b"here", b"one:1", b"one:2"], [b"two", b"follower", b"here", b"two:1", b"two:2"]],
+]
+
+
+def play(plan, *answers):
+    """Gives the plan these answers in turn, and returns its result and its requests."""
+    script, sent, outcomes = iter([*DISCOVERY, *answers]), [], None
+    try:
+        while True:
+            if not isinstance(step := plan.send(outcomes), Pause):
+                sent += step
+                outcomes = [next(script, "the script is over") for _ in step]
+    except StopIteration as end:
+        return end.value, sent[len(DISCOVERY) :]
+
+
+@pytest.fixture
+def calls():
+    return Calls(["one:1"], None, retry_for=60)
+
+
+def test_a_shed_write_goes_again_unchanged_to_another_follower(calls):
+    result, (first, second) = play(calls.write(1, ("OBJ.DEL", 1), "", None), liana.Overloaded(), [1, 5, b"t"])
+    assert result == [1, 5, b"t"]
+    assert first.words == second.words
+    assert first.address != second.address
+
+
+def test_a_refusal_after_a_doubtful_attempt_does_not_end_the_doubt(calls):
+    with pytest.raises(liana.UnknownOutcome) as raised:
+        play(calls.write(1, ("OBJ.DEL", 1), "", "key"), liana.UnknownOutcome(), liana.Conflict())
+    assert raised.value.once == "key"
+
+
+def test_queries_of_one_list_go_again_together(calls):
+    plan = calls.read([query.count(1, "likes"), query.newest(1, "likes", 0)], "")
+    answers, _ = play(plan, [[5, 1], liana.Overloaded()], [[6, 2], [6, 2, []]])
+    assert answers == (liana.Count(6, 2), liana.Links(6, 2, []))
+
+
+def test_a_read_gives_up_on_the_third_refusal(calls):
+    with pytest.raises(liana.Overloaded):
+        play(calls.read([query.obj(1)], ""), *[liana.Overloaded()] * 3)
+
+
+@pytest.mark.parametrize(
+    "code", "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN NOAUTH WRONGPASS NOPERM".split()
+)
+def test_every_code_has_its_error(code):
+    assert error_for(code, "why").code == code

@@ -1,0 +1,39 @@
+// When a call tries again, and when it gives up.
+
+import { setTimeout as sleep } from "node:timers/promises";
+import { NoAnswer, Overloaded, Unavailable, UnknownOutcome } from "./errors.js";
+
+const FIRST_PAUSE_MS = 20;
+const LONGEST_PAUSE_MS = 1000;
+
+export class Attempts {
+  readonly tried = new Set<string>();
+  readonly #deadline: number;
+  #pause = FIRST_PAUSE_MS;
+
+  constructor(
+    ms: number,
+    private refusalsLeft = Infinity,
+  ) {
+    this.#deadline = performance.now() + ms;
+  }
+
+  /** Waits until the next attempt is due, or throws the error if there is to be none. */
+  async after(address: string, error: unknown): Promise<void> {
+    if (![Unavailable, Overloaded, UnknownOutcome].some((kind) => error instanceof kind)) throw error;
+    this.tried.add(address);
+    if (!(error instanceof NoAnswer)) this.refusalsLeft--;
+    const pause = this.#pause * (0.5 + Math.random() / 2);
+    this.#pause = Math.min(this.#pause * 2, LONGEST_PAUSE_MS);
+    if (this.refusalsLeft <= 0 || performance.now() + pause > this.#deadline) throw error;
+    await sleep(pause);
+  }
+
+  /** The same allowance, for one part of a call that goes its own way from here. */
+  fork(): Attempts {
+    const fork = new Attempts(this.#deadline - performance.now(), this.refusalsLeft);
+    fork.#pause = this.#pause;
+    this.tried.forEach((address) => fork.tried.add(address));
+    return fork;
+  }
+}

@@ -1,0 +1,60 @@
+import { Calls } from "./calls.js";
+import { Connections, type DriverOptions, split } from "./connections.js";
+import { Region } from "./region.js";
+import { Session } from "./session.js";
+import { type Int, type Location, type Node, exact } from "./values.js";
+import { type Reply, decodeNodes, option, text } from "./wire.js";
+
+/** All but the first two go to ioredis. */
+export interface ClientOptions extends DriverOptions {
+  /** By default, the region of the first address to answer. */
+  region?: string;
+  /** A call stops trying again after this long: 10,000 by default. */
+  retryForMs?: number;
+}
+
+/** The followers of one region. Make one for the whole process. */
+export class Client {
+  readonly #connections: Connections;
+  readonly #calls: Calls;
+
+  /** The first call finds the followers through any of `addresses`. */
+  constructor(addresses: string | readonly string[] = "127.0.0.1:7379", options: ClientOptions = {}) {
+    const { region, retryForMs = 10_000, ...driver } = options;
+    const seeds = [addresses].flat();
+    if (seeds.length === 0) throw new TypeError("expected at least one address");
+    seeds.forEach(split);
+    this.#connections = new Connections(driver);
+    this.#calls = new Calls(new Region(this.#connections, seeds, region), retryForMs);
+  }
+
+  /** A new session, or the one that `token` came from. It costs no round trip. */
+  session(token?: string | null): Session {
+    return new Session(this.#calls, token ?? "");
+  }
+
+  /** Makes a link type usable in every region. To repeat a definition is harmless. */
+  async defineLink(type: string, { inverse }: { inverse?: string } = {}): Promise<void> {
+    await this.#calls.ask(0n, "write", ["LINK.DEFINE", type, ...option("INVERSE", inverse)]);
+  }
+
+  /** Every link type, with its inverse. */
+  async linkTypes(): Promise<Map<string, string | null>> {
+    const reply = await this.#calls.ask(0n, "read", ["LINK.TYPES"]);
+    return new Map(reply.map(([type, inverse]: Reply) => [String(type), text(inverse)]));
+  }
+
+  async topology(): Promise<Node[]> {
+    return decodeNodes(await this.#calls.ask(0n, "read", ["TOPOLOGY"]));
+  }
+
+  async locate(id: Int): Promise<Location> {
+    const [shard, home, leader] = await this.#calls.ask(exact(id), "read", ["LOCATE", exact(id)]);
+    return { shard: Number(shard), home: String(home), leader: text(leader) };
+  }
+
+  /** Lets the process end. Calls that are under way may fail. */
+  close(): void {
+    this.#connections.close();
+  }
+}

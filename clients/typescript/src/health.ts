@@ -1,0 +1,32 @@
+// Which followers to stay away from.
+
+// Longer than a request waits for its answer, so that one request at a time tries a silent follower.
+const REST_MS = 10_000;
+
+export class Health {
+  readonly #restsUntil = new Map<string, number>();
+
+  /** Those that have not failed lately and that this call has not tried; failing that, the next best. */
+  usable(addresses: readonly string[], tried: ReadonlySet<string>): readonly string[] {
+    const now = performance.now();
+    const untried = prefer(addresses, (address) => !tried.has(address));
+    return prefer(untried, (address) => (this.#restsUntil.get(address) ?? 0) <= now);
+  }
+
+  asking(address: string): void {
+    if (this.#restsUntil.has(address)) this.failed(address);
+  }
+
+  failed(address: string): void {
+    this.#restsUntil.set(address, performance.now() + REST_MS);
+  }
+
+  answered(address: string): void {
+    this.#restsUntil.delete(address);
+  }
+}
+
+function prefer(addresses: readonly string[], good: (address: string) => boolean): readonly string[] {
+  const preferred = addresses.filter(good);
+  return preferred.length > 0 ? preferred : addresses;
+}

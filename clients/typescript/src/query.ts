@@ -1,0 +1,60 @@
+// The things that a session can read, alone or in a batch. Each knows the type of its answer.
+
+import { type Count, type GraphObject, type Int, type Link, type Links, exact } from "./values.js";
+import type { Reply, Word } from "./wire.js";
+
+export interface Query<T> {
+  readonly id: bigint;
+  readonly words: readonly Word[];
+  decode(reply: Reply): T;
+}
+
+/** The object, or null if there is none. */
+export function obj(id: Int): Query<GraphObject | null> {
+  return item(
+    "OBJ",
+    id,
+    [],
+    (reply) => reply && { id: exact(id), version: BigInt(reply[0]), type: String(reply[1]), data: reply[2] },
+  );
+}
+
+/** The length of a list. */
+export function count(id1: Int, type: string): Query<Count> {
+  return item("COUNT", id1, [type], decodeCount);
+}
+
+/** A list's newest links, after skipping `offset` of them. */
+export function newest(id1: Int, type: string, limit: number, { offset = 0 } = {}): Query<Links> {
+  return item("RANGE", id1, [type, exact(offset), exact(limit)], decodeLinks);
+}
+
+/** The newest links with low ≤ time ≤ high. */
+export function between(id1: Int, type: string, limit: number, times: { high: Int; low: Int }): Query<Links> {
+  return item("TIMERANGE", id1, [type, exact(times.high), exact(times.low), exact(limit)], decodeLinks);
+}
+
+/** The links that follow `after`, which need not be in the list any more. Without it, the first page. */
+export function page(id1: Int, type: string, limit: number, after?: { time: Int; id2: Int }): Query<Links> {
+  if (!after) return newest(id1, type, limit);
+  return item("PAGE", id1, [type, exact(after.time), exact(after.id2), exact(limit)], decodeLinks);
+}
+
+/** One link, or null if there is none. */
+export function link(id1: Int, type: string, id2: Int): Query<Link | null> {
+  return item("LINK", id1, [type, exact(id2)], (reply) => decodeLinks(reply).links[0] ?? null);
+}
+
+function item<T>(kind: string, subject: Int, rest: Word[], decode: (reply: Reply) => T): Query<T> {
+  const id = exact(subject);
+  return { id, words: [kind, id, ...rest], decode };
+}
+
+function decodeCount([version, count]: Reply): Count {
+  return { version: BigInt(version), count: Number(count) };
+}
+
+function decodeLinks(reply: Reply): Links {
+  const links = reply[2].map(([id2, time, data]: Reply) => ({ id2: BigInt(id2), time: BigInt(time), data }));
+  return { ...decodeCount(reply), links };
+}

@@ -1,0 +1,75 @@
+// The followers of one region: finding them, and sending to them.
+
+import { Attempts } from "./attempts.js";
+import type { Connections, Lane } from "./connections.js";
+import { InvalidCommand, NoAnswer } from "./errors.js";
+import { Health } from "./health.js";
+import { Router } from "./routing.js";
+import { type Reply, type Word, decodeNodes } from "./wire.js";
+
+const REDISCOVER_MS = 60_000;
+
+export class Region {
+  readonly #health = new Health();
+  /** A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's. */
+  readonly #reachedAt = new Map<string, string>();
+  #router?: Router;
+  #rediscoverAt = 0;
+
+  constructor(
+    private readonly connections: Pick<Connections, "send">,
+    private readonly seeds: readonly string[],
+    private name?: string,
+  ) {}
+
+  /** Gives the means to choose a follower for each id of one attempt. */
+  async chooser(attempts: Attempts): Promise<(id: bigint) => string> {
+    const router = (this.#router ??= await this.#discover(this.seeds, attempts.fork()));
+    if (performance.now() > this.#rediscoverAt) void this.#rediscover(router);
+    const usable = this.#health.usable(router.addresses, attempts.tried);
+    return (id) => router.choose(id, usable);
+  }
+
+  async send(address: string, lane: Lane, words: readonly Word[]): Promise<Reply> {
+    this.#health.asking(address);
+    try {
+      const reply = await this.connections.send(address, lane, words);
+      this.#health.answered(address);
+      return reply;
+    } catch (error) {
+      if (error instanceof NoAnswer) this.#health.failed(address);
+      else this.#health.answered(address);
+      throw error;
+    }
+  }
+
+  async #rediscover(known: Router): Promise<void> {
+    this.#rediscoverAt = performance.now() + REDISCOVER_MS;
+    this.#router = await this.#discover(known.addresses, new Attempts(0)).catch(() => known);
+  }
+
+  async #discover(addresses: readonly string[], attempts: Attempts): Promise<Router> {
+    for (;;) {
+      const address = this.#health.usable(addresses, attempts.tried)[0]!;
+      try {
+        const info = await this.send(address, "read", ["INFO"]);
+        return this.#learn(address, String(info), await this.send(address, "read", ["TOPOLOGY"]));
+      } catch (error) {
+        await attempts.after(address, error);
+      }
+    }
+  }
+
+  #learn(address: string, info: string, topology: Reply): Router {
+    const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
+    this.name ??= field("region");
+    if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
+    const addresses = decodeNodes(topology).flatMap((node) =>
+      node.region === this.name && node.address ? [this.#reachedAt.get(node.name) ?? node.address] : [],
+    );
+    if (addresses.length === 0)
+      throw new InvalidCommand(`the cluster has no follower in a region called '${this.name}'`);
+    this.#rediscoverAt = performance.now() + REDISCOVER_MS;
+    return new Router(addresses);
+  }
+}

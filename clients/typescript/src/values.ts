@@ -1,0 +1,67 @@
+// What goes to the cluster, and what comes back.
+
+import { InvalidCommand } from "./errors.js";
+
+/** An id, time or version. They have 63 bits, so they come back as bigints, and a rounded number is refused. */
+export type Int = bigint | number | string;
+export type Data = string | Uint8Array;
+
+export interface GraphObject {
+  id: bigint;
+  version: bigint;
+  type: string;
+  data: Buffer;
+}
+
+export interface Link {
+  id2: bigint;
+  time: bigint;
+  data: Buffer;
+}
+
+export interface Count {
+  version: bigint;
+  count: number;
+}
+
+/** Part of a list, newest first. `count` is the whole list's, at the same version. */
+export interface Links extends Count {
+  links: Link[];
+}
+
+export interface Added {
+  id: bigint;
+  version: bigint;
+}
+
+export interface Put {
+  /** False if the write replaced something. */
+  created: boolean;
+  version: bigint;
+}
+
+export interface Changed {
+  /** False if there was nothing to change. */
+  found: boolean;
+  version: bigint;
+}
+
+export interface Node {
+  name: string;
+  role: string;
+  region: string;
+  address: string | null;
+  http: string;
+}
+
+export interface Location {
+  shard: number;
+  home: string;
+  leader: string | null;
+}
+
+export function exact(value: Int): bigint {
+  if (typeof value === "bigint") return value;
+  if (typeof value === "number" ? Number.isSafeInteger(value) : /^\d+$/.test(value)) return BigInt(value);
+  throw new InvalidCommand(`${value} is not an exact integer; pass a bigint, or a string of digits`);
+}

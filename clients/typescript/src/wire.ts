@@ -1,0 +1,39 @@
+// The protocol's words and replies, as ioredis takes and gives them.
+
+import { InvalidCommand } from "./errors.js";
+import { type Data, type Int, type Node, exact } from "./values.js";
+
+export type Word = string | bigint | Buffer;
+/** Nested arrays of integers (as strings), buffers and nulls. Each command knows its own shape. */
+export type Reply = any;
+
+/** An option, or nothing if it has no value. */
+export function option(name: string, value: Word | undefined): Word[] {
+  return value === undefined ? [] : [name, value];
+}
+
+export function intOption(name: string, value: Int | undefined): Word[] {
+  return value === undefined ? [] : [name, exact(value)];
+}
+
+export function bytes(data: Data): Word {
+  if (typeof data === "string") return data;
+  // ioredis would save anything else as "[object Object]".
+  if (!(data instanceof Uint8Array))
+    throw new InvalidCommand("data must be a string or bytes; try JSON.stringify");
+  return Buffer.from(data);
+}
+
+export function text(reply: Buffer | null): string | null {
+  return reply && reply.toString();
+}
+
+export function decodeNodes(reply: Reply): Node[] {
+  return reply.map(([name, role, region, address, http]: Reply) => ({
+    name: String(name),
+    role: String(role),
+    region: String(region),
+    address: text(address),
+    http: String(http),
+  }));
+}

@@ -1,0 +1,65 @@
+// Runs of answers that a real cluster cannot be made to give on cue.
+
+import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { Calls } from "../src/calls.js";
+import { Conflict, Overloaded, UnknownOutcome, errorFor } from "../src/errors.js";
+import { query } from "../src/index.js";
+import { Region } from "../src/region.js";
+import type { Word } from "../src/wire.js";
+
+const DISCOVERY = [
+  "node:one\r\nregion:here\r\nshards:4\r\n",
+  ["one", "two"].map((name) => [name, "follower", "here", `${name}:1`, `${name}:2`]),
+];
+
+function scripted(...answers: unknown[]) {
+  const script = [...DISCOVERY, ...answers];
+  const sent: { address: string; words: readonly Word[] }[] = [];
+  async function send(address: string, _lane: string, words: readonly Word[]) {
+    sent.push({ address, words });
+    const answer = script.shift();
+    if (answer instanceof Error) throw answer;
+    return answer;
+  }
+  return { calls: new Calls(new Region({ send }, ["one:1"]), 60_000), sent };
+}
+
+test("a shed write goes again, unchanged, to another follower", async () => {
+  const { calls, sent } = scripted(new Overloaded(), ["1", "5", "token"]);
+  deepEqual(await calls.write(1n, ["OBJ.DEL", 1n], ""), ["1", "5", "token"]);
+  const [first, second] = sent.slice(DISCOVERY.length);
+  deepEqual(first?.words, second?.words);
+  notEqual(first?.address, second?.address);
+});
+
+test("a refusal after a doubtful attempt does not end the doubt", async () => {
+  const { calls } = scripted(new UnknownOutcome(), new Conflict());
+  await rejects(calls.write(1n, ["OBJ.DEL", 1n], "", "key"), { code: "UNKNOWN", once: "key" });
+});
+
+test("queries of one list go again together", async () => {
+  const { calls } = scripted(
+    [["5", "1"], new Error("OVERLOADED slow down")],
+    [
+      ["6", "2"],
+      ["6", "2", []],
+    ],
+  );
+  const answers = await calls.read([query.count(1, "likes"), query.newest(1, "likes", 0)], []);
+  deepEqual(answers, [
+    { version: 6n, count: 2 },
+    { version: 6n, count: 2, links: [] },
+  ]);
+});
+
+test("a read gives up on the third refusal", async () => {
+  const { calls } = scripted(...Array(3).fill(new Overloaded()));
+  await rejects(calls.read([query.obj(1)], []), Overloaded);
+});
+
+test("every code has its error", () => {
+  for (const code of "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN NOAUTH WRONGPASS NOPERM".split(" ")) {
+    equal(errorFor(`${code} why`).code, code);
+  }
+});

@@ -20,6 +20,7 @@ test: build
 	cargo test $(CARGO_FLAGS)
 	@scripts/conformance.sh
 	@scripts/web.sh
+	@scripts/test-clients.sh
 
 fuzz: build
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what this machine lacks for one purpose (build, demo, test, conformance or compare), and says so.
+# Installs what this machine lacks for one purpose (see the cases below), and says so.
 set -euo pipefail
 
 has() { command -v "$1" >/dev/null; }
@@ -56,12 +56,22 @@ test)
 conformance)
     python3 -c 'import ensurepip, venv' 2>/dev/null || install "Python with venv" python3-venv python3 python
     ;;
+node)
+    has npm || install "Node.js with npm" npm npm node
+    [ "$(node -p 'parseInt(process.versions.node)')" -ge 20 ] || fail "the TypeScript client needs Node.js 20"
+    ;;
+go)
+    has go || install Go golang-go golang go
+    ;;
+browser)
+    [ -n "${CHROMIUM:-}" ] || has chromium || has chromium-browser || install Chromium chromium chromium chromium
+    ;;
 compare)
     has redis-server || install Redis redis-server redis redis
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|compare"
+    fail "usage: $0 build|demo|test|conformance|node|go|browser|compare"
     ;;
 esac

@@ -1,0 +1,90 @@
+// One person's feed, from one region. It shows only what that region has answered, never a guess.
+
+import { api } from "./api.js";
+import { create, showAvatar, showPost, title } from "./view.js";
+
+const POLL_MS = 250;
+
+export class Pane {
+  element = create("pane");
+  #cards = new Map();
+  #lastWrite = Promise.resolve();
+
+  constructor(region, person) {
+    this.region = region;
+    this.path = `${region}/${person}`;
+    this.element.dataset.region = region;
+    this.#find("h2").textContent = title(region);
+    this.#onSubmit(this.#find(".compose"), "Post", "posts");
+  }
+
+  async watch() {
+    for (;;) {
+      const speed = await api("GET", `${this.path}/feed`).then(
+        (feed) => (this.#show(feed), `Feed read in ${feed.ms.toFixed(1)} ms`),
+        (error) => `No feed: ${error.message}`,
+      );
+      this.#find(".speed").textContent = speed;
+      await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+    }
+  }
+
+  #show({ name, posts }) {
+    showAvatar(this.#find(".compose .avatar"), name);
+    this.#find(".compose input").placeholder = `What's growing, ${name.split(" ")[0]}?`;
+    const list = this.#find(".posts");
+    // Cards stay in place, so that a half-typed comment keeps its focus.
+    this.#cards = new Map(posts.map(({ id }) => [id, this.#cards.get(id) ?? this.#newCard(id)]));
+    posts.forEach((post, at) => {
+      const card = this.#cards.get(post.id);
+      if (list.children[at] !== card) list.insertBefore(card, list.children[at] ?? null);
+      showPost(card, post);
+    });
+    while (list.children.length > posts.length) list.lastElementChild.remove();
+  }
+
+  #newCard(id) {
+    const card = create("post");
+    const like = card.querySelector(".like");
+    like.onclick = async () => {
+      const [what, method] = like.ariaPressed === "true" ? ["Unlike", "DELETE"] : ["Like", "PUT"];
+      like.disabled = true;
+      await this.#write(what, method, `posts/${id}/like`);
+      like.disabled = false;
+    };
+    this.#onSubmit(card.querySelector("form"), "Comment", `posts/${id}/comments`);
+    return card;
+  }
+
+  #onSubmit(form, what, path) {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      this.#write(what, "POST", path, { text: form.elements.text.value });
+      form.reset();
+    };
+  }
+
+  /** One at a time, so that each carries the cookie that the last one set. */
+  #write(what, method, path, body) {
+    return (this.#lastWrite = this.#lastWrite.then(async () => {
+      const started = performance.now();
+      this.#tell("waiting", `${what} is waiting for a majority…`);
+      await api(method, `${this.path}/${path}`, body).then(
+        () =>
+          this.#tell(
+            "saved",
+            `${what} saved in ${Math.round(performance.now() - started).toLocaleString("en")} ms`,
+          ),
+        (error) => this.#tell("failed", error.message),
+      );
+    }));
+  }
+
+  #tell(state, text) {
+    Object.assign(this.#find(".status"), { className: `status ${state}`, textContent: text, title: text });
+  }
+
+  #find(selector) {
+    return this.element.querySelector(selector);
+  }
+}

@@ -48,7 +48,8 @@ Deletes remove what the run has made. A failed write is not sent again, and more
 
 A session lasts 50 renders on average, so about half of all renders carry a token. Each render picks a follower
 of the region at random. After a write, the session reloads at once and reads what it wrote. Sessions do not
-change region. Write latency includes waiting behind other writes, since a connection answers in order.
+change region. Write latency includes waiting behind other writes, since a connection answers in order; so
+take it at a low rate, where each write has a connection to itself.
 
 ## Checking without a copy of the graph
 

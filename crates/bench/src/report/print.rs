@@ -113,7 +113,7 @@ fn line(out: &mut fmt::Formatter, name: &str, cells: &[impl fmt::Display; 11]) -
 }
 
 fn millis(latency: Duration) -> String {
-    if latency >= NEVER { "failed".into() } else { format!("{:.1}", latency.as_secs_f64() * 1e3) }
+    if latency >= NEVER { "inf".into() } else { format!("{:.1}", latency.as_secs_f64() * 1e3) }
 }
 
 fn hit_rate(misses: f64, all: f64) -> String {

@@ -2,6 +2,7 @@
 
 mod alone;
 mod bad_input;
+mod bench;
 mod dev;
 mod faults;
 mod harness;

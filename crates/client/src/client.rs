@@ -1,0 +1,94 @@
+//! The commands.
+
+use std::sync::Arc;
+
+use redis::{Cmd, FromRedisValue, Value};
+
+use crate::config::Config;
+use crate::error::Result;
+use crate::graph::{Id, LinkType};
+use crate::pool::{Lane, Pool};
+use crate::read::{Batch, List, Read};
+use crate::reply::parse;
+use crate::write::Write;
+use crate::write::verb::{AddLink, AddObject, EditLink, EditObject};
+
+/// The way to one region's followers. Clones share its connections.
+#[derive(Clone)]
+pub struct Client {
+    pool: Arc<Pool>,
+}
+
+impl Client {
+    /// Takes a follower's address, or a [`Config`]. It must be called within a Tokio runtime.
+    pub async fn connect(config: impl Into<Config>) -> Result<Client> {
+        Ok(Client { pool: Pool::connect(config.into()).await? })
+    }
+
+    /// Reads an [`item`](crate::item), or a tuple or `Vec` of any number of them, in one round trip.
+    /// Without options, the answers may lag others' writes by a moment.
+    pub fn read<B: Batch>(&self, batch: B) -> Read<'_, B> {
+        Read::new(&self.pool, batch)
+    }
+
+    /// A list of any length, to [`stream`](Read::stream).
+    pub fn links(&self, id1: Id, kind: &str) -> Read<'_, List> {
+        Read::list(&self.pool, id1, kind)
+    }
+
+    /// The result is the new object's id.
+    pub fn add_object(&self, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, AddObject> {
+        Write::new(&self.pool, rand::random(), ("OBJ.ADD", kind, data.as_ref()))
+    }
+
+    /// Creates or replaces an object. The result is whether it is new.
+    pub fn put_object(&self, id: Id, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, EditObject> {
+        Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref()))
+    }
+
+    /// Replaces an object's data. The result is whether it was found.
+    pub fn update_object(&self, id: Id, data: impl AsRef<[u8]>) -> Write<'_, EditObject> {
+        Write::new(&self.pool, id, ("OBJ.UPDATE", id, data.as_ref()))
+    }
+
+    /// Applies a JSON merge patch (RFC 7396). The result is whether the object was found.
+    pub fn merge_object(&self, id: Id, patch: &str) -> Write<'_, EditObject> {
+        Write::new(&self.pool, id, ("OBJ.MERGE", id, patch))
+    }
+
+    /// Leaves its links. The result is whether it was found.
+    pub fn delete_object(&self, id: Id) -> Write<'_, EditObject> {
+        Write::new(&self.pool, id, ("OBJ.DEL", id))
+    }
+
+    /// Adds a link, or replaces its time and data. The result is whether it is new.
+    pub fn add_link(&self, id1: Id, kind: &str, id2: Id) -> Write<'_, AddLink> {
+        Write::new(&self.pool, id1, ("LINK.ADD", id1, kind, id2))
+    }
+
+    /// The result is whether it was found.
+    pub fn delete_link(&self, id1: Id, kind: &str, id2: Id) -> Write<'_, EditLink> {
+        Write::new(&self.pool, id1, ("LINK.DEL", id1, kind, id2))
+    }
+
+    /// Moves a link to another of `id1`'s lists. The result is whether it was found.
+    pub fn retype_link(&self, id1: Id, kind: &str, id2: Id, new_kind: &str) -> Write<'_, EditLink> {
+        Write::new(&self.pool, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
+    }
+
+    /// Defines a link type, and its inverse, for good. Defining it again in the same way is harmless.
+    pub async fn define(&self, kind: &str, inverse: Option<&str>) -> Result<()> {
+        self.call(redis::cmd("LINK.DEFINE").arg(kind).arg(inverse.map(|inverse| ("INVERSE", inverse)))).await
+    }
+
+    pub async fn link_types(&self) -> Result<Vec<LinkType>> {
+        let types: Vec<Value> = self.call(&redis::cmd("LINK.TYPES")).await?;
+        types.into_iter().map(|pair| parse(pair).map(|(name, inverse)| LinkType { name, inverse })).collect()
+    }
+
+    /// Sends any other command, such as `LOCATE`. It is retried, so it must be harmless to repeat. All go
+    /// to one follower, for as long as that is well.
+    pub async fn call<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
+        parse(self.pool.ask(Lane::Writes, 0, command).await?)
+    }
+}

@@ -1,0 +1,53 @@
+//! How to reach a cluster.
+
+use std::time::Duration;
+
+/// It has no `Debug`, since it may hold a password.
+#[derive(Clone)]
+pub struct Config {
+    pub(crate) seeds: Vec<String>,
+    pub(crate) user: Option<String>,
+    pub(crate) password: Option<String>,
+    pub(crate) authority: Option<Vec<u8>>,
+    pub(crate) retry_for: Duration,
+}
+
+impl Config {
+    /// `seed` is any follower of the region, as `HOST:PORT` or `redis://[USER:PASSWORD@]HOST:PORT`, or
+    /// `rediss://...` for TLS. Give several, with commas between, in case one is down at the start.
+    pub fn new(seed: &str) -> Config {
+        let seeds = seed.split(',').map(str::to_owned).collect();
+        Config { seeds, user: None, password: None, authority: None, retry_for: Duration::from_secs(10) }
+    }
+
+    pub fn user(self, user: impl Into<String>) -> Config {
+        Config { user: Some(user.into()), ..self }
+    }
+
+    pub fn password(self, password: impl Into<String>) -> Config {
+        Config { password: Some(password.into()), ..self }
+    }
+
+    /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's.
+    pub fn authority(self, pem: impl Into<Vec<u8>>) -> Config {
+        Config { authority: Some(pem.into()), ..self }
+    }
+
+    /// No new attempt at a command begins after this long. The default, ten seconds, outlasts a failover.
+    /// The most is four minutes, since a `ONCE` key is remembered for five.
+    pub fn retry_for(self, time: Duration) -> Config {
+        Config { retry_for: time.min(Duration::from_secs(240)), ..self }
+    }
+}
+
+impl From<&str> for Config {
+    fn from(seed: &str) -> Config {
+        Config::new(seed)
+    }
+}
+
+impl From<&String> for Config {
+    fn from(seed: &String) -> Config {
+        Config::new(seed)
+    }
+}

@@ -1,0 +1,60 @@
+//! One error for each of the protocol's codes.
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// What is left when retrying has not helped. After any but [`Error::Unknown`], a write has not taken
+/// effect and never will.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// `ERR`: bad input.
+    #[error("{0}")]
+    Invalid(String),
+    /// `CONFLICT`: the object is not at the version that the write asked for.
+    #[error("{0}")]
+    Conflict(String),
+    /// `UNAVAILABLE`, or no follower can be reached.
+    #[error("{0}")]
+    Unavailable(String),
+    /// `OVERLOADED`: there is more load than the cluster can carry.
+    #[error("{0}")]
+    Overloaded(String),
+    /// `UNKNOWN`: the write may take effect or not. For five minutes from the first attempt, it is safe to
+    /// send it again with this key as its [`once`](crate::Write::once).
+    #[error("the write may or may not take effect: {reason}")]
+    Unknown { reason: String, once: String },
+    /// `NOAUTH`: the cluster wants a password.
+    #[error("{0}")]
+    NoAuth(String),
+    /// `WRONGPASS`.
+    #[error("{0}")]
+    WrongPassword(String),
+    /// `NOPERM`: the user's role does not allow the command.
+    #[error("{0}")]
+    NoPermission(String),
+    /// The reply is not one that the protocol allows. Whether a write took effect is anyone's guess.
+    #[error("the server does not answer as Liana does: {0}")]
+    Protocol(String),
+}
+
+impl Error {
+    pub(crate) fn from_code(code: &str, message: &str) -> Error {
+        let message = message.to_owned();
+        match code {
+            "ERR" => Error::Invalid(message),
+            "CONFLICT" => Error::Conflict(message),
+            "UNAVAILABLE" => Error::Unavailable(message),
+            "OVERLOADED" => Error::Overloaded(message),
+            "UNKNOWN" => Error::Unknown { reason: message, once: String::new() },
+            "NOAUTH" => Error::NoAuth(message),
+            "WRONGPASS" => Error::WrongPassword(message),
+            "NOPERM" => Error::NoPermission(message),
+            _ => Error::Protocol(format!("{code} {message}")),
+        }
+    }
+
+    /// Whether the same command may succeed later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Unavailable(_) | Error::Overloaded(_) | Error::Unknown { .. })
+    }
+}

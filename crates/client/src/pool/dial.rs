@@ -1,0 +1,87 @@
+//! Opens connections, with the TLS and the password that the caller gave.
+
+use std::time::Duration;
+
+use redis::aio::MultiplexedConnection;
+use redis::{
+    AsyncConnectionConfig, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo, RedisError,
+    TlsCertificates,
+};
+
+use crate::config::Config;
+use crate::error::{Error, Result};
+
+const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+/// Commands that are waiting for the socket. They go out together, and callers wait once it is full.
+const QUEUE: usize = 4096;
+
+#[derive(Clone)]
+pub struct Dialer {
+    info: ConnectionInfo,
+    authority: Option<Vec<u8>>,
+}
+
+impl Dialer {
+    pub fn new(seed: &str, config: &Config) -> Result<Dialer> {
+        let url = if seed.contains("://") { seed.to_owned() } else { format!("redis://{seed}") };
+        // The error does not quote it, since it may hold a password.
+        let info = url.into_connection_info().map_err(|_| not_an_address())?;
+        let mut settings = info.redis_settings().clone().set_skip_set_lib_name();
+        if let Some(user) = &config.user {
+            settings = settings.set_username(user);
+        }
+        if let Some(password) = &config.password {
+            settings = settings.set_password(password);
+        }
+        let tcp = info.tcp_settings().clone().set_nodelay(true);
+        let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
+        let address = info.addr().to_string();
+        Dialer { info, authority: config.authority.clone() }.at(&address)
+    }
+
+    /// The same for another `HOST:PORT`.
+    pub fn at(&self, address: &str) -> Result<Dialer> {
+        let (host, port) = address.rsplit_once(':').ok_or_else(not_an_address)?;
+        let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().map_err(|_| not_an_address())?);
+        let address = match self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. }) {
+            true => {
+                // Fails only if the program has chosen its own provider, which will do as well.
+                #[allow(deprecated, reason = "a program that wants post-quantum TLS installs its provider first")]
+                let _ = rustls::crypto::ring::default_provider().install_default();
+                ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
+            }
+            false => ConnectionAddr::Tcp(host, port),
+        };
+        Ok(Dialer { info: self.info.clone().set_addr(address), ..self.clone() })
+    }
+
+    pub fn address(&self) -> String {
+        self.info.addr().to_string()
+    }
+
+    pub async fn dial(&self) -> Result<MultiplexedConnection> {
+        let client = match self.authority.clone() {
+            None => redis::Client::open(self.info.clone()),
+            root_cert => redis::Client::build_with_tls(self.info.clone(), TlsCertificates { client_tls: None, root_cert }),
+        };
+        let client = client.map_err(|error| Error::Invalid(error.to_string()))?;
+        let config = AsyncConnectionConfig::new()
+            .set_connection_timeout(Some(CONNECT_WITHIN))
+            .set_response_timeout(None)
+            .set_pipeline_buffer_size(QUEUE);
+        client.get_multiplexed_async_connection_with_config(&config).await.map_err(|error| self.failure(&error))
+    }
+
+    fn failure(&self, error: &RedisError) -> Error {
+        match error.kind() {
+            ErrorKind::AuthenticationFailed => {
+                Error::WrongPassword(format!("{} refuses the user or the password", self.address()))
+            }
+            _ => Error::Unavailable(format!("cannot connect to {}: {error}", self.address())),
+        }
+    }
+}
+
+fn not_an_address() -> Error {
+    Error::Invalid("a follower's address is HOST:PORT, or redis[s]://[USER:PASSWORD@]HOST:PORT".into())
+}

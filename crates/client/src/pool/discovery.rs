@@ -1,0 +1,38 @@
+//! Asks a follower who the others in its region are.
+
+use std::sync::Arc;
+
+use super::follower::{ANSWER_WITHIN, Follower, Lane};
+use crate::error::{Error, Result};
+use crate::reply::parse;
+
+/// Name, role, region, client address and HTTP address.
+type Node = (String, String, String, Option<String>, String);
+
+/// Those that are `known` already keep their connections.
+pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Vec<Arc<Follower>>> {
+    let ask = async |name| asked.send(Lane::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
+    let info: String = parse(ask("INFO").await?)?;
+    let (me, region) = (field(&info, "node")?, field(&info, "region")?);
+    let mut followers = Vec::new();
+    for node in parse::<Vec<redis::Value>>(ask("TOPOLOGY").await?)? {
+        let (name, _, its_region, address, _): Node = parse(node)?;
+        let Some(address) = address.filter(|_| its_region == region) else { continue };
+        let old = known.iter().find(|old| old.name == name);
+        // An address that works is kept: behind a tunnel or a container's port, the listed one does not.
+        followers.push(match old.filter(|old| !old.is_suspect() || old.dialer.address() == address) {
+            Some(old) => old.clone(),
+            None if name == me => Arc::new(Follower::new(name, asked.dialer.clone())),
+            None => Arc::new(Follower::new(name, asked.dialer.at(&address)?)),
+        });
+    }
+    if followers.is_empty() {
+        return Err(Error::Protocol(format!("TOPOLOGY lists no follower in {region}")));
+    }
+    Ok(followers)
+}
+
+fn field<'i>(info: &'i str, name: &str) -> Result<&'i str> {
+    let value = info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+    value.ok_or_else(|| Error::Protocol(format!("INFO has no {name}")))
+}

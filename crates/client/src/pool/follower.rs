@@ -1,0 +1,88 @@
+//! The connections to one follower, and whether it is worth using.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use redis::aio::MultiplexedConnection;
+use redis::{Cmd, Value};
+use tokio::sync::OnceCell;
+
+use super::dial::Dialer;
+use crate::error::{Error, Result};
+use crate::reply;
+
+/// A follower answers every command within five seconds, unless it has failed.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(6);
+
+/// Replies come in order, so a command that may cross regions must not stand before one that will not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Reads,
+    /// For `FRESH` reads too.
+    Writes,
+}
+
+/// Dialled once, for all who wait, and then shared until it fails.
+type Line = Arc<OnceCell<Result<MultiplexedConnection>>>;
+
+pub struct Follower {
+    pub name: String,
+    pub dialer: Dialer,
+    lines: [Mutex<Line>; 2],
+    suspect: AtomicBool,
+}
+
+impl Follower {
+    pub fn new(name: String, dialer: Dialer) -> Follower {
+        Follower { name, dialer, lines: Default::default(), suspect: AtomicBool::new(false) }
+    }
+
+    /// It has let a command down, and has not answered a probe since.
+    pub fn is_suspect(&self) -> bool {
+        self.suspect.load(Relaxed)
+    }
+
+    pub fn suspect(&self) {
+        self.suspect.store(true, Relaxed);
+    }
+
+    pub async fn probe(&self) {
+        if self.send(Lane::Reads, &redis::cmd("PING"), ANSWER_WITHIN).await.is_ok() {
+            self.suspect.store(false, Relaxed);
+        }
+    }
+
+    /// A command that was sent and not answered is [`Error::Unknown`], whether it is a write or not.
+    pub async fn send(&self, lane: Lane, command: &Cmd, patience: Duration) -> Result<Value> {
+        let line = self.line(lane).clone();
+        let dialled = line.get_or_init(|| self.dialer.dial()).await.clone();
+        let mut connection = dialled.inspect_err(|_| self.hang_up(lane, &line))?;
+        let reason = match tokio::time::timeout(patience, connection.send_packed_command(command)).await {
+            Ok(Ok(reply)) => return reply::checked(reply),
+            Ok(Err(error)) => {
+                self.hang_up(lane, &line);
+                format!("the connection to {} broke: {error}", self.dialer.address())
+            }
+            Err(_) => {
+                // Until its five seconds are up, the follower may be well, and the connection too.
+                if patience < ANSWER_WITHIN { self.suspect() } else { self.hang_up(lane, &line) }
+                format!("{} did not answer within {patience:?}", self.dialer.address())
+            }
+        };
+        Err(Error::Unknown { reason, once: String::new() })
+    }
+
+    fn line(&self, lane: Lane) -> std::sync::MutexGuard<'_, Line> {
+        self.lines[lane as usize].lock().expect("nothing panics while holding it")
+    }
+
+    /// Many commands fail with one connection, and only the first may replace it.
+    fn hang_up(&self, lane: Lane, failed: &Line) {
+        let mut line = self.line(lane);
+        if Arc::ptr_eq(&line, failed) {
+            *line = Line::default();
+            self.suspect();
+        }
+    }
+}

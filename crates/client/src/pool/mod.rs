@@ -1,0 +1,145 @@
+//! The region's followers: finding them, choosing one, and going on to another.
+
+mod dial;
+mod discovery;
+mod follower;
+mod routing;
+
+use std::sync::{Arc, RwLock, Weak};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use redis::{Cmd, Value};
+use tokio::time::{Instant, sleep};
+
+use self::dial::Dialer;
+use self::discovery::discover;
+pub use self::follower::Lane;
+use self::follower::{ANSWER_WITHIN, Follower};
+use crate::config::Config;
+use crate::error::{Error, Result};
+use crate::graph::Id;
+
+/// A plain read that takes this long is tried at another follower, if there is one.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+const DISCOVER_EVERY: Duration = Duration::from_secs(5);
+
+type Followers = Arc<[Arc<Follower>]>;
+
+pub struct Pool {
+    /// Never empty.
+    followers: RwLock<Followers>,
+    seeds: Vec<Dialer>,
+    retry_for: Duration,
+}
+
+/// The last error, and whether any attempt was left without an outcome.
+pub struct Failure {
+    pub error: Error,
+    pub in_doubt: bool,
+}
+
+impl Pool {
+    pub async fn connect(config: Config) -> Result<Arc<Pool>> {
+        let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
+        let followers = RwLock::new(ask_seeds(&seeds, &[]).await?.into());
+        let pool = Arc::new(Pool { followers, seeds, retry_for: config.retry_for });
+        tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
+        tokio::spawn(every(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
+        Ok(pool)
+    }
+
+    /// Gives the same number for ids that are best asked of the same follower.
+    pub fn router(&self) -> impl Fn(Id) -> usize + use<> {
+        let followers = self.followers();
+        move |id| choose(&followers, id, &[])
+    }
+
+    /// Tries until there is an answer, an error that will not pass, or no more time.
+    pub async fn send(&self, lane: Lane, id: Id, command: &Cmd) -> std::result::Result<Value, Failure> {
+        let (deadline, mut pause) = (Instant::now() + self.retry_for, FIRST_PAUSE);
+        let (mut tried, mut in_doubt) = (Vec::new(), false);
+        loop {
+            let followers = self.followers();
+            let chosen = choose(&followers, id, &tried);
+            tried.push(chosen);
+            let has_stand_in = (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
+            let patience = if lane == Lane::Reads && has_stand_in { READ_PATIENCE } else { ANSWER_WITHIN };
+            let error = match followers[chosen].send(lane, command, patience).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            in_doubt |= matches!(error, Error::Unknown { .. });
+            if !error.is_transient() || Instant::now() >= deadline {
+                return Err(Failure { error, in_doubt });
+            }
+            if !has_stand_in {
+                tried.clear();
+            }
+            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    /// For a command that is harmless to repeat, so that an attempt with no outcome does not matter.
+    pub async fn ask(&self, lane: Lane, id: Id, command: &Cmd) -> Result<Value> {
+        self.send(lane, id, command).await.map_err(|failure| harmless(failure.error))
+    }
+
+    fn followers(&self) -> Followers {
+        self.followers.read().expect("nothing panics while holding it").clone()
+    }
+
+    async fn probe(self: Arc<Pool>) {
+        let followers = self.followers();
+        join_all(followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe())).await;
+    }
+
+    async fn rediscover(self: Arc<Pool>) {
+        let known = self.followers();
+        let found = match discover(&known[choose(&known, rand::random(), &[])], &known).await {
+            Ok(found) => Ok(found),
+            Err(_) => ask_seeds(&self.seeds, &known).await,
+        };
+        if let Ok(found) = found {
+            *self.followers.write().expect("nothing panics while holding it") = found.into();
+        }
+    }
+}
+
+fn choose(followers: &[Arc<Follower>], id: Id, tried: &[usize]) -> usize {
+    let merit = |&at: &usize| {
+        (!followers[at].is_suspect(), !tried.contains(&at), routing::rank(&followers[at].name, id))
+    };
+    (0..followers.len()).max_by_key(merit).expect("there is always a follower")
+}
+
+async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Vec<Arc<Follower>>> {
+    let mut last = Error::Invalid("no follower's address was given".into());
+    for seed in seeds {
+        match discover(&Follower::new(String::new(), seed.clone()), known).await {
+            Ok(followers) => return Ok(followers),
+            Err(error) => last = harmless(error),
+        }
+    }
+    Err(last)
+}
+
+fn harmless(error: Error) -> Error {
+    match error {
+        Error::Unknown { reason, .. } => Error::Unavailable(reason),
+        other => other,
+    }
+}
+
+/// Ends once the pool is dropped.
+async fn every<F: Future<Output = ()>>(period: Duration, pool: Weak<Pool>, chore: fn(Arc<Pool>) -> F) {
+    loop {
+        sleep(period).await;
+        let Some(pool) = pool.upgrade() else { return };
+        chore(pool).await;
+    }
+}

@@ -1,0 +1,33 @@
+//! The shapes of replies.
+
+use redis::{FromRedisValue, Value};
+
+use crate::error::{Error, Result};
+use crate::graph::{Count, Link, Object, Page};
+
+/// Finds an error reply, or the first error among the items of a `READ`.
+pub fn checked(reply: Value) -> Result<Value> {
+    let parts = if let Value::Array(items) = &reply { items } else { std::slice::from_ref(&reply) };
+    match parts.iter().find(|part| matches!(part, Value::ServerError(_))) {
+        Some(Value::ServerError(error)) => Err(Error::from_code(error.code(), error.details().unwrap_or(""))),
+        _ => Ok(reply),
+    }
+}
+
+pub fn parse<T: FromRedisValue>(reply: Value) -> Result<T> {
+    T::from_redis_value(reply).map_err(|error| Error::Protocol(error.to_string()))
+}
+
+pub fn object(reply: Value) -> Result<Option<Object>> {
+    Ok(parse::<Option<_>>(reply)?.map(|(version, kind, data)| Object { version, kind, data }))
+}
+
+pub fn count(reply: Value) -> Result<Count> {
+    parse(reply).map(|(version, count)| Count { version, count })
+}
+
+pub fn page(reply: Value) -> Result<Page> {
+    let (version, count, links): (_, _, Vec<Value>) = parse(reply)?;
+    let link = |link| parse(link).map(|(id2, time, data)| Link { id2, time, data });
+    Ok(Page { version, count, links: links.into_iter().map(link).collect::<Result<_>>()? })
+}

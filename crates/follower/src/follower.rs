@@ -10,6 +10,7 @@ use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
 
 use crate::job::{Answer, Job, Read, Tally, Work};
 use crate::reads::{Gate, Misses};
+use crate::scans::Scans;
 use crate::source::Source;
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -28,6 +29,7 @@ pub struct Follower {
     stirred: BTreeSet<ShardId>,
     misses: Misses,
     writes: Writes,
+    scans: Scans,
     /// The view's catalog has been filled, and no change to it missed since.
     has_catalog: bool,
 }
@@ -53,6 +55,7 @@ impl Follower {
             stirred: BTreeSet::new(),
             misses: Misses::default(),
             writes,
+            scans: Scans::default(),
             has_catalog: false,
         }
     }
@@ -80,6 +83,7 @@ impl Follower {
     pub fn submit(&mut self, job: Job, view: &View) {
         match job.0 {
             Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
+            Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
             Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view),
             Work::Read(read) if self.gates[usize::from(read.shard)].len() < MAX_GATED => {
                 self.stirred.insert(read.shard);
@@ -120,6 +124,7 @@ impl Follower {
         }
         self.misses.tick(view, &mut self.uplink, now);
         self.writes.tick(view, &mut self.uplink, now);
+        self.scans.tick(&mut self.uplink, now);
     }
 
     /// Ends a turn. The answers must reach each session in this order.
@@ -174,6 +179,7 @@ impl Follower {
                 }
                 self.writes.decided(shard, request, outcome, &mut self.uplink);
             }
+            Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
             _ => {}
         }
     }

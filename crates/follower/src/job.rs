@@ -2,7 +2,7 @@
 
 use liana_graph::query::Query;
 use liana_graph::{Key, Millis, ShardId, Version, Watermark};
-use liana_wire::client::{Error, Protocol, Reply, WriteRequest};
+use liana_wire::client::{Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 /// Names a session. It is never used twice.
@@ -20,6 +20,7 @@ pub struct Job(pub(crate) Work);
 pub(crate) enum Work {
     Read(Read),
     Write(Write),
+    Scan(Box<ScanJob>),
 }
 
 /// All that one command asks of one item. It is answered from one version.
@@ -38,6 +39,15 @@ pub(crate) struct Write {
     pub client: ClientId,
     pub hole: Hole,
     pub request: Box<WriteRequest>,
+    pub deadline: Millis,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct ScanJob {
+    pub client: ClientId,
+    pub protocol: Protocol,
+    pub hole: Hole,
+    pub request: ScanRequest,
     pub deadline: Millis,
 }
 

@@ -10,6 +10,7 @@
 mod follower;
 mod job;
 mod reads;
+mod scans;
 mod session;
 mod source;
 mod uplink;

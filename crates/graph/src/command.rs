@@ -59,6 +59,21 @@ pub enum Operation {
         name: String,
         inverse: Option<String>,
     },
+    Chore {
+        shard: ShardId,
+        chore: Chore,
+    },
+}
+
+/// What the tools that copy and check a cluster ask of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Chore {
+    /// Every replica keeps its state as of this entry, to be scanned. The result names the pin.
+    Pin,
+    /// Is answered once that shard has done every duty that this one owed it.
+    Drain(ShardId),
+    /// No id up to this one will be handed out. The result is the highest that is now spoken for.
+    Reserve(Id),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +149,11 @@ pub enum Refusal {
     NoLeader,
     Overloaded,
     Expired,
+}
+
+impl Chore {
+    /// Leaves more ids to hand out than anyone can use.
+    pub const MAX_RESERVED: Id = 1 << 62;
 }
 
 impl Operation {

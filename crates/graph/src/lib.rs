@@ -13,6 +13,7 @@ pub mod list;
 pub mod name;
 pub mod object;
 pub mod query;
+pub mod scan;
 pub mod token;
 
 mod clock;

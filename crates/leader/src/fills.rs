@@ -16,7 +16,7 @@ use liana_store::Store;
 use liana_wire::peer::{Links, Message, StreamEvent};
 use smallvec::SmallVec;
 
-use crate::reads::{Job, ReadBatch, ReadResults, Task};
+use crate::reads::{ItemReads, ItemsFound, Job, Task};
 use crate::streams::Streams;
 
 /// With this many reads of the store unfinished, further misses are shed.
@@ -103,21 +103,21 @@ impl Fills {
     }
 
     /// Must come straight after the store's flush: the reads see the store as it is then.
-    pub fn start_reads(&mut self, store: &Store) -> Vec<ReadBatch> {
-        let mut batches: Vec<ReadBatch> = Vec::new();
+    pub fn start_reads(&mut self, store: &Store) -> Vec<ItemReads> {
+        let mut batches: Vec<ItemReads> = Vec::new();
         let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
         self.queued.sort_by_key(Job::is_slow);
         for job in self.queued.drain(..) {
             let area = store.replica(job.shard).expect("it has a stream").area();
             match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),
-                None => batches.push(ReadBatch { reader: reader.clone(), jobs: vec![(area, job)] }),
+                None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),
             }
         }
         batches
     }
 
-    pub fn finish(&mut self, results: ReadResults, streams: &Streams, links: &mut Links) {
+    pub fn finish(&mut self, results: ItemsFound, streams: &Streams, links: &mut Links) {
         for (job, states) in results.0 {
             self.reading[usize::from(job.is_slow())] -= 1;
             let Job { shard, key, task } = job;

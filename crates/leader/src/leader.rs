@@ -12,6 +12,7 @@ use crate::fills::Fills;
 use crate::mirrors::Mirrors;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::routing::Router;
+use crate::scans::Scans;
 use crate::streams::Streams;
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +40,7 @@ pub struct Leader {
     streams: Streams,
     fills: Fills,
     mirrors: Mirrors,
+    scans: Scans,
 }
 
 impl Leader {
@@ -55,6 +57,7 @@ impl Leader {
             streams: Streams::new(&store, settings.replay_bytes),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), nonce),
             mirrors: Mirrors::default(),
+            scans: Scans::default(),
             router: Router::new(me, topology.clone(), store),
             topology,
         })
@@ -81,6 +84,7 @@ impl Leader {
     pub fn tick(&mut self, now: Now) {
         let beat = self.router.store.tick(&mut self.router.links, now);
         self.mirrors.tick(beat, &mut self.router, now);
+        self.scans.tick(now);
     }
 
     /// See [`Store::sync_wanted`].
@@ -89,7 +93,10 @@ impl Leader {
     }
 
     pub fn read_done(&mut self, results: ReadResults) {
-        self.fills.finish(results, &self.streams, &mut self.router.links);
+        match results {
+            ReadResults::Items(results) => self.fills.finish(results, &self.streams, &mut self.router.links),
+            ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
+        }
     }
 
     /// Ends a turn. Returns reads of the store, to be run on any thread, and in any order. If
@@ -99,7 +106,8 @@ impl Leader {
             self.publish(event, now);
         }
         self.mirrors.deliver(&mut self.router, now)?;
-        Ok(self.fills.start_reads(&self.router.store))
+        let items = self.fills.start_reads(&self.router.store).into_iter().map(ReadBatch::Items);
+        Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
     }
 
     pub fn stats(&self, now: Now) -> Stats {
@@ -155,7 +163,8 @@ impl Leader {
             Message::Outcome { shard, origin, request, outcome } => {
                 self.router.pass_back(shard, origin, request, outcome)
             }
-            Message::Ping | Message::Offer { .. } | Message::Stream { .. } => {}
+            Message::Scan { request, scan } => self.scans.ask((from, request), scan, store, links, now),
+            Message::Ping | Message::Offer { .. } | Message::Stream { .. } | Message::Scanned { .. } => {}
         }
         Ok(())
     }
@@ -176,6 +185,7 @@ impl Leader {
                 self.streams.restart(replica, &mut self.router.links);
                 self.admit_subscribers(shard, now);
             }
+            Event::Pinned { shard, pin, pinned } => self.scans.keep(shard, pin, pinned, now),
             Event::Elected { shard } => self.announce_lead(shard),
             Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => {
                 self.router.answer(shard, ticket, outcome)

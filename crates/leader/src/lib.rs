@@ -4,6 +4,7 @@
 //! - `fills`: answers misses from the leader cache or the store, on those same streams.
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
 //! - `mirrors`: delivers the other half of each write that has an inverse.
+//! - `scans`: reads whole shards for export, backup and check.
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
 
@@ -12,6 +13,7 @@ mod leader;
 mod mirrors;
 mod reads;
 mod routing;
+mod scans;
 mod streams;
 
 pub use leader::{Leader, Settings, Stats};

@@ -6,10 +6,22 @@ use liana_graph::{Key, NodeId, ShardId};
 use liana_store::Reader;
 use liana_store::disk::{Area, Result};
 
+use crate::scans::{PageFound, PageRead};
+
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
+
+pub enum ReadBatch {
+    Items(ItemReads),
+    Page(PageRead),
+}
+
+pub enum ReadResults {
+    Items(ItemsFound),
+    Page(PageFound),
+}
 
 pub(crate) struct Job {
     pub shard: ShardId,
@@ -22,13 +34,13 @@ pub(crate) enum Task {
     Answer { follower: NodeId, request: u64, queries: Vec<Query> },
 }
 
-pub struct ReadBatch {
+pub struct ItemReads {
     pub(crate) reader: Reader,
     pub(crate) jobs: Vec<(Area, Job)>,
 }
 
 /// The states that each job found, or `None` if it was shed.
-pub struct ReadResults(pub(crate) Vec<(Job, Option<Vec<Bytes>>)>);
+pub struct ItemsFound(pub(crate) Vec<(Job, Option<Vec<Bytes>>)>);
 
 impl Job {
     pub fn is_slow(&self) -> bool {
@@ -44,10 +56,22 @@ impl Job {
 
 impl ReadBatch {
     pub fn is_slow(&self) -> bool {
-        self.jobs.first().is_some_and(|(_, job)| job.is_slow())
+        match self {
+            ReadBatch::Items(reads) => reads.jobs.first().is_some_and(|(_, job)| job.is_slow()),
+            ReadBatch::Page(_) => true,
+        }
     }
 
     pub fn run(self) -> Result<ReadResults> {
+        match self {
+            ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
+            ReadBatch::Page(read) => read.run().map(ReadResults::Page),
+        }
+    }
+}
+
+impl ItemReads {
+    fn run(self) -> Result<ItemsFound> {
         let (mut results, mut bytes) = (Vec::with_capacity(self.jobs.len()), 0);
         for (area, job) in self.jobs {
             let states = match &job.task {
@@ -58,6 +82,6 @@ impl ReadBatch {
             bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
             results.push((job, states));
         }
-        Ok(ReadResults(results))
+        Ok(ItemsFound(results))
     }
 }

@@ -27,6 +27,16 @@ enum Command {
     Dev(liana_lab::dev::Args),
     /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal
     Fault(liana_lab::fault::Args),
+    /// Load objects or links from CSV or JSON lines
+    Import(liana_data::import::Args),
+    /// Write the objects or links of one type, as `liana import` reads them
+    Export(liana_data::export::Args),
+    /// Copy a live cluster to a folder, with every write acknowledged so far
+    Backup(liana_data::backup::take::Args),
+    /// Fill an empty cluster, of any shape, from a backup
+    Restore(liana_data::backup::restore::Args),
+    /// Compare a live cluster's replicas, counts and inverse links
+    Check(liana_data::check::Args),
     /// Generate a graph, drive feed renders against a cluster, and check every answer
     Bench(liana_bench::Arguments),
     /// Run whole clusters in virtual time, from seeds, and check every promise through every fault
@@ -41,6 +51,11 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(args) => liana_lab::init::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),
+        Command::Import(args) => liana_data::import::run(args),
+        Command::Export(args) => liana_data::export::run(args),
+        Command::Backup(args) => liana_data::backup::take::run(args),
+        Command::Restore(args) => liana_data::backup::restore::run(args),
+        Command::Check(args) => liana_data::check::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Sim(args) => liana_sim::run(args),
         Command::Verify(args) => liana_verify::run(args),

@@ -1,9 +1,11 @@
 //! What the store tells its owner.
 
 use liana_graph::change::Change;
+use liana_graph::scan::Pin;
 use liana_graph::{NodeId, ShardId, Version};
 
 use crate::machine::Verdict;
+use crate::scan::Pinned;
 
 /// Says where a proposal's outcome must go. The store only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,11 @@ pub enum Event {
         shard: ShardId,
         ticket: Ticket,
         verdict: Verdict,
+    },
+    Pinned {
+        shard: ShardId,
+        pin: Pin,
+        pinned: Pinned,
     },
     /// Who leads the group may have changed.
     Elected {

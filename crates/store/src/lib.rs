@@ -13,6 +13,7 @@ mod event;
 mod machine;
 mod reader;
 mod replica;
+mod scan;
 mod settings;
 mod store;
 
@@ -20,5 +21,6 @@ pub use event::{Event, Ticket};
 pub use machine::{Account, Entry, Verdict, Waiting};
 pub use reader::Reader;
 pub use replica::{Replica, TICK};
+pub use scan::Pinned;
 pub use settings::{Settings, Start};
 pub use store::Store;

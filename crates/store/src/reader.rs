@@ -102,7 +102,13 @@ impl Reader {
         Ok(self.0.get(Space::Graph, &area.item(key))?.unwrap_or_default())
     }
 
-    fn rows(&self, area: Area, key: Key, after: Position, mut visit: impl FnMut(Link) -> bool) -> Result<()> {
+    pub(crate) fn rows(
+        &self,
+        area: Area,
+        key: Key,
+        after: Position,
+        mut visit: impl FnMut(Link) -> bool,
+    ) -> Result<()> {
         let range = area.rows_after(key, after);
         self.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, data| {
             visit(Link { position: keys::position_of_row(row), data })

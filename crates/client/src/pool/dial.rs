@@ -42,16 +42,21 @@ impl Dialer {
     /// The same for another `HOST:PORT`.
     pub fn at(&self, address: &str) -> Result<Dialer> {
         let (host, port) = address.rsplit_once(':').ok_or_else(not_an_address)?;
-        let (host, port) = (host.trim_matches(['[', ']']).into(), port.parse().map_err(|_| not_an_address())?);
-        let address = match self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. }) {
-            true => {
-                // Fails only if the program has chosen its own provider, which will do as well.
-                #[allow(deprecated, reason = "a program that wants post-quantum TLS installs its provider first")]
-                let _ = rustls::crypto::ring::default_provider().install_default();
-                ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
-            }
-            false => ConnectionAddr::Tcp(host, port),
-        };
+        let (host, port) =
+            (host.trim_matches(['[', ']']).into(), port.parse().map_err(|_| not_an_address())?);
+        let address =
+            match self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. }) {
+                true => {
+                    // Fails only if the program has chosen its own provider, which will do as well.
+                    #[allow(
+                        deprecated,
+                        reason = "a program that wants post-quantum TLS installs its provider first"
+                    )]
+                    let _ = rustls::crypto::ring::default_provider().install_default();
+                    ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
+                }
+                false => ConnectionAddr::Tcp(host, port),
+            };
         Ok(Dialer { info: self.info.clone().set_addr(address), ..self.clone() })
     }
 
@@ -62,14 +67,20 @@ impl Dialer {
     pub async fn dial(&self) -> Result<MultiplexedConnection> {
         let client = match self.authority.clone() {
             None => redis::Client::open(self.info.clone()),
-            root_cert => redis::Client::build_with_tls(self.info.clone(), TlsCertificates { client_tls: None, root_cert }),
+            root_cert => redis::Client::build_with_tls(
+                self.info.clone(),
+                TlsCertificates { client_tls: None, root_cert },
+            ),
         };
         let client = client.map_err(|error| Error::Invalid(error.to_string()))?;
         let config = AsyncConnectionConfig::new()
             .set_connection_timeout(Some(CONNECT_WITHIN))
             .set_response_timeout(None)
             .set_pipeline_buffer_size(QUEUE);
-        client.get_multiplexed_async_connection_with_config(&config).await.map_err(|error| self.failure(&error))
+        client
+            .get_multiplexed_async_connection_with_config(&config)
+            .await
+            .map_err(|error| self.failure(&error))
     }
 
     fn failure(&self, error: &RedisError) -> Error {

@@ -66,7 +66,11 @@ impl Follower {
             }
             Err(_) => {
                 // Until its five seconds are up, the follower may be well, and the connection too.
-                if patience < ANSWER_WITHIN { self.suspect() } else { self.hang_up(lane, &line) }
+                if patience < ANSWER_WITHIN {
+                    self.suspect()
+                } else {
+                    self.hang_up(lane, &line)
+                }
                 format!("{} did not answer within {patience:?}", self.dialer.address())
             }
         };

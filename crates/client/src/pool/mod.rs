@@ -66,7 +66,8 @@ impl Pool {
             let followers = self.followers();
             let chosen = choose(&followers, id, &tried);
             tried.push(chosen);
-            let has_stand_in = (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
+            let has_stand_in =
+                (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
             let patience = if lane == Lane::Reads && has_stand_in { READ_PATIENCE } else { ANSWER_WITHIN };
             let error = match followers[chosen].send(lane, command, patience).await {
                 Ok(reply) => return Ok(reply),
@@ -95,7 +96,8 @@ impl Pool {
 
     async fn probe(self: Arc<Pool>) {
         let followers = self.followers();
-        join_all(followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe())).await;
+        join_all(followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe()))
+            .await;
     }
 
     async fn rediscover(self: Arc<Pool>) {

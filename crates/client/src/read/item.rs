@@ -27,7 +27,13 @@ impl Question {
     }
 }
 
-fn of_list<T>(form: &'static str, id: Id, kind: &str, numbers: &[u64], decode: fn(Value) -> Result<T>) -> Item<T> {
+fn of_list<T>(
+    form: &'static str,
+    id: Id,
+    kind: &str,
+    numbers: &[u64],
+    decode: fn(Value) -> Result<T>,
+) -> Item<T> {
     Item { question: Question { form, id, kind: Some(kind.into()), numbers: numbers.into() }, decode }
 }
 

@@ -73,13 +73,16 @@ impl<'a> Read<'a, List> {
     /// once, whatever happens to the others.
     pub fn stream(self) -> impl Stream<Item = Result<Link>> + Send + Unpin + 'a {
         let Read { asker, what: List { id1, kind } } = self;
-        let pages = stream::try_unfold((Some(item::range(id1, &kind, 0, PAGE)), kind), move |(page, kind)| async move {
-            let Some(page) = page else { return Ok::<_, Error>(None) };
-            let links = asker.read(page).await?.links;
-            let last = links.last().filter(|_| links.len() as u64 == PAGE);
-            let next = last.map(|last| item::after(id1, &kind, last, PAGE));
-            Ok(Some((stream::iter(links.into_iter().map(Ok)), (next, kind))))
-        });
+        let pages = stream::try_unfold(
+            (Some(item::range(id1, &kind, 0, PAGE)), kind),
+            move |(page, kind)| async move {
+                let Some(page) = page else { return Ok::<_, Error>(None) };
+                let links = asker.read(page).await?.links;
+                let last = links.last().filter(|_| links.len() as u64 == PAGE);
+                let next = last.map(|last| item::after(id1, &kind, last, PAGE));
+                Ok(Some((stream::iter(links.into_iter().map(Ok)), (next, kind))))
+            },
+        );
         Box::pin(pages.try_flatten())
     }
 }

@@ -2,11 +2,13 @@
 
 use liana_graph::command::Operation;
 use liana_graph::{Key, Millis};
-use liana_wire::client::{Code, Frame, Framing, ParseError, Request, WriteRequest};
+use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
 use super::state::{CatalogCheck, Desk, MAX_BYTES, PAUSE_BYTES, PAUSE_HOLES, Session};
-use crate::job::{Answer, Content, Job, Need, READ_TIME, Read, WRITE_TIME, Work, Write, error_reply};
+use crate::job::{
+    Answer, Content, Job, Need, READ_TIME, Read, ScanJob, WRITE_TIME, Work, Write, error_reply,
+};
 use crate::view::View;
 
 impl Session {
@@ -114,6 +116,7 @@ impl Session {
         match Request::parse(words, &view.catalog, &view.topology, &mut desk.read) {
             Ok(Request::Read) => self.read(view, desk),
             Ok(Request::Write(request)) => self.write(request, desk),
+            Ok(Request::Scan(request)) => self.scan(*request, desk),
             Ok(Request::Control(control)) => self.control(control, view),
             Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, desk),
@@ -134,6 +137,12 @@ impl Session {
             request,
             deadline: self.arrived_at + WRITE_TIME,
         })));
+    }
+
+    fn scan(&mut self, request: ScanRequest, desk: &mut Desk) {
+        let (hole, deadline) = (self.output.hole(), self.arrived_at + READ_TIME);
+        let job = ScanJob { client: self.client, protocol: self.protocol, hole, request, deadline };
+        desk.jobs.push(Job(Work::Scan(Box::new(job))));
     }
 
     /// The type may have been defined in another region a moment ago, so it is an error only after a

@@ -1,7 +1,7 @@
 //! Commands about the connection and the cluster.
 
-use liana_graph::Id;
 use liana_graph::cluster::Survive;
+use liana_graph::{Id, ShardId};
 use liana_wire::client::{Control, Protocol, Reply};
 
 use super::state::Session;
@@ -28,6 +28,7 @@ impl Session {
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
             Control::Locate(id) => locate(reply, id, view),
+            Control::Replicas(shard) => replicas(reply, shard, view),
         }
     }
 }
@@ -80,4 +81,10 @@ fn locate(reply: &mut Reply, id: Id, view: &View) {
         .integer(shard.into())
         .bulk(&topology.regions()[usize::from(topology.home(shard))])
         .bulk_or_nil(lead);
+}
+
+fn replicas(reply: &mut Reply, shard: ShardId, view: &View) {
+    let replicas = view.topology.replicas_near(shard, view.me);
+    reply.array(replicas.len());
+    replicas.into_iter().for_each(|node| _ = reply.bulk(&view.topology.node(node).name));
 }

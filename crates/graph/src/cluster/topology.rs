@@ -4,7 +4,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::placement::{self, Group};
 use super::spec::{ClusterSpec, InvalidCluster, NodeSpec, Role};
-use crate::command::Operation;
+use crate::command::{Chore, Operation};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
 #[derive(Debug)]
@@ -134,6 +134,8 @@ impl Topology {
         Some(match *operation {
             Operation::Add { .. } => return None,
             Operation::Define { .. } => (self.catalog_shard(), None),
+            Operation::Chore { shard, chore: Chore::Drain(to) } => (shard, Some(to)),
+            Operation::Chore { shard, .. } => (shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
             Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),
             Operation::Link { id1, id2, .. } => {

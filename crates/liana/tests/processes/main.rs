@@ -1,9 +1,13 @@
 //! The program as its users meet it: real processes, sockets and disks, and a stock Redis client.
 
 mod alone;
+mod backup;
 mod bad_input;
 mod bench;
+mod check;
 mod dev;
 mod faults;
 mod harness;
+mod import;
 mod init;
+mod rust_client;

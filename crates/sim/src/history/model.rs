@@ -81,6 +81,7 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
+            Operation::Chore { .. } => unreachable!("no simulated client asks for one"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

@@ -93,6 +93,10 @@ impl Area {
         self.of(Table::Item, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()])
     }
 
+    pub(crate) fn items_from(self, key: Key) -> Range<RawKey> {
+        self.item(key)..under(self.of(Table::Item, &[])).end
+    }
+
     /// A link's data, for a list too long for its head. Rows sort in list order.
     pub(crate) fn row(self, list: Key, at: Position) -> RawKey {
         let (time, id2) = ((!at.time).to_be_bytes(), (!at.id2).to_be_bytes());
@@ -109,6 +113,11 @@ impl Area {
     pub(crate) fn time(self, list: Key, id2: Id) -> RawKey {
         self.of(Table::Time, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &id2.to_be_bytes()])
     }
+}
+
+pub fn key_of_item(key: &[u8]) -> Key {
+    let [id @ .., high, low] = key.last_chunk::<10>().copied().unwrap_or_default();
+    Key::list(Id::from_be_bytes(id), u16::from_be_bytes([high, low]))
 }
 
 pub fn position_of_row(key: &[u8]) -> Position {

@@ -2,6 +2,7 @@
 //!
 //! It depends on nothing but the log, so every replica gives each write the same version.
 
+mod chores;
 mod links;
 mod lists;
 mod mirrors;
@@ -17,6 +18,7 @@ use liana_graph::command::{Command, Operation, Outcome, Receipt, Refusal, Write}
 use liana_graph::{Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
+pub use self::chores::is_pin;
 pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
@@ -130,8 +132,8 @@ impl Writer<'_> {
         }
         let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.
-        let defines = matches!(operation, Operation::Define { .. });
-        if shard != self.area.shard || defines != (shard == self.topology.catalog_shard()) {
+        let fits_catalog = matches!(operation, Operation::Define { .. } | Operation::Chore { .. });
+        if shard != self.area.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
         if let Some((digest, (result, version))) = self.recall(once)? {
@@ -141,6 +143,7 @@ impl Writer<'_> {
             Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
+            Operation::Chore { chore, .. } => self.chore(chore),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };
         if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict

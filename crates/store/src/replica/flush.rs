@@ -13,7 +13,9 @@ use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
 use crate::disk::{Result, decode};
 use crate::event::{Event, Ticket};
-use crate::machine::{Entry, MAX_EFFORT, Verdict};
+use crate::machine::{Entry, MAX_EFFORT, Verdict, is_pin};
+use crate::reader::Reader;
+use crate::scan::Pinned;
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
@@ -155,9 +157,13 @@ impl Replica {
         {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
             self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
+            let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
             let verdicts =
                 self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
             effort += self.machine.effort + data.len();
+            if pins {
+                self.pin(index, context)?;
+            }
             let (ours, lost) = self.proposals.decide((index, term));
             decided
                 .extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
@@ -175,6 +181,15 @@ impl Replica {
             ticket,
             verdict,
         }));
+        Ok(())
+    }
+
+    /// Writes the draft early, since later entries of this turn must not show in the pin. That is safe:
+    /// between two entries, every replica's part of the draft is whole.
+    fn pin(&self, pin: u64, context: &mut Context) -> Result<()> {
+        context.draft.write()?;
+        let pinned = Pinned { reader: Reader(context.draft.engine().snapshot()), area: self.area() };
+        context.events.push(Event::Pinned { shard: self.shard, pin, pinned });
         Ok(())
     }
 

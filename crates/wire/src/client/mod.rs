@@ -7,6 +7,7 @@ mod frame;
 mod read;
 mod reply;
 mod request;
+mod shard;
 mod write;
 
 pub use error::{Code, Error, ParseError};
@@ -14,4 +15,5 @@ pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use request::{Control, Request};
+pub use shard::ScanRequest;
 pub use write::{Place, WriteRequest};

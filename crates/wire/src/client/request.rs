@@ -1,13 +1,14 @@
 //! Tells the kinds of command apart.
 
-use liana_graph::Id;
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
+use liana_graph::{Id, ShardId};
 
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::error::{Code, ParseError, invalid, quoted};
 use super::read::{Form, ReadRequest};
 use super::reply::Protocol;
+use super::shard::{self, ScanRequest};
 use super::write::{self, WriteRequest};
 
 #[derive(Debug)]
@@ -15,6 +16,7 @@ pub enum Request<'w> {
     /// Its items are in the [`ReadRequest`] that the caller lent.
     Read,
     Write(Box<WriteRequest>),
+    Scan(Box<ScanRequest>),
     Control(Control<'w>),
 }
 
@@ -34,6 +36,7 @@ pub enum Control<'w> {
     LinkTypes,
     Topology,
     Locate(Id),
+    Replicas(ShardId),
 }
 
 impl<'w> Request<'w> {
@@ -53,6 +56,9 @@ impl<'w> Request<'w> {
         }
         if let Some(write) = write::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Write(Box::new(write)));
+        }
+        if keyword.as_bytes() == b"SHARD.SCAN" {
+            return shard::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
         let control = control(keyword.as_bytes(), &mut arguments)?;
         let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
@@ -85,6 +91,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
+        b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
         _ => return Ok(None),
     }))
 }

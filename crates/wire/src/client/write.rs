@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
 use super::error::{invalid, quoted};
+use super::shard;
 
 #[derive(Debug)]
 pub struct WriteRequest {
@@ -34,6 +35,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
+        b"SHARD.PIN" | b"SHARD.DRAIN" | b"SHARD.RESERVE" => shard::chore(name, arguments)?,
         _ => return Ok(None),
     };
     with_options(operation, arguments).map(Some)

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::command::{Command, Outcome};
 use liana_graph::query::Query;
+use liana_graph::scan::{NoPage, Page, Scan};
 use liana_graph::{Key, NodeId, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +63,16 @@ pub enum Message {
     Group {
         shard: ShardId,
         message: GroupMessage,
+    },
+
+    /// Asks any replica for a page of a pinned shard. It needs no stream.
+    Scan {
+        request: u64,
+        scan: Scan,
+    },
+    Scanned {
+        request: u64,
+        page: Result<Page, NoPage>,
     },
 }
 

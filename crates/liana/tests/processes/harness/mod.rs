@@ -1,5 +1,6 @@
 //! What the tests share.
 
+mod churn;
 mod client;
 mod dev;
 mod metrics;
@@ -8,6 +9,7 @@ mod site;
 
 use std::time::{Duration, Instant};
 
+pub use churn::with_churn;
 pub use client::{Client, Link, List};
 pub use dev::Dev;
 pub use metrics::{reads, store_reads};

@@ -58,6 +58,14 @@ impl Site {
         process.output()
     }
 
+    /// Runs a command that must fail, and gives what it printed.
+    #[track_caller]
+    pub fn fail(&self, arguments: &str) -> String {
+        let mut process = self.spawn(arguments);
+        assert_eq!(process.wait().code(), Some(1), "liana {arguments} did not fail cleanly");
+        process.output()
+    }
+
     /// A lone `liana serve` on the site's first port, once it is ready.
     pub fn serve(&self, flags: &str) -> Process {
         self.spawn(&format!("serve --data data --port {} {flags}", self.port)).ready()

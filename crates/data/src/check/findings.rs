@@ -1,0 +1,43 @@
+//! What the check has to say. A thing that could not be compared is not a difference, and not a pass.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+
+use crate::progress::Progress;
+
+pub struct Findings<'p> {
+    progress: &'p Progress,
+    differences: Cell<u64>,
+    gaps: Cell<u64>,
+    /// These nodes are not waited for again.
+    pub unreachable: RefCell<BTreeSet<String>>,
+}
+
+impl<'p> Findings<'p> {
+    pub fn new(progress: &'p Progress) -> Self {
+        Findings { progress, differences: Cell::new(0), gaps: Cell::new(0), unreachable: RefCell::default() }
+    }
+
+    pub fn differs(&self, what: String) {
+        self.differences.update(|count| count + 1);
+        self.progress.bar.suspend(|| println!("{what}"));
+    }
+
+    pub fn not_compared(&self, what: String) {
+        self.gaps.update(|count| count + 1);
+        self.progress.bar.suspend(|| println!("not compared: {what}"));
+    }
+
+    pub fn conclude(&self) -> Result<()> {
+        ensure!(
+            self.differences.get() == 0,
+            "differences were found: {}, listed above",
+            self.differences.get()
+        );
+        ensure!(self.gaps.get() == 0, "no difference was found, but not everything could be compared");
+        println!("No differences");
+        Ok(())
+    }
+}

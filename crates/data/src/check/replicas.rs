@@ -1,0 +1,91 @@
+//! Compares a shard's replicas. The nearest sends its pages, and the others only their checksums.
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use liana_client::Error;
+
+use super::findings::Findings;
+use crate::cluster::{Cluster, Page, Pin, Shard};
+
+struct Comparison<'a> {
+    cluster: &'a Cluster,
+    findings: &'a Findings<'a>,
+    pin: Pin,
+    /// Those that still answer, nearest first.
+    replicas: Vec<String>,
+}
+
+pub async fn compare(
+    cluster: &Cluster,
+    shard: Shard,
+    findings: &Findings<'_>,
+    mut visit: impl FnMut(Page),
+) -> Result<()> {
+    let mut replicas = cluster.replicas(shard).await?;
+    replicas.retain(|node| !findings.unreachable.borrow().contains(node));
+    let mut comparison = Comparison { cluster, findings, pin: cluster.pin(shard).await?, replicas };
+    let mut next = Some(Page::FIRST.to_owned());
+    while let Some(cursor) = next {
+        let page = comparison.page(&cursor).await?;
+        next = page.next.clone();
+        visit(page);
+    }
+    Ok(())
+}
+
+impl Comparison<'_> {
+    async fn page(&mut self, cursor: &str) -> Result<Page> {
+        loop {
+            let Some(nearest) = self.replicas.first().cloned() else {
+                bail!("none of its replicas can be read")
+            };
+            let answers =
+                join_all(self.replicas.iter().map(|node| self.read(node, cursor, *node != nearest))).await;
+            let mut pages: Vec<_> =
+                self.replicas.drain(..).zip(answers).filter_map(|(node, page)| Some((node, page?))).collect();
+            self.replicas = pages.iter().map(|(node, _)| node.clone()).collect();
+            if self.replicas.first() != Some(&nearest) {
+                continue;
+            }
+            let (_, ours) = pages.remove(0);
+            for (node, _) in pages.iter().filter(|(_, theirs)| theirs.checksum != ours.checksum) {
+                let what =
+                    self.read(node, cursor, false).await.and_then(|theirs| first_difference(&ours, &theirs));
+                let (Pin { shard, index }, what) =
+                    (self.pin, what.map_or(String::new(), |what| format!(", first at {what}")));
+                self.findings.differs(format!(
+                    "replicas differ: {nearest} and {node}, in shard {shard} at log index {index}{what}"
+                ));
+            }
+            return Ok(ours);
+        }
+    }
+
+    async fn read(&self, node: &str, cursor: &str, digest: bool) -> Option<Page> {
+        let options = ["REPLICA", node, "DIGEST"];
+        let error = match self.cluster.page(self.pin, cursor, &options[..2 + usize::from(digest)]).await {
+            Ok(page) => return Some(page),
+            Err(error) => error,
+        };
+        if !matches!(error.downcast_ref(), Some(Error::Unavailable(_))) {
+            self.findings.not_compared(format!("shard {} on {node}: {error}", self.pin.shard));
+        } else if self.findings.unreachable.borrow_mut().insert(node.into()) {
+            self.findings.not_compared(format!("the replicas on {node}: {error}"));
+        }
+        None
+    }
+}
+
+/// Two pages that differ may end at different items, so only the one with the lowest id is sure.
+fn first_difference(ours: &Page, theirs: &Page) -> Option<String> {
+    let objects = parting(&ours.objects, &theirs.objects).map(|(id, _)| (*id, format!("the object {id}")));
+    let lists = parting(&ours.lists, &theirs.lists)
+        .map(|list| (list.id, format!("the list ({}, {})", list.id, list.kind.name)));
+    objects.chain(lists).min().map(|(_, what)| what)
+}
+
+/// What each has at the first place where they part.
+fn parting<'t, T: PartialEq>(ours: &'t [T], theirs: &'t [T]) -> impl Iterator<Item = &'t T> {
+    let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
+    ours.get(shared).into_iter().chain(theirs.get(shared))
+}

@@ -1,0 +1,9 @@
+//! The cluster, as these commands use it.
+
+mod connect;
+mod loader;
+mod shards;
+
+pub use connect::Connect;
+pub use loader::{Loader, Window};
+pub use shards::{Cluster, List, Page, Pin, Shard};

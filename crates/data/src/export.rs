@@ -1,0 +1,63 @@
+//! `liana export`.
+
+use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::HumanCount;
+
+use crate::cluster::{Connect, Page};
+use crate::files::{Dialect, Writer};
+use crate::progress::Progress;
+use crate::row::{Row, Subject};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    subject: Subject,
+    /// Such as likes.csv or likes.jsonl.gz; `-` is standard output
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    #[command(flatten)]
+    dialect: Dialect,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(Args { subject, file, dialect, connect }: Args) -> Result<()> {
+    let cannot_write = || format!("cannot write {}", file.display());
+    connect.run(async |cluster| {
+        if subject.is_links() {
+            let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == subject.kind());
+            ensure!(is_defined, "the link type '{}' is not defined", subject.kind());
+        }
+        let writer =
+            RefCell::new(Writer::create(&file, &dialect, subject.is_links()).with_context(cannot_write)?);
+        eprintln!("Exporting {subject} from {} shards to {}", cluster.shards.len(), file.display());
+        let (progress, written) = (Progress::new(cluster.shards.len() as u64), Cell::new(0));
+        let save = |page: Page| {
+            progress.add_rows(page.rows());
+            let rows = select(page, &subject);
+            written.update(|written| written + rows.len() as u64);
+            rows.iter().try_for_each(|row| writer.borrow_mut().write(row)).with_context(cannot_write)
+        };
+        let export = async |shard| cluster.scan(shard, save).await.inspect(|()| progress.bar.inc(1));
+        cluster.each(cluster.shards.clone(), export).await?;
+        writer.into_inner().finish().with_context(cannot_write)?;
+        let time = progress.finish();
+        eprintln!("Exported {} {subject} {time}", HumanCount(written.get()));
+        Ok(())
+    })
+}
+
+fn select(page: Page, subject: &Subject) -> Vec<Row> {
+    if subject.is_links() {
+        let lists = page.lists.into_iter().filter(|list| list.kind.name == subject.kind());
+        return lists
+            .flat_map(|list| list.links.into_iter().map(move |link| Row::link(list.id, link)))
+            .collect();
+    }
+    let objects = page.objects.into_iter().filter(|(_, object)| object.kind == subject.kind());
+    objects.map(|(id, object)| Row::Object { id, data: object.data }).collect()
+}

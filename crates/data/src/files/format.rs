@@ -1,0 +1,50 @@
+//! Which kind of file it is.
+
+use std::path::Path;
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Format {
+    Csv,
+    Jsonl,
+}
+
+#[derive(Default, clap::Args)]
+pub struct Dialect {
+    /// [default: by the file's name]
+    #[arg(long)]
+    format: Option<Format>,
+    /// Between the columns of CSV: one character, or `tab` [default: a comma, or a tab for .tsv]
+    #[arg(long, value_name = "CHAR", value_parser = delimiter)]
+    delimiter: Option<u8>,
+    /// CSV has no header line
+    #[arg(long)]
+    pub(super) no_header: bool,
+}
+
+impl Dialect {
+    pub(super) fn format(&self, path: &Path) -> Option<Format> {
+        self.format.or(match extension(path).as_str() {
+            "csv" | "tsv" => Some(Format::Csv),
+            "jsonl" | "ndjson" | "json" => Some(Format::Jsonl),
+            _ => None,
+        })
+    }
+
+    pub(super) fn delimiter(&self, path: &Path) -> u8 {
+        self.delimiter.unwrap_or(if extension(path) == "tsv" { b'\t' } else { b',' })
+    }
+}
+
+/// Before any `.gz`.
+fn extension(path: &Path) -> String {
+    let name = path.to_string_lossy().to_lowercase();
+    name.trim_end_matches(".gz").rsplit_once('.').map_or("", |(_, extension)| extension).into()
+}
+
+fn delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        b"tab" | b"\\t" => Ok(b'\t'),
+        &[byte] if !b"\"\r\n".contains(&byte) => Ok(byte),
+        _ => Err("it must be one character, other than a quote or a line break"),
+    }
+}

@@ -1,0 +1,103 @@
+//! JSON lines. Data is a string if it is UTF-8, and otherwise goes in `data_base64`.
+
+use std::io::Write;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use indexmap::IndexMap;
+use liana_client::Id;
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::columns::{Columns, Parsed, number};
+use crate::row::Row;
+
+const BASE64: &str = "data_base64";
+
+/// The fields of one line. Their text is kept as it is, so numbers stay exact.
+pub struct Fields<'l>(IndexMap<String, &'l RawValue>);
+
+#[derive(Default, Serialize)]
+struct Line<'r> {
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    kind: Option<&'r str>,
+    #[serde(flatten)]
+    numbers: IndexMap<&'static str, Id>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data: Option<&'r str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    data_base64: Option<String>,
+}
+
+/// The type is for a file that holds more than one.
+pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Result<()> {
+    let numbers = match *row {
+        Row::Object { id, .. } => [("id", id)].into(),
+        Row::Link { id1, id2, time, .. } => {
+            [("id1", id1), ("id2", id2)].into_iter().chain(time.map(|time| ("time", time))).collect()
+        }
+    };
+    let data = str::from_utf8(row.data()).ok();
+    let data_base64 = data.is_none().then(|| BASE64_STANDARD.encode(row.data()));
+    serde_json::to_writer(&mut *out, &Line { kind, numbers, data, data_base64 })?;
+    out.write_all(b"\n")
+}
+
+/// Reads a line that was written with its type.
+pub fn read_typed(line: &[u8]) -> Parsed<(String, Row)> {
+    let mut fields = Fields::parse(line)?;
+    let kind = String::from_utf8_lossy(&fields.require("type")?).into_owned();
+    let is_link = fields.0.contains_key("id1");
+    Ok((kind, fields.row(is_link, &Columns::default())?))
+}
+
+impl<'l> Fields<'l> {
+    pub fn parse(line: &'l [u8]) -> Parsed<Fields<'l>> {
+        let problem =
+            |error: serde_json::Error| format!("it is not a JSON object (see column {})", error.column());
+        serde_json::from_slice(line.trim_ascii_end()).map(Fields).map_err(problem)
+    }
+
+    pub fn row(mut self, is_link: bool, columns: &Columns) -> Parsed<Row> {
+        let mut id = |column: &Option<String>, default| {
+            let name = column.as_deref().unwrap_or(default);
+            number(name, &self.require(name)?)
+        };
+        if !is_link {
+            let id = id(&columns.id, "id")?;
+            let is_raw = columns.data.is_some() || self.0.keys().eq(["data"]) || self.0.keys().eq([BASE64]);
+            let data =
+                if is_raw { self.data(columns)? } else { serde_json::to_vec(&self.0).expect("it was JSON") };
+            return Ok(Row::Object { id, data });
+        }
+        let (id1, id2) = (id(&columns.id1, "id1")?, id(&columns.id2, "id2")?);
+        let time =
+            columns.time.as_ref().map(|name| self.require(name)).or_else(|| self.take("time")).transpose()?;
+        let time = time.map(|time| number("the time", &time)).transpose()?;
+        Ok(Row::Link { id1, id2, time, data: self.data(columns)? })
+    }
+
+    fn data(&mut self, columns: &Columns) -> Parsed<Vec<u8>> {
+        match (&columns.data, self.take(BASE64)) {
+            (Some(name), _) => self.require(name),
+            (None, Some(text)) => {
+                BASE64_STANDARD.decode(text?).map_err(|_| format!("{BASE64} is not base64"))
+            }
+            (None, None) => self.take("data").unwrap_or(Ok(Vec::new())),
+        }
+    }
+
+    fn require(&mut self, name: &str) -> Parsed<Vec<u8>> {
+        self.take(name).unwrap_or_else(|| Err(format!("it has no field '{name}'")))
+    }
+
+    /// What a string says, or any other value's own text. A null is as good as absent.
+    fn take(&mut self, name: &str) -> Option<Parsed<Vec<u8>>> {
+        let text = self.0.shift_remove(name).map(RawValue::get).filter(|&text| text != "null")?;
+        Some(match text.starts_with('"') {
+            true => serde_json::from_str(text)
+                .map(String::into_bytes)
+                .map_err(|_| format!("'{name}' is not Unicode")),
+            false => Ok(text.into()),
+        })
+    }
+}

@@ -1,0 +1,15 @@
+//! Rows as CSV and as JSON lines, gzipped or not.
+
+mod columns;
+mod csv;
+mod format;
+pub mod json;
+mod lines;
+mod reader;
+mod writer;
+
+pub use columns::Columns;
+pub use format::Dialect;
+pub use lines::Lines;
+pub use reader::Reader;
+pub use writer::{Sink, Writer};

@@ -1,0 +1,119 @@
+//! A file's rows, good and bad.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow};
+
+use super::columns::{Columns, Parsed};
+use super::csv::{Layout, Splitter};
+use super::format::{Dialect, Format};
+use super::json::Fields;
+use super::lines::Lines;
+use crate::row::Row;
+
+/// The line on which it starts, and the row or what is wrong with it.
+pub type Numbered = (u64, Parsed<Row>);
+
+pub struct Reader<'c> {
+    lines: Lines,
+    is_links: bool,
+    columns: &'c Columns,
+    csv: Option<(Splitter, Layout)>,
+    /// The first row of a CSV file without a header, which was read to count its columns.
+    first: Option<Numbered>,
+}
+
+impl<'c> Reader<'c> {
+    /// Fails if the columns cannot be found.
+    pub fn new(mut lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
+        let (name, mut csv, mut first) = (lines.name.clone(), None, None);
+        let format = dialect.format(Path::new(&name));
+        let is_json = format.map_or_else(|| lines.starts_with(b'{'), |format| format == Format::Jsonl);
+        if !is_json && let Some(text) = lines.next()? {
+            let (line, mut splitter) = (lines.number, Splitter::new(dialect.delimiter(Path::new(&name))));
+            let place = || format!("{name}:{line}");
+            let record =
+                splitter.split(text, &mut lines)?.map_err(|reason| anyhow!(reason)).with_context(place)?;
+            let layout = Layout::new(&record, !dialect.no_header, is_links, columns).with_context(place)?;
+            first = dialect.no_header.then(|| (line, layout.row(record)));
+            csv = Some((splitter, layout));
+        }
+        Ok(Reader { lines, is_links, columns, csv, first })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.lines.name
+    }
+
+    pub fn describe(&self) -> String {
+        self.csv.as_ref().map_or("JSON lines".into(), |(_, layout)| layout.describe())
+    }
+
+    /// Fails only if the rest of the file cannot be read.
+    pub fn next(&mut self) -> Result<Option<Numbered>> {
+        if self.first.is_some() {
+            return Ok(self.first.take());
+        }
+        let Some(text) = self.lines.next()? else { return Ok(None) };
+        let line = self.lines.number;
+        let row = match &mut self.csv {
+            Some((splitter, layout)) => {
+                splitter.split(text, &mut self.lines)?.and_then(|record| layout.row(record))
+            }
+            None => Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
+        };
+        let last = self.lines.number;
+        let extent =
+            |reason| if last > line { format!("{reason} (the row runs to line {last})") } else { reason };
+        Ok(Some((line, row.map_err(extent))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(name: &str, is_links: bool, text: &'static str) -> Result<Vec<Numbered>> {
+        let (lines, columns) = (Lines::new(name, text.as_bytes())?, Columns::default());
+        let mut reader = Reader::new(lines, &Dialect::default(), is_links, &columns)?;
+        std::iter::from_fn(|| reader.next().transpose()).collect()
+    }
+
+    fn bad_lines(text: &'static str) -> Vec<u64> {
+        let rows = read("a.csv", true, text).unwrap();
+        rows.into_iter().filter(|(_, row)| row.is_err()).map(|(line, _)| line).collect()
+    }
+
+    fn object(id: u64, data: &str) -> Parsed<Row> {
+        Ok(Row::Object { id, data: data.into() })
+    }
+
+    #[test]
+    fn a_bad_rows_line_is_exact_after_blank_lines_and_line_breaks_in_quotes() {
+        assert_eq!(
+            bad_lines("a,b,data\r\n1,2,\"x\r\n\r\ny\"\r\n\r\n-1,2,\r\n3,4\r\n5,6,\"\"\"\"\r\n7,,"),
+            [6, 7, 9]
+        );
+    }
+
+    #[test]
+    fn stray_quotes_do_not_swallow_rows_unnoticed() {
+        assert_eq!(bad_lines("a,b,data\n1,2,\"x\n3,4,y\n"), [2]);
+        assert_eq!(bad_lines("a,b,data\n1,2,\"x\n3,4,\"y\n5,6,z\n"), [2]);
+        assert_eq!(bad_lines("a,b\n1,2\r3,4\n"), [2]);
+    }
+
+    #[test]
+    fn a_first_row_is_not_mistaken_for_a_header() {
+        assert!(format!("{:#}", read("a.csv", true, "1,2\n3,4\n").unwrap_err()).contains("--no-header"));
+    }
+
+    #[test]
+    fn an_objects_data_is_its_other_columns() {
+        let rows = read("a.csv", false, "\u{feff}id,name,city\n7,Ada,\"London, UK\"\n").unwrap();
+        assert_eq!(rows, [(2, object(7, r#"{"name":"Ada","city":"London, UK"}"#))]);
+        let rows =
+            read("-", false, "{\"z\":1.10,\"id\":\"7\",\"a\":[]}\n{\"id\":8,\"data\":\"raw\"}").unwrap();
+        assert_eq!(rows, [(1, object(7, r#"{"z":1.10,"a":[]}"#)), (2, object(8, "raw"))]);
+    }
+}

@@ -1,0 +1,142 @@
+//! The Rust client, against real clusters.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use liana_client::{Client, Config, Error, Result, Session, item};
+
+use crate::harness::{Dev, Site};
+
+async fn connect(dev: &Dev<'_>, follower: &str) -> Result<Client> {
+    Client::connect(dev.node(follower).client.as_ref().unwrap()).await
+}
+
+#[tokio::test]
+async fn every_command_gives_its_typed_answer_or_error() -> Result<()> {
+    let site = Site::new();
+    let _server = site.serve("");
+    let db = Client::connect(&site.address()).await?;
+    db.define("likes", Some("fans")).await?;
+    db.define("loves", Some("lovers")).await?;
+    assert_eq!(db.link_types().await?.len(), 4);
+
+    let post = db.add_object("post", r#"{"a":1}"#).near(7).await?;
+    assert!(db.merge_object(post.result, r#"{"b":2}"#).if_version(post.version).await?.result);
+    let stale = db.update_object(post.result, "late").if_version(post.version).await;
+    assert!(matches!(stale, Err(Error::Conflict(_))));
+    assert!(db.put_object(7, "user", [0xff, 0]).await?.result);
+    for (user, time) in [(7, 10), (8, 20), (9, 30)] {
+        assert!(db.add_link(user, "likes", post.result).time(time).data("!").await?.result);
+    }
+    assert!(db.retype_link(9, "likes", post.result, "loves").await?.result);
+    assert!(!db.delete_link(9, "likes", post.result).await?.result);
+
+    let objects = vec![item::object(post.result), item::object(7), item::object(8)];
+    let lists = (item::count(post.result, "fans"), item::time_range(post.result, "fans", 5..=15, 10));
+    let (objects, (fans, early), love) =
+        db.read((objects, lists, item::link(9, "loves", post.result))).fresh().await?;
+    let data: Vec<_> = objects.into_iter().map(|object| object.map(|object| object.data)).collect();
+    assert_eq!(data, [Some(br#"{"a":1,"b":2}"#.into()), Some(vec![0xff, 0]), None]);
+    assert_eq!((fans.count, fans.version, early.links[0].id2), (2, early.version, 7));
+    assert_eq!(love.map(|link| (link.time, link.data)), Some((30, b"!".into())));
+
+    assert!(db.delete_object(7).await?.result);
+    assert_eq!(db.read(item::object(7)).max_age(Duration::ZERO).await?, None);
+    assert_eq!(db.add_object("post", "").once("key").await?, db.add_object("post", "").once("key").await?);
+    assert!(matches!(db.read(item::count(1, "undefined")).await, Err(Error::Invalid(_))));
+    assert!(matches!(db.read(item::object(1)).session(&"forged".parse()?).await, Err(Error::Invalid(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_long_list_and_a_large_batch_come_whole_and_in_order() -> Result<()> {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 3 --survive nothing");
+    let db = connect(&dev, "a-follower-1").await?;
+    db.define("follows", Some("fans")).await?;
+    try_join_all((0..4000).map(|fan| db.add_link(fan, "follows", 1).time(fan / 7).into_future())).await?;
+
+    let fans: Vec<_> = db.links(1, "fans").fresh().stream().map_ok(|link| link.id2).try_collect().await?;
+    assert_eq!(fans, (0..4000).rev().collect::<Vec<_>>());
+    let links =
+        db.read((0..4000).map(|fan| item::link(fan, "follows", 1)).collect::<Vec<_>>()).fresh().await?;
+    assert!((0..).zip(links).all(|(fan, link)| link.unwrap().time == fan / 7));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cookie_shows_a_user_their_write_in_a_far_region() -> Result<()> {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a", "b"], 300, "--followers 1 --survive nothing");
+    let (near, far) = (connect(&dev, "a-follower-1").await?, connect(&dev, "b-follower-1").await?);
+    let mut session = Session::new();
+    let post = near.add_object("post", "first").session(&mut session).await?.result;
+    for text in ["second", "third"] {
+        near.update_object(post, text).session(&mut session).await?;
+        let cookie: Session = session.to_string().parse()?;
+        assert_eq!(far.read(item::object(post)).session(&cookie).await?.unwrap().data, text.as_bytes());
+    }
+    Ok(())
+}
+
+/// Makes posts, and reads each back. Returns their ids.
+async fn post(db: Client, count: usize) -> Result<Vec<u64>> {
+    let (mut session, mut ids) = (Session::new(), Vec::new());
+    for _ in 0..count {
+        let written = db.add_object("post", "text").session(&mut session).await?;
+        let read = db.read(item::object(written.result)).session(&session).await?;
+        assert_eq!(read.unwrap().version, written.version);
+        ids.push(written.result);
+    }
+    Ok(ids)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_die_and_freeze_under_load_and_no_write_is_lost_or_made_twice() -> Result<()> {
+    let site = Site::new();
+    // Far enough apart that writes are always on their way when a fault strikes.
+    let dev = Dev::start(&site, &["a", "b", "c"], 40, "--followers 2");
+    let (db, mut ids) = (connect(&dev, "a-follower-1").await?, BTreeSet::new());
+    for (fault, cure) in
+        [("kill a-follower-1", "start a-follower-1"), ("pause a-follower-2", "resume a-follower-2")]
+    {
+        let users: Vec<_> = (0..30).map(|_| tokio::spawn(post(db.clone(), 25))).collect();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        dev.fault(fault);
+        for user in users {
+            ids.extend(user.await.unwrap()?);
+        }
+        dev.fault(cure);
+    }
+    let posts = site.run(&format!("export --connect {} --objects post", site.address()));
+    let stored: Vec<u64> =
+        posts.lines().filter_map(|line| line.strip_suffix(",text")?.parse().ok()).collect();
+    assert_eq!((stored.len(), stored.into_iter().collect()), (1500, ids));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_is_unknown_only_if_it_may_have_arrived() -> Result<()> {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
+    let config = Config::new(&site.address()).retry_for(Duration::from_millis(100));
+    let db = Client::connect(config.clone()).await?;
+    db.put_object(1, "user", "Ada").await?;
+
+    dev.fault("pause a-follower-1");
+    let Err(Error::Unknown { once, .. }) = db.add_object("post", "text").await else {
+        panic!("it was answered")
+    };
+    dev.fault("resume a-follower-1");
+    db.add_object("post", "text").once(once).await?;
+    let posts = site.run(&format!("export --connect {} --objects post", site.address()));
+    assert_eq!(posts.matches(",text").count(), 1);
+
+    let db = Client::connect(config).await?;
+    dev.fault("kill a-follower-1");
+    assert!(matches!(db.put_object(1, "user", "Bob").await, Err(Error::Unavailable(_))));
+    assert!(matches!(db.read(item::object(1)).await, Err(Error::Unavailable(_))));
+    Ok(())
+}

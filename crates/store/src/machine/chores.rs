@@ -1,0 +1,32 @@
+//! What an operator's tools ask of a shard. None of it changes an item.
+
+use liana_graph::command::{Chore, Command, Duty, Operation, Outcome};
+use smallvec::SmallVec;
+
+use super::writer::{Verdict, Writer};
+
+pub fn is_pin(command: &Command) -> bool {
+    matches!(command, Command::Write(write) if matches!(write.operation, Operation::Chore { chore: Chore::Pin, .. }))
+}
+
+impl Writer<'_> {
+    pub fn chore(&mut self, chore: Chore) -> Verdict {
+        let version = self.progress.watermark.version;
+        match chore {
+            Chore::Pin => self.receipt(self.progress.index, version).into(),
+            Chore::Drain(to) if to == self.area.shard || !self.topology.shards().contains(&to) => {
+                Outcome::Invalid("there is no such other shard".into()).into()
+            }
+            Chore::Reserve(id) if id > Chore::MAX_RESERVED => {
+                Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
+            }
+            Chore::Drain(to) => {
+                self.issue(to, Duty { assignments: SmallVec::new(), report: None }, self.receipt(0, version))
+            }
+            Chore::Reserve(id) => {
+                self.progress.last_id = self.progress.last_id.max(id);
+                self.receipt(self.progress.last_id, version).into()
+            }
+        }
+    }
+}

@@ -97,6 +97,19 @@ impl Arena {
         at
     }
 
+    /// The entry that holds a byte chosen by `lot`.
+    pub fn any_entry(&self, lot: u64) -> Option<Entry<'_>> {
+        let segment = &self.segments[(lot as u32 as usize).checked_rem(self.segments.len())?];
+        let (byte, mut end) = (((lot >> 32) as usize).checked_rem(segment.len())?, 0);
+        loop {
+            let entry = Entry::decode(&segment[end..]);
+            end += entry.size();
+            if end > byte {
+                return Some(entry);
+            }
+        }
+    }
+
     pub fn take_oldest(&mut self, queue: Queue) -> Option<Taken> {
         let line = &mut self.lines[queue as usize];
         let number = line.segments.pop_front()?;

@@ -89,6 +89,17 @@ impl Cache {
         }
     }
 
+    /// Like [`Cache::get`], but it does not count as a read.
+    pub fn peek(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
+        let (_, entry) = self.index.find(key, &self.arena)?;
+        (entry.generation == self.generations[usize::from(shard)]).then_some(entry.state)
+    }
+
+    /// A key chosen by `lot`. Its entry may be dead, or no longer trusted.
+    pub fn any_key(&self, lot: u64) -> Option<Key> {
+        self.arena.any_entry(lot).map(|entry| entry.key)
+    }
+
     pub fn entries(&self) -> usize {
         self.index.len()
     }

@@ -5,11 +5,15 @@ use std::collections::BTreeSet;
 
 use liana_graph::command::Outcome;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
+use liana_health::FollowerReport;
 use liana_wire::client::Code;
 use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
 
+use crate::activity::Activity;
+use crate::auditor::Auditor;
 use crate::job::{Answer, Job, Read, Tally, Work};
 use crate::reads::{Gate, Misses};
+use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
 use crate::uplink::Uplink;
@@ -24,6 +28,7 @@ const MAX_GATED: usize = 16_384;
 
 pub struct Follower {
     uplink: Uplink,
+    auditor: Auditor,
     gates: Vec<Gate>,
     /// The gates that the next flush must look at.
     stirred: BTreeSet<ShardId>,
@@ -45,12 +50,15 @@ impl Follower {
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
+            activity: Activity::default(),
+            now,
             requests: nonce >> 8..nonce >> 8,
         };
         let gates = topology.shards().map(|_| Gate::default()).collect();
         let writes = Writes::new(view, nonce);
         Follower {
             uplink,
+            auditor: Auditor::new(nonce, now),
             gates,
             stirred: BTreeSet::new(),
             misses: Misses::default(),
@@ -67,6 +75,16 @@ impl Follower {
     /// Counts the reads that came as jobs, since the last call.
     pub fn take_tally(&mut self) -> Tally {
         std::mem::take(&mut self.uplink.tally)
+    }
+
+    /// Since the last call.
+    pub fn take_activity(&mut self) -> Activity {
+        std::mem::take(&mut self.uplink.activity)
+    }
+
+    pub fn report(&self, view: &View, now: Now) -> FollowerReport {
+        let shards = report::of_shards(&self.uplink.sources, view, now);
+        FollowerReport { audit_mismatches: self.auditor.mismatches, ..shards }
     }
 
     /// Whether every shard streams from the nearest replica, and is led from its home.
@@ -94,6 +112,7 @@ impl Follower {
     }
 
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
+        self.uplink.now = now;
         match event {
             LinkEvent::Up => self.uplink.links.set_up(peer, true),
             LinkEvent::Down => {
@@ -114,6 +133,8 @@ impl Follower {
 
     /// To be called every [`TICK`].
     pub fn tick(&mut self, view: &View, now: Now) {
+        self.uplink.now = now;
+        self.auditor.tick(view, &mut self.uplink, now);
         for shard in view.topology.shards() {
             self.uplink.sources[usize::from(shard)].tick(&mut self.uplink.links, now);
             self.gates[usize::from(shard)].expire(&mut self.uplink, now);
@@ -129,6 +150,7 @@ impl Follower {
 
     /// Ends a turn. The answers must reach each session in this order.
     pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
+        self.uplink.now = now;
         for shard in std::mem::take(&mut self.stirred) {
             for read in
                 self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now)
@@ -210,6 +232,7 @@ impl Follower {
                 if follows == have && watermark.version > have =>
             {
                 source.advanced(health, now);
+                changes.last().inspect(|change| self.auditor.saw_change(change.key));
                 view.advance(shard, watermark, &changes, now);
                 self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
             }
@@ -221,6 +244,7 @@ impl Follower {
                 view.leads[usize::from(shard)] = source.lead();
             }
             StreamEvent::Fill { key, depth, state } => {
+                self.auditor.check(shard, key, &state, view, &mut self.uplink);
                 view.fill(shard, key, &state);
                 self.has_catalog |= key == Key::CATALOG;
                 self.misses.filled(key, depth, &state, &mut self.uplink);

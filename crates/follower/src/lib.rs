@@ -7,9 +7,13 @@
 //!   [`Job`]s.
 //! - the one [`Follower`], which does those jobs with the leaders' help, and alone changes the view.
 
+mod activity;
+mod auditor;
 mod follower;
 mod job;
+mod lot;
 mod reads;
+mod report;
 mod scans;
 mod session;
 mod source;
@@ -17,6 +21,7 @@ mod uplink;
 mod view;
 mod writes;
 
+pub use activity::Activity;
 pub use follower::{Follower, TICK};
 pub use job::{Answer, ClientId, Job, Tally};
 pub use session::{Desk, Session};

@@ -1,9 +1,10 @@
 //! What the follower's parts share: the way to the leaders, and the way back to the sessions.
 
 use liana_graph::command::Command;
-use liana_graph::{NodeId, ShardId};
+use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::{Links, Message, Proposal};
 
+use crate::activity::Activity;
 use crate::job::{Answer, ClientId, Content, Tally};
 use crate::source::Source;
 
@@ -17,6 +18,9 @@ pub struct Uplink {
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
+    pub activity: Activity,
+    /// The latest time that the follower was told, by which waits are measured.
+    pub now: Now,
     /// The numbers of the requests made so far. They start at random, so that an outcome meant for an
     /// earlier run of this node matches none.
     pub requests: std::ops::Range<u64>,

@@ -39,6 +39,10 @@ impl View {
         &self.cache
     }
 
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
     #[inline]
     pub fn watermark(&self, shard: ShardId) -> Watermark {
         self.watermarks[usize::from(shard)]

@@ -78,7 +78,7 @@ impl Catalog {
         Ok(true)
     }
 
-    fn name(&self, id: TypeId) -> Option<&str> {
+    pub fn name(&self, id: TypeId) -> Option<&str> {
         Some(&self.types.get(usize::from(id).checked_sub(1)?)?.0)
     }
 

@@ -34,3 +34,11 @@ pub struct Watermark {
     /// never fast, so it can say that "at least this long" has gone by.
     pub age: Millis,
 }
+
+impl Watermark {
+    /// How long ago its last entry was proposed, give or take clock skew. An empty copy has been behind
+    /// for as long as its node has run.
+    pub fn lag(&self, now: Now) -> Millis {
+        if self.version == 0 { now.steady } else { now.wall_us.saturating_sub(self.wall_us) / 1000 }
+    }
+}

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::{NodeId, Now, ShardId};
+use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message};
@@ -11,6 +12,7 @@ use liana_wire::peer::{Health, LinkEvent, Links, Message};
 use crate::fills::Fills;
 use crate::mirrors::Mirrors;
 use crate::reads::{ReadBatch, ReadResults};
+use crate::report;
 use crate::routing::Router;
 use crate::scans::Scans;
 use crate::streams::Streams;
@@ -32,10 +34,13 @@ pub struct Stats {
     pub replicas: usize,
     pub replicas_current: usize,
     pub replicas_leading: usize,
+    pub snapshots_installed: u64,
+    pub snapshots_sending: usize,
 }
 
 pub struct Leader {
     topology: Arc<Topology>,
+    snapshots_installed: u64,
     router: Router,
     streams: Streams,
     fills: Fills,
@@ -54,6 +59,7 @@ impl Leader {
     ) -> Result<Leader> {
         let store = Store::open(engine, topology.clone(), me, nonce, settings.store)?;
         Ok(Leader {
+            snapshots_installed: 0,
             streams: Streams::new(&store, settings.replay_bytes),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), nonce),
             mirrors: Mirrors::default(),
@@ -120,7 +126,13 @@ impl Leader {
             replicas: replicas().count(),
             replicas_current: replicas().filter(|replica| replica.health(now) == Health::Current).count(),
             replicas_leading: replicas().filter(|replica| replica.leads()).count(),
+            snapshots_installed: self.snapshots_installed,
+            snapshots_sending: replicas().filter(|replica| replica.is_transferring()).count(),
         }
+    }
+
+    pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
+        self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
     }
 
     fn link_changed(&mut self, peer: NodeId, up: bool) {
@@ -180,6 +192,7 @@ impl Leader {
                 self.admit_subscribers(shard, now);
             }
             Event::Replaced { shard } => {
+                self.snapshots_installed += 1;
                 self.fills.distrust(shard);
                 let replica = self.router.store.replica(shard).expect("it was replaced");
                 self.streams.restart(replica, &mut self.router.links);

@@ -12,6 +12,7 @@ mod fills;
 mod leader;
 mod mirrors;
 mod reads;
+mod report;
 mod routing;
 mod scans;
 mod streams;

@@ -21,6 +21,8 @@ struct Arguments {
 enum Command {
     /// Run a server: every tier in one process, or one node of a cluster
     Serve(serve::Args),
+    /// Show health, lag and under-replicated shards. It fails unless all is well
+    Status(liana_web::status::Args),
     /// Write the cluster file for real machines
     Init(liana_lab::init::Args),
     /// Run a whole cluster on this machine, with delay between regions
@@ -48,6 +50,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Serve(args) => serve::run(args),
+        Command::Status(args) => liana_web::status::run(args),
         Command::Init(args) => liana_lab::init::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),

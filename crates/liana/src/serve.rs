@@ -34,18 +34,34 @@ pub struct Args {
     /// A follower's serving threads, or a leader's threads that read the store
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: u16,
+    /// How to write the log, on standard error. LIANA_LOG sets its level
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
+    log_format: LogFormat,
     /// Vote without first catching up. Only for when most of a shard's voters have restarted and another is
     /// gone for good: if this disk is older than it was, acknowledged writes are lost
     #[arg(long, requires = "cluster")]
     trust_disk: bool,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
+fn start_log(format: LogFormat) {
     let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    // Saying that the log cannot be written, as on a full disk, would panic.
-    log.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+    match format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    start_log(args.log_format);
     // A node with a dead thread would look alive to its peers. One that is gone is replaced by them.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -1,39 +1,63 @@
-//! The node's HTTP address.
+//! The node's HTTP address. Every node says how it is doing, and a follower serves the graph and the console.
 
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use liana_web::Site;
+use axum::{Json, Router};
+use liana_graph::Millis;
+use liana_web::{Connect, REPORT_PATH, Site};
 
 use crate::follower::Door;
-use crate::metrics::Metrics;
 use crate::plan::Plan;
+use crate::reporter::Reporter;
+
+/// A loop that has not turned for this long is worth a restart.
+const HUNG: Millis = 30_000;
+
+type Node = State<Arc<Reporter>>;
 
 /// `door` leads to the process's follower, if it holds one.
 pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) -> std::io::Result<()> {
-    let router = Router::new().route("/metrics", get(render)).route("/ready", get(ready));
-    let mut router = router.with_state(plan.metrics.clone());
-    if let Some(door) = door {
-        let address = plan.topology.node(plan.me).http.clone();
-        let site = Site { address, loopback: listener.local_addr()?.ip().is_loopback() };
-        router = router.merge(liana_web::router(site, Box::new(move || door.connect())));
-    }
-    axum::serve(tokio::net::TcpListener::from_std(listener)?, router).await
+    let address = plan.topology.node(plan.me).http.clone();
+    let site = Site { address, loopback: listener.local_addr()?.ip().is_loopback() };
+    let connect = door.map(|door| Box::new(move || door.connect()) as Connect);
+    let reporter = Reporter::start(plan.metrics.clone());
+    let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
+    let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect);
+    // These name no item, and are open to whatever scrapes or probes the node.
+    let open = Router::new()
+        .route("/metrics", get(metrics))
+        .route("/health", get(health))
+        .route("/serving", get(serving))
+        .route("/ready", get(ready));
+    axum::serve(tokio::net::TcpListener::from_std(listener)?, open.with_state(reporter).merge(guarded)).await
 }
 
-async fn render(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], metrics.render())
+async fn metrics(node: Node) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], node.metrics.render())
 }
 
-async fn ready(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
-    if metrics.is_ready() {
-        (StatusCode::OK, "ready\n")
+async fn health(node: Node) -> impl IntoResponse {
+    verdict(node.metrics.board.latest().all(|(_, report)| report.age_ms < HUNG), "healthy")
+}
+
+/// For load balancers. Every follower stops being *ready* when any region is lost, and must go on serving.
+async fn serving(node: Node) -> impl IntoResponse {
+    verdict(node.metrics.board.latest().last().is_some_and(|(_, report)| report.is_serving()), "serving")
+}
+
+async fn ready(node: Node) -> impl IntoResponse {
+    verdict(node.metrics.is_ready(), "ready")
+}
+
+fn verdict(holds: bool, word: &str) -> (StatusCode, String) {
+    if holds {
+        (StatusCode::OK, format!("{word}\n"))
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+        (StatusCode::SERVICE_UNAVAILABLE, format!("not {word}\n"))
     }
 }

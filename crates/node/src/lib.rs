@@ -16,6 +16,7 @@ mod leader;
 mod metrics;
 mod net;
 mod plan;
+mod reporter;
 mod serve;
 
 pub use plan::Options;

@@ -1,13 +1,19 @@
-//! What a follower offers over HTTP. It is one more client of the follower, and knows none of its rules.
+//! What a node offers over HTTP. It is one more client of the follower, and knows none of its rules.
 //!
 //! ```text
-//! request ─► guard ─► api: JSON to a command, and its reply to JSON ─► gateway ─► a session
+//! request ─► guard ─┬─► api: JSON to a command, and its reply to JSON ─► gateway ─► a session
+//!                   └─► console ─► survey ─► every node's report
+//!                  liana status ───┘
 //! ```
 
+pub mod status;
+
 mod api;
+mod console;
 mod failure;
 mod gateway;
 mod guard;
+mod survey;
 
 use std::sync::Arc;
 
@@ -19,12 +25,21 @@ use crate::gateway::Gateway;
 
 pub use gateway::Connect;
 pub use guard::Site;
+pub use survey::REPORT_PATH;
 
-/// Every route passes the guard.
-pub fn router(site: Site, connect: Connect) -> Router {
-    let routes = api::routes().with_state(Arc::new(Gateway::new(connect)));
+/// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process
+/// has a follower to connect to.
+pub fn router(site: Site, own: Router, follower: Option<Connect>) -> Router {
+    let routes = match follower.map(|connect| Arc::new(Gateway::new(connect))) {
+        Some(gateway) => own
+            .merge(api::routes().with_state(gateway.clone()))
+            .merge(console::routes(gateway))
+            .fallback(async || Failure::not_found("there is no such path; see /openapi.json")),
+        None => own.fallback(async || {
+            Failure::not_found("this is a leader; followers serve the graph and the console")
+        }),
+    };
     routes
-        .fallback(async || Failure::not_found("there is no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             Failure::refused(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })

@@ -4,7 +4,7 @@ use liana_graph::Key;
 use liana_graph::query::{MAX_ANSWER, Query};
 use liana_wire::client::{Code, Error, Reply};
 
-use crate::job::{Content, Read, error_reply};
+use crate::job::{Content, READ_TIME, Read, error_reply};
 use crate::uplink::Uplink;
 
 impl Read {
@@ -28,6 +28,7 @@ impl Read {
             uplink.answer(self.client, Content::Catalog(Err(error.clone())));
         }
         uplink.tally.misses += self.parts.len() as u64;
+        self.count(Some(error.code), uplink);
         self.parts
             .iter()
             .for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
@@ -55,7 +56,16 @@ impl Read {
             uplink.answer(self.client, Content::Catalog(Ok(())));
         }
         *(if hit { &mut uplink.tally.hits } else { &mut uplink.tally.misses }) += self.parts.len() as u64;
+        self.count(None, uplink);
         true
+    }
+
+    fn count(&self, error: Option<Code>, uplink: &mut Uplink) {
+        uplink.activity.read(
+            self.parts.len(),
+            uplink.now.since(self.deadline.saturating_sub(READ_TIME)),
+            error,
+        );
     }
 }
 

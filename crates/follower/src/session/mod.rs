@@ -4,6 +4,7 @@ mod commands;
 mod control;
 mod output;
 mod reads;
+mod sampler;
 mod state;
 
 pub use state::{Desk, Session};

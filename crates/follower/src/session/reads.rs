@@ -16,7 +16,8 @@ impl Session {
     /// Answers the read that was parsed into the desk.
     #[inline]
     pub(super) fn read(&mut self, view: &View, desk: &mut Desk) {
-        let Desk { now, jobs, tally, read: request } = desk;
+        let Desk { now, jobs, tally, sampler, read: request } = desk;
+        sampler.see(request);
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
         let mut deferred = Deferred::new();
         while let Some(key) = self.answer_items(request, parked, &mut deferred, view, *now) {

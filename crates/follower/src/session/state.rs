@@ -6,6 +6,7 @@ use liana_graph::{Millis, Now};
 use liana_wire::client::{Error, Protocol, ReadRequest, Reply};
 
 use super::output::Output;
+use super::sampler::Sampler;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 
 /// With this much unsent, or this many holes, a session takes no more commands.
@@ -23,6 +24,7 @@ pub struct Desk {
     /// For the follower, in this order.
     pub jobs: Vec<Job>,
     pub tally: Tally,
+    pub sampler: Sampler,
     pub(super) read: ReadRequest,
 }
 

@@ -5,7 +5,7 @@ use liana_graph::command::{self, Command, Operation, Receipt};
 use liana_graph::{Id, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 
-use crate::job::{ClientId, Content, Write, error_reply};
+use crate::job::{ClientId, Content, WRITE_TIME, Write, error_reply};
 use crate::uplink::Uplink;
 
 /// How long, in the shard's age, a write stays good after it is sent.
@@ -68,11 +68,16 @@ impl Pending {
             self.marks(receipt).for_each(|(shard, version)| token.cover(shard, version));
             reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
         }
-        uplink.answer(self.write.client, Content::Write(self.write.hole, bytes));
+        self.end(bytes, None, uplink);
     }
 
     pub fn fail(self, error: &Error, uplink: &mut Uplink) {
-        uplink.answer(self.write.client, Content::Write(self.write.hole, error_reply(error)));
+        self.end(error_reply(error), Some(error.code), uplink);
+    }
+
+    fn end(self, reply: Vec<u8>, error: Option<Code>, uplink: &mut Uplink) {
+        uplink.activity.wrote(uplink.now.since(self.write.deadline.saturating_sub(WRITE_TIME)), error);
+        uplink.answer(self.write.client, Content::Write(self.write.hole, reply));
     }
 
     pub fn give_up(self, uplink: &mut Uplink) {

@@ -103,7 +103,9 @@ impl Lab<'_> {
             Some(format!("{region} {client}"))
         };
         let clients = regions.iter().filter_map(first_follower).collect::<Vec<_>>().join(", ");
-        let _ = writeln!(io::stdout(), "ready: {} nodes, {shards} shards; clients: {clients}", nodes.len());
+        let console = nodes.iter().find(|node| node.client.is_some()).map_or("", |node| &node.http);
+        let summary = format!("{} nodes, {shards} shards; console at http://{console}/", nodes.len());
+        let _ = writeln!(io::stdout(), "ready: {summary}; clients: {clients}");
     }
 
     /// A node that dies stays down. Before the cluster is ready, that means it never will be.

@@ -6,12 +6,14 @@ use crossbeam_utils::sync::ShardedLock;
 use liana_follower::{Answer, Follower, View};
 use liana_graph::Now;
 use liana_graph::cluster::Role;
+use liana_health::Report;
 use mio::net::TcpListener;
 use mio::{Interest, Token};
 
 use super::mail::{MAIL, Mail, Mailbox};
 use super::worker::{Worker, read, worker_of};
-use crate::clock;
+use crate::clock::{self, Ticker};
+use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::plan::Plan;
 
@@ -27,6 +29,7 @@ pub struct Hub<'a> {
     accepted: usize,
     mesh: Mesh,
     follower: Follower,
+    posting: Ticker,
     /// This turn's answers for each of the other workers.
     outgoing: Vec<Vec<Answer>>,
 }
@@ -44,7 +47,8 @@ impl<'a> Hub<'a> {
         let mesh = Mesh::new(plan.topology.clone(), plan.me, worker.registry(), None)?;
         let follower = Follower::new(&read(view), rand::random(), clock::now());
         let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
-        Ok(Hub { plan, worker, view, mailboxes, listener, accepted: 0, mesh, follower, outgoing })
+        let posting = Ticker::new(POST_EVERY);
+        Ok(Hub { plan, worker, view, mailboxes, listener, accepted: 0, mesh, follower, posting, outgoing })
     }
 
     pub fn take_turn(&mut self) -> io::Result<()> {
@@ -118,11 +122,24 @@ impl<'a> Hub<'a> {
         }
     }
 
-    fn report(&self, view: &View, now: Now) {
+    fn report(&mut self, view: &View, now: Now) {
         let tier = self.plan.metrics.tier(Role::Follower);
         tier.cache_bytes.set(view.cache().bytes() as i64);
         tier.cache_entries.set(view.cache().entries() as i64);
         tier.links.set(self.mesh.links() as i64);
+        let was_ready = tier.ready.get();
         tier.ready.set(self.follower.is_ready(view, now).into());
+        if self.posting.fires(now) || tier.ready.get() != was_ready {
+            self.post(view, now);
+        }
+    }
+
+    fn post(&mut self, view: &View, now: Now) {
+        let metrics = &self.plan.metrics;
+        metrics.requests.add(&self.follower.take_activity());
+        metrics.requests.learn_types(view.catalog());
+        let (follower, cache_bytes) = (Some(self.follower.report(view, now)), view.cache().bytes() as u64);
+        let report = Report { follower, cache_bytes, ..Report::default() };
+        metrics.board.post(&self.plan.topology, self.plan.me, report, self.follower.links());
     }
 }

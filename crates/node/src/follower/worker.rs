@@ -6,6 +6,7 @@ use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use liana_follower::{Answer, ClientId, Desk, Session, TICK, Tally, View};
 use liana_graph::Now;
+use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Poll, Registry, Token};
@@ -40,6 +41,8 @@ pub struct Worker<'a> {
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
+    /// Of the hits since the last tick.
+    latencies: Latencies,
     pub desk: Desk,
 }
 
@@ -73,6 +76,7 @@ impl<'a> Worker<'a> {
             admitted: 0,
             stirred,
             scratch,
+            latencies: Latencies::default(),
             desk,
         }
     }
@@ -98,6 +102,7 @@ impl<'a> Worker<'a> {
         self.open_mail();
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
+            self.report();
             let paused = self.clients.iter_mut().filter(|(_, client)| client.session.is_paused());
             paused.for_each(|(place, client)| client.stir(place, &mut self.stirred));
         }
@@ -154,7 +159,20 @@ impl<'a> Worker<'a> {
             }
         });
         let tally = std::mem::take(&mut self.desk.tally);
+        if tally.hits > 0 {
+            // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
+            self.latencies.record(clock::now().wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
+        }
         self.count(tally);
+    }
+
+    fn report(&mut self) {
+        let requests = &self.plan.metrics.requests;
+        requests.reads.add(&std::mem::take(&mut self.latencies));
+        // While a report is being made of it, the samples can wait.
+        if let Ok(mut heat) = requests.heat.try_lock() {
+            self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
+        }
     }
 
     pub fn count(&self, Tally { hits, misses }: Tally) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use liana_graph::cluster::Role;
 use liana_graph::{Millis, Now};
+use liana_health::Report;
 use liana_leader::{Leader, Settings, Stats};
 use liana_store::disk::DiskError;
 use liana_store::{Start, TICK};
@@ -14,6 +15,7 @@ use mio::{Events, Poll, Token, Waker};
 use super::crew::{Crew, Finished};
 use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, Rocks};
+use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::plan::Plan;
 
@@ -47,6 +49,7 @@ struct Turns<'a> {
     mesh: Mesh,
     crew: Crew,
     ticker: Ticker,
+    posting: Ticker,
     reported: Stats,
 }
 
@@ -64,7 +67,9 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     std::thread::scope(|scope| {
         let crew = Crew::start(scope, &rocks, &waker, plan.options.threads);
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
-        let mut turns = Turns { plan, leader, poll, events, mesh, crew, ticker, reported: Stats::default() };
+        let posting = Ticker::new(POST_EVERY);
+        let mut turns =
+            Turns { plan, leader, poll, events, mesh, crew, ticker, posting, reported: Stats::default() };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
         disk_trial.fires(clock::now());
         while !plan.is_stopping() {
@@ -119,10 +124,18 @@ impl Turns<'_> {
         metrics.replicas.set(stats.replicas as i64);
         metrics.replicas_current.set(stats.replicas_current as i64);
         metrics.replicas_leading.set(stats.replicas_leading as i64);
+        metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
+        metrics.snapshots_sending.set(stats.snapshots_sending as i64);
         let tier = metrics.tier(Role::Leader);
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
         tier.links.set(self.mesh.links() as i64);
+        let was_ready = tier.ready.get();
         tier.ready.set((stats.replicas_current == stats.replicas).into());
+        if self.posting.fires(now) || tier.ready.get() != was_ready {
+            let (replicas, cache_bytes) = (self.leader.report(now), stats.cache_bytes as u64);
+            let report = Report { replicas, cache_bytes, ..Report::default() };
+            metrics.board.post(&self.plan.topology, self.plan.me, report, self.leader.links());
+        }
     }
 }

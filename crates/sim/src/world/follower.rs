@@ -50,6 +50,7 @@ impl FollowerProcess {
         }
         if ticking {
             self.follower.tick(&self.view, now);
+            assert_eq!(self.follower.take_activity().mismatches, 0, "the auditor found a wrong entry");
         }
         let (near, far): (Vec<_>, _) =
             self.follower.flush(&self.view, now).partition(|answer| thread(answer.client) == 0);

@@ -28,7 +28,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn is_transferring(&self) -> bool {
+    pub fn is_transferring(&self) -> bool {
         self.office.as_ref().is_some_and(|office| !office.transfers.is_empty())
     }
 

@@ -9,6 +9,7 @@ use super::input::{Body, Path};
 use super::values::{Decimal, Name};
 use crate::failure::Result;
 use crate::gateway::Command;
+use crate::survey;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -34,10 +35,7 @@ pub async fn define(
 }
 
 pub async fn topology(follower: Follower) -> Result<Json<Value>> {
-    let nodes = follower.send(Command::new("TOPOLOGY")).await?.each(|reply| {
-        let [name, role, region, client, http] = reply.fields()?;
-        Ok(json!({ "name": name.text()?, "role": role.text()?, "region": region.text()?, "client": client.text_or_nil()?, "http": http.text()? }))
-    })?;
+    let nodes = survey::members(follower.send(Command::new("TOPOLOGY")).await?)?;
     Ok(Json(json!({ "nodes": nodes })))
 }
 

@@ -17,6 +17,9 @@ use serde_yaml_ng::Value;
 
 use crate::gateway::Gateway;
 
+pub use input::Path;
+pub use values::Decimal;
+
 /// An object's mebibyte can take six in JSON's escapes.
 const MAX_BODY: usize = 7 << 20;
 
@@ -38,6 +41,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
             get(objects::get).put(objects::put).patch(objects::merge).delete(objects::delete),
         )
         .route("/v1/objects/{id}/data", put(objects::update))
+        .route("/v1/objects/{id}/version", get(objects::version))
         .route("/v1/lists/{id1}/{type}", get(links::range))
         .route("/v1/lists/{id1}/{type}/count", get(links::count))
         .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))

@@ -42,6 +42,12 @@ impl From<u64> for Decimal {
     }
 }
 
+impl std::fmt::Display for Decimal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
 impl AsRef<[u8]> for Decimal {
     fn as_ref(&self) -> &[u8] {
         self.0.as_bytes()

@@ -1,7 +1,7 @@
 //! The logic's end of its links: bytes waiting to go out, and the peers that it would like to reach.
 //! Whoever drives the logic, on sockets or in a simulation, carries the bytes and dials the peers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::NodeId;
 
@@ -34,12 +34,13 @@ pub struct Links {
     links: Vec<Link>,
     unsent: BTreeSet<NodeId>,
     wanted: BTreeSet<NodeId>,
+    carried: BTreeMap<NodeId, u64>,
 }
 
 impl Links {
     pub fn new(nodes: usize) -> Links {
         let links = std::iter::repeat_with(Link::default).take(nodes).collect();
-        Links { links, unsent: BTreeSet::new(), wanted: BTreeSet::new() }
+        Links { links, unsent: BTreeSet::new(), wanted: BTreeSet::new(), carried: BTreeMap::new() }
     }
 
     /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
@@ -97,6 +98,11 @@ impl Links {
         std::mem::take(&mut self.wanted)
     }
 
+    /// How many bytes have gone to each peer since the last call.
+    pub fn take_carried(&mut self) -> BTreeMap<NodeId, u64> {
+        std::mem::take(&mut self.carried)
+    }
+
     pub fn pending(&self, peer: NodeId) -> &[u8] {
         self.links.get(usize::from(peer)).map_or(&[], |link| &link.bytes[link.sent..])
     }
@@ -105,6 +111,7 @@ impl Links {
     pub fn consume(&mut self, peer: NodeId, count: usize) {
         let link = &mut self.links[usize::from(peer)];
         link.sent += count;
+        *self.carried.entry(peer).or_default() += count as u64;
         if link.sent * 2 >= link.bytes.len() {
             link.bytes.drain(..link.sent);
             link.bytes.shrink_to((2 * link.bytes.len()).max(256 << 10));

@@ -1,9 +1,20 @@
 //! What a node tells Prometheus.
 
+mod board;
+mod histogram;
+mod requests;
+
+use std::sync::{Mutex, MutexGuard};
+
 use liana_graph::cluster::Role;
 use prometheus::core::Collector;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
+
+use self::board::Board;
+use self::requests::Requests;
+
+pub use self::board::POST_EVERY;
 
 pub struct Metrics {
     registry: Registry,
@@ -18,6 +29,10 @@ pub struct Metrics {
     pub replicas_current: IntGauge,
     pub replicas_leading: IntGauge,
     pub disk_failed: IntGauge,
+    pub snapshots_installed: IntCounter,
+    pub snapshots_sending: IntGauge,
+    pub requests: Requests,
+    pub board: Board,
     /// One for each tier that the process holds.
     tiers: Vec<(Role, Tier)>,
 }
@@ -79,6 +94,16 @@ impl Metrics {
             ),
             replicas_leading: gauge("liana_replicas_leading", "Those that order their shard's writes"),
             disk_failed: gauge("liana_disk_failed", "1 while this leader cannot write to its disk"),
+            snapshots_installed: counter(
+                "liana_snapshots_installed_total",
+                "Replicas rebuilt from another node",
+            ),
+            snapshots_sending: gauge(
+                "liana_snapshots_sending",
+                "Shards that this leader is copying to another",
+            ),
+            requests: Requests::new(&registry),
+            board: Board::new(&registry),
             tiers: roles.iter().map(tier).collect(),
             registry,
         }
@@ -93,13 +118,26 @@ impl Metrics {
     }
 
     pub fn render(&self) -> String {
-        let cpu = clock_gettime(ClockId::ProcessCPUTime);
-        self.cpu.inc_by((cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9 - self.cpu.get()).max(0.0));
-        self.resident.set(resident_pages().unwrap_or(0) * rustix::param::page_size() as i64);
+        self.cpu.inc_by((cpu_seconds() - self.cpu.get()).max(0.0));
+        self.resident.set(resident_bytes() as i64);
+        self.board.refresh();
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
     }
 }
 
-fn resident_pages() -> Option<i64> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
+}
+
+pub fn cpu_seconds() -> f64 {
+    let cpu = clock_gettime(ClockId::ProcessCPUTime);
+    cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9
+}
+
+pub fn resident_bytes() -> u64 {
+    resident_pages().unwrap_or(0) * rustix::param::page_size() as u64
+}
+
+fn resident_pages() -> Option<u64> {
     std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()
 }

@@ -1,0 +1,35 @@
+//! Counts what the follower does, for its operator. Hits that a session answers are not seen here.
+
+use std::collections::BTreeMap;
+
+use liana_graph::Millis;
+use liana_health::Latencies;
+use liana_wire::client::Code;
+
+#[derive(Debug, Default)]
+pub struct Activity {
+    /// For each item that had to wait, and for each write.
+    pub reads: Latencies,
+    pub writes: Latencies,
+    pub read_errors: BTreeMap<&'static str, u64>,
+    pub write_errors: BTreeMap<&'static str, u64>,
+    pub audits: u64,
+    pub mismatches: u64,
+}
+
+impl Activity {
+    pub(crate) fn read(&mut self, items: usize, waited: Millis, error: Option<Code>) {
+        self.reads.record(micros(waited), items as u64);
+        error.inspect(|code| *self.read_errors.entry(code.as_str()).or_default() += items as u64);
+    }
+
+    pub(crate) fn wrote(&mut self, waited: Millis, error: Option<Code>) {
+        self.writes.record(micros(waited), 1);
+        error.inspect(|code| *self.write_errors.entry(code.as_str()).or_default() += 1);
+    }
+}
+
+/// The logic's clock counts milliseconds, and a wait that it did not see took some part of one.
+fn micros(waited: Millis) -> u64 {
+    (waited * 1000).max(500)
+}

@@ -1,0 +1,20 @@
+//! How a cluster is doing, free of I/O. Each node makes a [`Report`] of itself, and a [`Status`] puts them
+//! together. The console and `liana status` show the same one.
+//!
+//! Placement is taken from what the leaders say that they hold, never from a file.
+
+mod hot;
+mod latencies;
+mod problems;
+mod report;
+mod status;
+mod traffic;
+
+pub use hot::{Heat, HotItem};
+pub use latencies::Latencies;
+pub use report::{Condition, FollowerReport, Member, ReplicaReport, Report};
+pub use status::{Figures, NodeStatus, RegionStatus, ShardState, ShardStatus, Status};
+pub use traffic::{Totals, Traffic};
+
+#[cfg(test)]
+mod tests;

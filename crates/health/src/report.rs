@@ -1,0 +1,93 @@
+//! What one node says of itself. Its size does not grow with the number of other nodes.
+
+use std::collections::BTreeMap;
+
+use liana_graph::cluster::Role;
+use liana_graph::{Millis, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::{HotItem, Traffic};
+
+const STUCK: Millis = 3000;
+
+/// A node that ought to report.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub role: Role,
+    pub region: String,
+    pub client: Option<String>,
+    pub http: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub node: String,
+    pub version: String,
+    /// How many shards the cluster has, the catalog's included.
+    pub shards: usize,
+    pub uptime_seconds: u64,
+    /// How long ago the node's main loop last turned. It may be stuck while this thread still answers.
+    pub age_ms: Millis,
+    pub memory_bytes: u64,
+    pub cache_bytes: u64,
+    pub traffic: Traffic,
+    pub follower: Option<FollowerReport>,
+    pub hot: Vec<HotItem>,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FollowerReport {
+    /// For each home region, the age of the follower's oldest watermark among its shards.
+    pub lag_ms: BTreeMap<String, Millis>,
+    /// How many shards have no stream; have one from another region; and have no route for writes.
+    pub unreadable: usize,
+    pub remote: usize,
+    pub unwritable: usize,
+    /// Since it started.
+    pub audit_mismatches: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaReport {
+    pub shard: ShardId,
+    pub home: String,
+    /// How many replicas its group has.
+    pub group: usize,
+    pub condition: Condition,
+    /// The term in which it leads, if it does.
+    pub leads: Option<u64>,
+    pub lag_ms: Millis,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Current,
+    CatchingUp,
+    ReadOnly,
+}
+
+impl Report {
+    /// How far its copies are behind their homes. A home may come more than once.
+    pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {
+        let of_follower = self.follower.iter().flat_map(|follower| &follower.lag_ms);
+        let of_replicas = self.replicas.iter().map(|replica| (&replica.home, &replica.lag_ms));
+        of_follower.chain(of_replicas).map(|(home, &lag)| (home.as_str(), lag))
+    }
+
+    pub fn lag_ms(&self) -> Option<Millis> {
+        self.lags().map(|(_, lag)| lag).max()
+    }
+
+    /// Whether clients are better off here than nowhere. One that is cut off with its region still is.
+    pub fn is_serving(&self) -> bool {
+        !self.is_stuck() && self.follower.as_ref().is_none_or(|follower| follower.unreadable < self.shards)
+    }
+
+    /// If so, all the rest is old news.
+    pub fn is_stuck(&self) -> bool {
+        self.age_ms > STUCK
+    }
+}

@@ -1,0 +1,77 @@
+//! What a follower's clients ask, and how it goes.
+
+use std::sync::Mutex;
+
+use liana_follower::Activity;
+use liana_graph::catalog::Catalog;
+use liana_health::Heat;
+use liana_wire::client::Code;
+use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
+
+use super::histogram::Histogram;
+use super::{add, lock};
+
+const OPERATIONS: [&str; 2] = ["read", "write"];
+/// The errors that are no fault of the client's.
+const FAILURES: [Code; 3] = [Code::Unavailable, Code::Overloaded, Code::Unknown];
+
+pub struct Requests {
+    pub reads: Histogram,
+    pub writes: Histogram,
+    written: IntCounter,
+    errors: IntCounterVec,
+    audits: IntCounter,
+    mismatches: IntCounter,
+    pub heat: Mutex<Heat>,
+    /// In the order of their ids.
+    pub link_types: Mutex<Vec<String>>,
+}
+
+impl Requests {
+    pub fn new(registry: &Registry) -> Requests {
+        let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
+        let histogram = |name: &str, help: &str| add(registry, Histogram::new(name, help));
+        let errors = Opts::new("liana_errors_total", "Items read and writes that ended in an error");
+        let requests = Requests {
+            reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
+            writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
+            written: counter("liana_writes_total", "Writes answered, with an error or without"),
+            errors: add(registry, IntCounterVec::new(errors, &["operation", "code"])),
+            audits: counter("liana_audits_total", "Cached entries compared with the leader's"),
+            mismatches: counter("liana_audit_mismatches_total", "Those that differed, and were replaced"),
+            heat: Mutex::default(),
+            link_types: Mutex::default(),
+        };
+        // This starts their series at zero. Prometheus sees no increase in one that starts at one.
+        requests.failures();
+        requests
+    }
+
+    pub fn add(&self, activity: &Activity) {
+        self.reads.add(&activity.reads);
+        self.writes.add(&activity.writes);
+        self.written.inc_by(activity.writes.count());
+        for (operation, errors) in OPERATIONS.into_iter().zip([&activity.read_errors, &activity.write_errors])
+        {
+            for (&code, &count) in errors {
+                self.errors.with_label_values(&[operation, code]).inc_by(count);
+            }
+        }
+        self.audits.inc_by(activity.audits);
+        self.mismatches.inc_by(activity.mismatches);
+    }
+
+    /// The catalog only grows.
+    pub fn learn_types(&self, catalog: &Catalog) {
+        let mut known = lock(&self.link_types);
+        let count = known.len();
+        known.extend(catalog.names().skip(count).map(|(name, _)| name.to_owned()));
+    }
+
+    /// Of reads, and of writes.
+    pub fn failures(&self) -> [u64; 2] {
+        let errors =
+            |operation, code: &Code| self.errors.with_label_values(&[operation, code.as_str()]).get();
+        OPERATIONS.map(|operation| FAILURES.iter().map(|code| errors(operation, code)).sum())
+    }
+}

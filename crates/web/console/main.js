@@ -1,0 +1,68 @@
+// Chooses the view by the address, and keeps it live.
+
+import * as explorer from "./explorer.js";
+import { plural } from "./format.js";
+import { hotItems, showNodes, showRegions, showTiles } from "./overview.js";
+import { ask, byId, h, show } from "./page.js";
+import { showLag, showShards } from "./placement.js";
+
+const REFRESH_MS = 1000;
+
+let status;
+
+function route() {
+  const [view, id] = location.hash.slice(1).split("/");
+  const exploring = view === "explore";
+  [byId("cluster").hidden, byId("explorer").hidden] = [exploring, !exploring];
+  [byId("to-cluster").ariaCurrent, byId("to-explorer").ariaCurrent] = [!exploring, exploring];
+  explorer.close();
+  if (exploring && /^\d{1,19}$/.test(id)) explorer.open(id);
+  else if (exploring) suggest();
+}
+
+function suggest() {
+  if (location.hash !== "#explore" || !status) return;
+  show(byId("item"), h("section", {}, h("h2", {}, "Or start from a hot item"), hotItems(status)));
+}
+
+function showVerdict(tone, text) {
+  byId("verdict").className = tone;
+  show(byId("verdict"), new Text(text));
+}
+
+function showCluster() {
+  const { problems, regions, nodes, shards } = status;
+  showVerdict(problems.length > 0 ? "bad" : "good", problems.length > 0 ? plural(problems.length, "problem") : "All is well");
+  byId("census").textContent = [plural(regions.length, "region"), plural(nodes.length, "node"), plural(shards.length, "shard")].join(" · ");
+  byId("problems").hidden = problems.length === 0;
+  show(byId("problems"), problems.map((problem) => h("li", {}, problem)));
+  show(byId("hot"), hotItems(status));
+  for (const part of [showTiles, showRegions, showLag, showShards, showNodes, suggest]) part(status);
+}
+
+async function refreshCluster() {
+  const answer = await ask("status").catch(() => null);
+  byId("cluster").classList.toggle("stale", !answer);
+  if (!answer) return showVerdict("bad", "This follower does not answer");
+  status = answer;
+  showCluster();
+}
+
+/** Never two at once, and none for a tab that nobody is looking at. */
+async function keep(refresh) {
+  for (;;) {
+    await Promise.all([document.hidden || refresh(), new Promise((wake) => setTimeout(wake, REFRESH_MS))]);
+  }
+}
+
+byId("filter").oninput = () => status && showNodes(status);
+byId("open").onsubmit = (event) => {
+  event.preventDefault();
+  const wanted = `#explore/${byId("id").value.trim()}`;
+  if (location.hash === wanted) route();
+  else location.hash = wanted;
+};
+addEventListener("hashchange", route);
+route();
+keep(refreshCluster);
+keep(explorer.refresh);

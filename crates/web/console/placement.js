@@ -1,0 +1,43 @@
+// What goes on between regions: lag, and where shards are led.
+
+import { plural, time } from "./format.js";
+import { byId, h, note, show, table } from "./page.js";
+
+/** Beyond this many shards, each is drawn as a dot. */
+const MANY = 100;
+
+const STATES = { leaderless: "no leader", under_replicated: "under-replicated", away: "led away from home", well: "well" };
+
+/** Hues go by the golden angle, so that neighbours differ however many regions there are. */
+function colour(status, region) {
+  const place = status.regions.findIndex(({ name }) => name === region);
+  return { "--tone": place < 0 ? "var(--faint)" : `oklch(${place % 2 ? 0.74 : 0.62} 0.13 ${(250 + 137.5 * place) % 360})` };
+}
+
+export const regionName = (status, region, text = region) => h("span", {}, h("span", { class: "swatch", style: colour(status, region) }), text);
+
+export function showLag(status) {
+  const homes = status.regions.map(({ name }) => name);
+  const tone = (ms) => (ms == null ? "" : ms < 1000 ? "good" : ms < 2000 ? "warn" : "bad");
+  const cell = (region, home) =>
+    h("td", { class: `heat ${tone(region.lag_ms[home])}`, title: `Shards at home in ${home}, as ${region.name} has them` }, time(region.lag_ms[home]));
+  const rows = status.regions.map((region) => [regionName(status, region.name), ...homes.map((home) => cell(region, home))]);
+  show(byId("lag"), table(["in \\ from", ...homes], rows));
+}
+
+export function showShards(status) {
+  const mark = ({ shard, state, home, leader, current, replicas }) => {
+    const title = `Shard ${shard}: ${STATES[state]}\nHome: ${home ?? "unknown"}\nLeader: ${leader ?? "none"}\n${current} of ${replicas} replicas current`;
+    return h("span", { class: `shard ${state}`, style: colour(status, home), title });
+  };
+  const line = (label, region) => {
+    const shards = status.shards.filter((shard) => shard.led_from === region);
+    shards.sort((a, b) => (b.home === region) - (a.home === region) || String(a.home).localeCompare(b.home));
+    return [label, h("div", { class: "marks" }, shards.map(mark)), String(shards.length)];
+  };
+  const rows = status.regions.map(({ name }) => line(regionName(status, name), name));
+  if (status.shards.some((shard) => !shard.led_from)) rows.push(line(h("span", { class: "pill bad" }, "no leader"), null));
+  const weak = status.shards.filter((shard) => shard.state === "under_replicated").length;
+  show(byId("shards"), table(null, rows, status.shards.length > MANY ? "many" : ""),
+    weak > 0 ? note(`Striped: ${plural(weak, "shard")} with a replica that is not current.`) : null);
+}

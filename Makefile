@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test fuzz bench
+.PHONY: build demo test defects fuzz bench
 
 build:
 	@scripts/install.sh build
@@ -18,9 +18,14 @@ test: build
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
+	target/release/liana sim --seeds 0..2000
+	@scripts/defects.sh --check
 	@scripts/conformance.sh
 	@scripts/web.sh
 	@scripts/test-clients.sh
+
+defects:
+	@scripts/defects.sh
 
 fuzz: build
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

@@ -103,6 +103,12 @@ impl Run {
         let agreed = cluster
             .run_until(5 * SECOND, |cluster| cluster.clients.is_idle() && cluster.model.owes_nothing())?;
         demand!(agreed, Promise::Inverses, "some link never reached its inverse list");
+        // A log may run to ten times its length for a peer that is catching up, and is cut only at a beat.
+        let longest = 10 * cluster.world.plan().leader.store.log_entries + 100;
+        for store in cluster.world.nodes().into_iter().filter_map(|node| cluster.world.store(node)) {
+            let length = store.replicas().map(|replica| replica.log_span().count()).max().unwrap_or(0);
+            demand!(length <= longest, Promise::BoundedLogs, "a log holds {length} entries");
+        }
         cluster.audit()
     }
 }

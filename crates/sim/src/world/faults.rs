@@ -94,6 +94,15 @@ impl World {
         }
     }
 
+    pub fn mend_all(&mut self) {
+        self.outside.mend_all();
+    }
+
+    /// From now on every proposal is heard twice, though no real link would do that.
+    pub fn duplicate_proposals(&mut self) {
+        self.outside.duplicating = true;
+    }
+
     pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|node| !nodes.contains(node)).collect()
     }
@@ -122,7 +131,7 @@ impl World {
     /// Ends every fault. Clocks stay wrong.
     pub fn heal(&mut self) -> Checked {
         self.set_weather(Weather::default());
-        self.outside.mend_all();
+        self.mend_all();
         for node in self.nodes() {
             self.machines[usize::from(node)].pace = self.plan.pace;
             self.free_disk(node)?;

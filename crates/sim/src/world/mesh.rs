@@ -107,8 +107,7 @@ impl Mesh {
                 end.input.extend_from_slice(&bytes);
                 let mut rest = &end.input[..];
                 while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
-                    outside.hear(from, self.me, &message);
-                    self.events.push((from, LinkEvent::Message(message)));
+                    outside.hear(from, self.me, message, &mut self.events);
                 }
                 end.input.drain(..end.input.len() - rest.len());
             }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 use liana_leader::ReadBatch;
-use liana_wire::peer::Message;
+use liana_wire::peer::{LinkEvent, Message};
 
 use super::agenda::Agenda;
 use crate::dice::Dice;
@@ -66,6 +66,7 @@ pub struct Outside {
     pub dice: Dice,
     pub weather: Weather,
     pub tracing: bool,
+    pub duplicating: bool,
     /// If set, it collects each message that a node hears, after its sender and that node.
     pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
     connections: Vec<Pipes>,
@@ -78,7 +79,18 @@ impl Outside {
     pub fn new(topology: Arc<Topology>, dice: Dice) -> Outside {
         let (weather, connections, cuts, held) = Default::default();
         let agenda = Agenda::new();
-        Outside { topology, agenda, dice, weather, tracing: false, wiretap: None, connections, cuts, held }
+        Outside {
+            topology,
+            agenda,
+            dice,
+            weather,
+            tracing: false,
+            duplicating: false,
+            wiretap: None,
+            connections,
+            cuts,
+            held,
+        }
     }
 
     pub fn now(&self) -> Micros {
@@ -91,12 +103,21 @@ impl Outside {
         }
     }
 
-    pub fn hear(&mut self, from: NodeId, to: NodeId, message: &Message) {
+    /// Hands a message that has come whole to its receiver's `events`.
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        message: Message,
+        events: &mut Vec<(NodeId, LinkEvent)>,
+    ) {
         if self.tracing {
             self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
         }
-        if let Some(wiretap) = &mut self.wiretap {
-            wiretap.push((from, to, message.clone()));
+        let copy = (self.duplicating && matches!(message, Message::Propose(_))).then(|| message.clone());
+        for message in copy.into_iter().chain([message]) {
+            self.wiretap.iter_mut().for_each(|wiretap| wiretap.push((from, to, message.clone())));
+            events.push((from, LinkEvent::Message(message)));
         }
     }
 

@@ -48,9 +48,8 @@ impl Replica {
         if self.group().voters == [self.host.me] && !self.leads() {
             _ = self.raft.campaign();
         }
-        if self.raft.tick() {
-            self.ballot = Default::default();
-        }
+        let stands = self.raft.tick();
+        self.ballot.tick(stands);
         self.note_role();
         if let Some(office) = &mut self.office {
             office.hearing.tick(&self.host.topology.group(self.shard).voters);
@@ -58,15 +57,14 @@ impl Replica {
     }
 
     /// When voters are in doubt a winner needs every vote, so two candidates at once both lose, and fixed
-    /// timeouts can bring them together again and again. Each sees the other's request before the other's
-    /// grant, so the worse one gives way. And a voter with a longer log than the rival's stands now,
-    /// because the rival cannot win.
+    /// timeouts can bring them together again and again. So the worse one gives way. And a voter with a
+    /// longer log than the rival's stands soon, because the rival cannot win.
     pub(super) fn meet_rival(&mut self, rival: NodeId, request: &RaftMessage) {
         let log = &self.raft.raft.raft_log;
         let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
         let outranked = self.group().rank(rival) < self.group().rank(self.host.me);
         if theirs > mine || (theirs == mine && outranked) {
-            self.ballot.give_way();
+            self.ballot.give_way(TICKS_PER_RANK);
         } else if theirs < mine && (self.in_doubt || request.doubt.is_some()) {
             self.stand_soon();
         }

@@ -1,0 +1,84 @@
+use liana_graph::Key;
+use liana_sim::clients::{Read, TAG};
+use liana_sim::world::Pace;
+use liana_sim::{Checked, MS, SECOND};
+use liana_wire::peer::Message;
+
+use crate::cast::*;
+
+#[test]
+fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
+    let mut plan = three_regions();
+    (plan.follower_cache_bytes, plan.leader.cache_bytes) = (1 << 10, 1 << 10);
+    let (mut cluster, id) = begin(plan.clone())?;
+    save(&mut cluster, HOME.follower, put(id, 7))?;
+
+    // A miss. The leader begins to read version 7 from a disk that takes seconds.
+    cluster.world.set_pace(HOME.leader, Pace { read: 4 * SECOND, ..plan.pace });
+    let reader = cluster.connect(HOME.follower);
+    let miss = cluster.send_read(reader, get(id));
+    cluster.keep(miss);
+    cluster.run_for(10 * MS)?;
+    cluster.world.set_pace(HOME.leader, plan.pace);
+
+    // Version 8 is written, and other reads push any trace of it out of both caches.
+    save(&mut cluster, HOME.follower, put(id, 8))?;
+    let others = (1000..1100).flat_map(|other| get(other).items).collect();
+    cluster.read(HOME.follower, Read { items: others, ..get(id) })?;
+    assert_eq!(cluster.clients.kept[&miss], None, "the fill is still on its way");
+
+    assert_eq!(gist(cluster.reply(miss)?), "8");
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "8");
+    Ok(())
+}
+
+/// Raft's own read index can be granted by a deposed leader, if the request is duplicated and an old
+/// acknowledgment comes late. A barrier has to be committed, so it cannot.
+#[test]
+fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+
+    // Home sleeps, with acknowledgments on their way to it, while the others move on.
+    let writer = cluster.connect(HOME.follower);
+    let write = cluster.model.ledger.enter(put(cluster.ids_on(SHARD).nth(1).unwrap(), "in flight"), false);
+    cluster.send_write(writer, write.expect("it is new"), None);
+    cluster.run_for(30 * MS)?;
+    cluster.world.isolate(&HOME.nodes());
+    HOME.nodes().into_iter().for_each(|node| cluster.world.pause(node));
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, NEAR.follower, put(id, "new"))?;
+
+    HOME.nodes().into_iter().for_each(|node| cluster.world.resume(node));
+    let reader = cluster.connect(HOME.follower);
+    let fresh = cluster.send_read(reader, get_fresh(id));
+    cluster.world.duplicate_proposals();
+    cluster.world.wiretap();
+    cluster.run_for(400 * MS)?;
+
+    let is_barrier =
+        |heard: &(_, _, Message)| heard.1 == HOME.leader && matches!(heard.2, Message::Propose(_));
+    assert!(cluster.world.wiretap().into_iter().filter(is_barrier).count() >= 2);
+    assert!(
+        cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD)).is_some_and(|it| it.leads())
+    );
+    assert_eq!(gist(cluster.reply(fresh)?), "UNAVAILABLE");
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "old");
+    Ok(())
+}
+
+#[test]
+fn commands_that_queue_behind_an_unknown_link_type_are_answered_in_time() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.kill(FAR.follower);
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.start(FAR.follower)?;
+
+    let reader = cluster.connect(FAR.follower);
+    for _ in 0..40 {
+        cluster.send_read(reader, Read::whole(Key::list(id, TAG.id)));
+        cluster.run_for(250 * MS)?;
+    }
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.clients.is_idle())?);
+    Ok(())
+}

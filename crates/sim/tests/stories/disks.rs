@@ -1,0 +1,62 @@
+use liana_graph::cluster::Survive;
+use liana_sim::clients::Reply;
+use liana_sim::world::Plan;
+use liana_sim::{Checked, SECOND};
+use liana_store::disk::MemoryEngine;
+
+use crate::cast::*;
+
+/// In plain Raft, the two voters that lack the write would elect one of themselves, and overwrite it.
+#[test]
+fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disk = cluster.world.back_up(NEAR.leader);
+    cluster.world.isolate(&FAR.nodes());
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.swap_disk(NEAR.leader, old_disk);
+    cluster.world.start(NEAR.leader)?;
+    cluster.world.mend_all();
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.leader_of(SHARD), None);
+    assert_eq!(gist(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
+
+    cluster.world.start(HOME.leader)?;
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    cluster.audit()
+}
+
+#[test]
+fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
+    cluster.world.swap_disk(HOME.leader, MemoryEngine::default());
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+
+    for region in [HOME, NEAR, FAR] {
+        assert_eq!(gist(cluster.read(region.follower, get(id))?), "saved");
+    }
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+#[test]
+fn a_full_disk_refuses_writes_says_why_and_still_answers_reads() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(1, Survive::Nothing))?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+
+    cluster.world.fill_disk(HOME.leader);
+    cluster.run_for(SECOND)?;
+    let refusal = cluster.write(HOME.follower, put(id, "refused"))?;
+    assert!(matches!(&refusal, Reply::Error(why) if why.contains("cannot write to its disk")), "{refusal:?}");
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "saved");
+
+    cluster.world.free_disk(HOME.leader)?;
+    cluster.await_well()?;
+    save(&mut cluster, HOME.follower, put(id, "saved again"))
+}

@@ -1,0 +1,52 @@
+use liana_graph::NodeId;
+use liana_sim::{Checked, Cluster, SECOND};
+use liana_wire::peer::Message;
+use liana_wire::peer::raft::GroupMessage;
+
+use crate::cast::*;
+
+fn log_length(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.world.store(node).and_then(|store| store.replica(SHARD)).map_or(0, |it| it.log_span().count())
+}
+
+#[test]
+fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snapshot() -> Checked {
+    let mut plan = three_regions();
+    (plan.leader.store.log_entries, plan.leader.store.snapshot_chunk_bytes) = (20, 256);
+    let (mut cluster, id) = begin(plan)?;
+    save(&mut cluster, FAR.follower, put(id, "before"))?;
+
+    cluster.world.isolate(&FAR.nodes());
+    for other in cluster.ids_on(SHARD).take(100) {
+        save(&mut cluster, HOME.follower, put(other, "during"))?;
+    }
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "before");
+
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during");
+    let is_chunk = |heard: &(_, _, _)| {
+        matches!(heard.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
+    };
+    assert!(cluster.world.wiretap().into_iter().filter(is_chunk).count() > 10);
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+#[test]
+fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.store.log_entries = 40;
+    let (mut cluster, id) = begin(plan)?;
+
+    cluster.world.kill(FAR.leader);
+    for round in 0..500 {
+        save(&mut cluster, HOME.follower, put(id, round))?;
+        assert!(log_length(&cluster, HOME.leader).max(log_length(&cluster, NEAR.leader)) <= 60);
+    }
+    cluster.world.kill(NEAR.leader);
+    cluster.run_for(120 * SECOND)?;
+    assert!(log_length(&cluster, HOME.leader) <= 60);
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Stories on a simulated cluster. Besides what each one asserts, every reply and every replica is held
+//! against the true history all along.
+
+mod caches;
+mod cast;
+mod disks;
+mod elections;
+mod logs;
+mod replay;
+mod retries;

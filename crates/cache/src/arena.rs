@@ -5,8 +5,13 @@
 use std::collections::VecDeque;
 
 use liana_graph::Key;
+use prefetch_index::prefetch_index;
 
 const HEADER: usize = 16;
+const OFFSET_BITS: u32 = 18;
+const SEGMENT_BITS: u32 = 22;
+/// How much of an entry is fetched ahead. The processor notices the rest for itself.
+const PREFETCH_BYTES: usize = 320;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Queue {
@@ -16,8 +21,25 @@ pub enum Queue {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
-    pub segment: u32,
-    pub offset: u32,
+    segment: u32,
+    offset: u32,
+}
+
+impl Location {
+    pub const BITS: u32 = SEGMENT_BITS + OFFSET_BITS;
+
+    pub fn bits(self) -> u64 {
+        u64::from(self.segment) << OFFSET_BITS | u64::from(self.offset)
+    }
+
+    /// Ignores any higher bits.
+    #[inline]
+    pub fn from_bits(bits: u64) -> Location {
+        Location {
+            segment: (bits >> OFFSET_BITS) as u32 % (1 << SEGMENT_BITS),
+            offset: bits as u32 % (1 << OFFSET_BITS),
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +74,7 @@ pub struct Arena {
 
 impl Arena {
     pub fn new(limit: usize) -> Arena {
-        let segment_size = (limit / 256).clamp(128, 256 << 10);
+        let segment_size = (limit / 256).clamp(128, 1 << OFFSET_BITS);
         Arena { segment_size, segments: vec![], queue_of: vec![], unused: vec![], lines: Default::default() }
     }
 
@@ -63,6 +85,17 @@ impl Arena {
     #[inline]
     pub fn entry(&self, at: Location) -> Entry<'_> {
         Entry::decode(&self.segments[at.segment as usize][at.offset as usize..])
+    }
+
+    #[inline]
+    pub fn prefetch(&self, at: Location) {
+        let segment = &self.segments[at.segment as usize];
+        (0..PREFETCH_BYTES).step_by(64).for_each(|ahead| prefetch_index(segment, at.offset as usize + ahead));
+    }
+
+    /// Whether it is about to run out of numbers for its segments.
+    pub fn is_full(&self) -> bool {
+        self.segments.len() - self.unused.len() + 1024 > 1 << SEGMENT_BITS
     }
 
     pub fn append(&mut self, queue: Queue, entry: Entry) -> Location {

@@ -24,6 +24,8 @@ use crate::index::Index;
 const PROBATION_SHARE: usize = 10;
 /// After going through this many bytes, an insert stops sparing entries, to bound its pause.
 const PATIENCE: usize = 4 << 20;
+/// Eviction fetches the slots of this many entries before it comes to them.
+const LOOK_AHEAD: usize = 8;
 
 pub struct Cache {
     limit: usize,
@@ -37,7 +39,7 @@ pub struct Cache {
 impl Cache {
     /// `seed` keeps clients from choosing ids that collide.
     pub fn new(limit: usize, shards: usize, seed: u64) -> Cache {
-        let (index, arena, ghosts) = (Index::new(seed), Arena::new(limit), Ghosts::default());
+        let (index, arena, ghosts) = (Index::new(limit, seed), Arena::new(limit), Ghosts::default());
         Cache { limit, index, arena, ghosts, generations: vec![0; shards] }
     }
 
@@ -45,9 +47,16 @@ impl Cache {
     pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
         let (slot, entry) = self.index.find(key, &self.arena)?;
         (entry.generation == self.generations[usize::from(shard)]).then(|| {
-            slot.count_read();
+            slot.set_reads(slot.reads() + 1);
             entry.state
         })
+    }
+
+    /// Starts to bring these keys' entries from memory, so that the waits for them overlap.
+    #[inline]
+    pub fn prefetch(&self, keys: impl Iterator<Item = Key> + Clone) {
+        keys.clone().for_each(|key| self.index.prefetch(key));
+        keys.filter_map(|key| self.index.guess(key)).for_each(|at| self.arena.prefetch(at));
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
@@ -63,7 +72,7 @@ impl Cache {
             None => {
                 let returning = self.ghosts.contains(self.index.hash(key));
                 let at = self.arena.append(if returning { Queue::Main } else { Queue::Probation }, entry);
-                self.index.insert(key, at, &self.arena);
+                self.index.insert(key, at);
             }
         }
         self.make_room();
@@ -120,7 +129,7 @@ impl Cache {
 
     fn make_room(&mut self) {
         let mut evicted = 0;
-        while self.bytes() > self.limit {
+        while self.bytes() > self.limit || self.arena.is_full() {
             let crowded = self.arena.bytes(Queue::Probation) > self.limit / PROBATION_SHARE;
             let queue =
                 if crowded || self.arena.bytes(Queue::Main) == 0 { Queue::Probation } else { Queue::Main };
@@ -135,9 +144,12 @@ impl Cache {
         let segment = self.arena.take_oldest(queue)?;
         self.ghosts.fit(self.index.len());
         let mut spared = Vec::new();
+        let mut ahead = segment.entries().skip(LOOK_AHEAD);
         for (at, entry) in segment.entries() {
+            ahead.next().inspect(|(_, entry)| self.index.prefetch(entry.key));
             let Some(slot) = self.index.at(entry.key, at) else { continue };
-            if sparing && slot.spend_read() {
+            if sparing && slot.reads() > 0 {
+                slot.set_reads(slot.reads() - 1);
                 spared.push((at, entry));
                 continue;
             }
@@ -146,6 +158,7 @@ impl Cache {
                 self.ghosts.insert(self.index.hash(entry.key));
             }
         }
+        drop(ahead);
         for (at, entry) in spared {
             let slot = self.index.at(entry.key, at).expect("it was spared");
             slot.move_to(self.arena.append(Queue::Main, entry));

@@ -11,6 +11,9 @@ use crate::job::{
 };
 use crate::view::View;
 
+/// About as many fetches from memory as a processor can have under way.
+const BATCH_ITEMS: usize = 24;
+
 impl Session {
     pub fn receive(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
         if self.ended {
@@ -72,6 +75,13 @@ impl Session {
 
     /// Returns how many bytes it took.
     fn take_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
+        let taken = self.parse_commands(input, view, desk);
+        self.answer_batch(view, desk);
+        taken
+    }
+
+    /// May leave reads in the desk's batch.
+    fn parse_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
         (self.paused, self.needed) = (false, 0);
         loop {
@@ -82,6 +92,7 @@ impl Session {
                     return taken;
                 }
                 Err(Framing::Broken(reason)) => {
+                    self.answer_batch(view, desk);
                     self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
                     self.ended = true;
                     return input.len();
@@ -112,9 +123,17 @@ impl Session {
         {
             return false;
         }
+        let request = Request::parse(words, &view.catalog, &view.topology, desk.batch.vacancy());
+        if matches!(request, Ok(Request::Read)) {
+            desk.batch.keep();
+            if desk.batch.items < BATCH_ITEMS {
+                return true;
+            }
+        }
+        self.answer_batch(view, desk);
         self.output.begin();
-        match Request::parse(words, &view.catalog, &view.topology, &mut desk.read) {
-            Ok(Request::Read) => self.read(view, desk),
+        match request {
+            Ok(Request::Read) => {}
             Ok(Request::Write(request)) => self.write(request, desk),
             Ok(Request::Scan(request)) => self.scan(*request, desk),
             Ok(Request::Control(control)) => self.control(control, view),

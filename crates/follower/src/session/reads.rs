@@ -13,26 +13,39 @@ use crate::view::View;
 type Deferred = SmallVec<[Read; 4]>;
 
 impl Session {
-    /// Answers the read that was parsed into the desk.
+    pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
+        let Desk { now, jobs, tally, sampler, batch } = desk;
+        let reads = &batch.reads[..batch.len];
+        view.cache.prefetch(reads.iter().flat_map(|read| read.items.iter().map(|item| item.0)));
+        for request in reads {
+            sampler.see(request);
+            tally.hits += self.read(request, jobs, view, *now) as u64;
+        }
+        (batch.len, batch.items) = (0, 0);
+    }
+
+    /// Returns how many items hit.
     #[inline]
-    pub(super) fn read(&mut self, view: &View, desk: &mut Desk) {
-        let Desk { now, jobs, tally, sampler, read: request } = desk;
-        sampler.see(request);
+    fn read(&mut self, request: &ReadRequest, jobs: &mut Vec<Job>, view: &View, now: Now) -> usize {
+        self.output.begin();
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
         let mut deferred = Deferred::new();
-        while let Some(key) = self.answer_items(request, parked, &mut deferred, view, *now) {
+        while let Some(key) = self.answer_items(request, parked, &mut deferred, view, now) {
             self.output.rewind();
             deferred.iter_mut().for_each(|read| read.parts.clear());
-            deferred.push(self.defer(key, &request.freshness, view, *now));
+            deferred.push(self.defer(key, &request.freshness, view, now));
         }
-        tally.hits +=
-            (request.items.len() - deferred.iter().map(|read| read.parts.len()).sum::<usize>()) as u64;
+        if deferred.is_empty() {
+            return request.items.len();
+        }
+        let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
         deferred.retain(|read| !read.parts.is_empty());
         if parked {
             self.parked.extend(deferred);
         } else {
             jobs.extend(deferred.into_iter().map(|read| Job(Work::Read(read))));
         }
+        request.items.len() - missed
     }
 
     /// Writes each item's answer, or a hole for it. Items of one list must be of one version, so if an

@@ -25,7 +25,33 @@ pub struct Desk {
     pub jobs: Vec<Job>,
     pub tally: Tally,
     pub sampler: Sampler,
-    pub(super) read: ReadRequest,
+    pub(super) batch: Batch,
+}
+
+/// Reads that are parsed and not yet answered. Their entries are fetched from memory together.
+#[derive(Default)]
+pub(super) struct Batch {
+    /// The first `len` are in use. The rest are kept for their memory.
+    pub reads: Vec<ReadRequest>,
+    pub len: usize,
+    pub items: usize,
+}
+
+impl Batch {
+    #[inline]
+    pub fn vacancy(&mut self) -> &mut ReadRequest {
+        if self.len == self.reads.len() {
+            self.reads.push(ReadRequest::default());
+        }
+        &mut self.reads[self.len]
+    }
+
+    /// Keeps what was parsed into the vacancy.
+    #[inline]
+    pub fn keep(&mut self) {
+        self.items += self.reads[self.len].items.len();
+        self.len += 1;
+    }
 }
 
 /// Whether a link type that the view's catalog lacks is known to be undefined.

@@ -7,6 +7,7 @@ use liana_graph::query::MAX_LIMIT;
 use liana_graph::token::Token;
 use liana_graph::{MAX_NUMBER, name};
 
+use super::decimal;
 use super::error::{ParseError, invalid, quoted};
 
 pub type Parsed<T> = Result<T, ParseError>;
@@ -60,7 +61,7 @@ impl<'w> Arguments<'_, 'w> {
     #[inline]
     pub fn number(&mut self, what: &str) -> Parsed<u64> {
         let word = self.word(what)?;
-        number(word).ok_or_else(|| invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word))))
+        decimal::parse(word).filter(|&number| number <= MAX_NUMBER).ok_or_else(|| invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word))))
     }
 
     #[inline]
@@ -110,14 +111,4 @@ pub fn unexpected(word: &[u8]) -> ParseError {
 
 fn checked_name<'w>(word: &'w [u8], what: &str) -> Parsed<&'w str> {
     name::parse(word).ok_or_else(|| invalid(format!("{what} must be {}, not {}", name::RULE, quoted(word))))
-}
-
-#[inline]
-fn number(word: &[u8]) -> Option<u64> {
-    // Nineteen digits cannot overflow 64 bits.
-    if !(1..=19).contains(&word.len()) {
-        return None;
-    }
-    let digit = |byte: &u8| byte.is_ascii_digit().then(|| u64::from(byte - b'0'));
-    word.iter().try_fold(0, |number, byte| Some(number * 10 + digit(byte)?)).filter(|&n| n <= MAX_NUMBER)
 }

@@ -2,6 +2,7 @@
 //! the answer.
 
 mod arguments;
+mod decimal;
 mod error;
 mod frame;
 mod read;

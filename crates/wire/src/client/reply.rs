@@ -4,6 +4,7 @@ use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::query::{Query, Selection};
 
+use super::decimal;
 use super::error::Error;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -70,7 +71,7 @@ impl<'a> Reply<'a> {
         self.raw(b"+").raw(status.as_bytes()).raw(b"\r\n")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn integer(&mut self, number: u64) -> &mut Self {
         self.line(b':', number)
     }
@@ -87,9 +88,12 @@ impl<'a> Reply<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
-        self.line(b'$', bytes.as_ref().len() as u64).raw(bytes.as_ref()).raw(b"\r\n")
+        match bytes.as_ref() {
+            [] => self.raw(b"$0\r\n\r\n"),
+            bytes => self.line(b'$', bytes.len() as u64).raw(bytes).raw(b"\r\n"),
+        }
     }
 
     pub fn bulk_or_nil(&mut self, text: Option<&str>) -> &mut Self {
@@ -106,12 +110,14 @@ impl<'a> Reply<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn line(&mut self, marker: u8, number: u64) -> &mut Self {
-        self.raw(&[marker]).raw(itoa::Buffer::new().format(number).as_bytes()).raw(b"\r\n")
+        self.out.push(marker);
+        decimal::push(self.out, number);
+        self.raw(b"\r\n")
     }
 
-    #[inline]
+    #[inline(always)]
     fn raw(&mut self, bytes: &[u8]) -> &mut Self {
         self.out.extend_from_slice(bytes);
         self

@@ -1,4 +1,4 @@
-//! The memory that entries live in: two queues of segments.
+//! The memory that entries live in: a queue of segments for each size of entry.
 //!
 //! An entry is `id, link type, generation, length, state`, and then padding if it is large.
 
@@ -13,11 +13,9 @@ const SEGMENT_BITS: u32 = 22;
 /// How much of an entry is fetched ahead. The processor notices the rest for itself.
 const PREFETCH_BYTES: usize = 320;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Queue {
-    Probation,
-    Main,
-}
+/// For entries under 32 bytes, under 64, and so on. The last takes all of 2 KiB and more: from there on,
+/// the cost of a miss grows with its size too.
+const QUEUES: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -56,30 +54,38 @@ pub struct Taken {
 }
 
 #[derive(Default)]
-struct Line {
-    /// Oldest first.
-    segments: VecDeque<u32>,
-    /// The one that small entries are appended to.
+struct Queue {
+    /// Oldest first, each with the time when it was opened.
+    segments: VecDeque<(u32, u64)>,
+    /// The one that is appended to.
     open: Option<u32>,
-    bytes: usize,
 }
 
 pub struct Arena {
     segment_size: usize,
     segments: Vec<Vec<u8>>,
-    queue_of: Vec<Queue>,
     unused: Vec<u32>,
-    lines: [Line; 2],
+    queues: [Queue; QUEUES],
+    bytes: usize,
+    /// Time here is counted in bytes appended.
+    clock: u64,
 }
 
 impl Arena {
     pub fn new(limit: usize) -> Arena {
         let segment_size = (limit / 256).clamp(128, 1 << OFFSET_BITS);
-        Arena { segment_size, segments: vec![], queue_of: vec![], unused: vec![], lines: Default::default() }
+        Arena {
+            segment_size,
+            segments: vec![],
+            unused: vec![],
+            queues: Default::default(),
+            bytes: 0,
+            clock: 0,
+        }
     }
 
-    pub fn bytes(&self, queue: Queue) -> usize {
-        self.lines[queue as usize].bytes
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     #[inline]
@@ -98,16 +104,18 @@ impl Arena {
         self.segments.len() - self.unused.len() + 1024 > 1 << SEGMENT_BITS
     }
 
-    pub fn append(&mut self, queue: Queue, entry: Entry) -> Location {
+    pub fn append(&mut self, entry: Entry) -> Location {
         let size = entry.size();
+        let queue = ((size / HEADER).ilog2() as usize).min(QUEUES - 1);
+        self.clock += size as u64;
         let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
-        let segment = match self.lines[queue as usize].open.filter(fits) {
+        let segment = match self.queues[queue].open.filter(fits) {
             Some(open) => open,
             // A large entry gets a segment to itself, so little is ever left over at the end of one.
             None if size > self.segment_size / 8 => self.allocate(queue, size),
             None => {
                 let open = self.allocate(queue, self.segment_size);
-                *self.lines[queue as usize].open.insert(open)
+                *self.queues[queue].open.insert(open)
             }
         };
         let bytes = &mut self.segments[segment as usize];
@@ -122,7 +130,7 @@ impl Arena {
     /// their segment is evicted.
     pub fn replace(&mut self, at: Location, entry: Entry) -> Location {
         if self.entry(at).size() != entry.size() {
-            return self.append(self.queue_of[at.segment as usize], entry);
+            return self.append(entry);
         }
         let (header, rest) = self.segments[at.segment as usize][at.offset as usize..].split_at_mut(HEADER);
         header.copy_from_slice(&entry.header());
@@ -143,12 +151,16 @@ impl Arena {
         }
     }
 
-    pub fn take_oldest(&mut self, queue: Queue) -> Option<Taken> {
-        let line = &mut self.lines[queue as usize];
-        let number = line.segments.pop_front()?;
-        line.open.take_if(|open| *open == number);
+    /// The oldest segment of the queue where age times size of entry is greatest.
+    pub fn take_victim(&mut self) -> Option<Taken> {
+        let burden =
+            |queue: usize| Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << queue);
+        let heaviest = (0..QUEUES).max_by_key(|&queue| burden(queue))?;
+        let queue = &mut self.queues[heaviest];
+        let (number, _) = queue.segments.pop_front()?;
+        queue.open.take_if(|open| *open == number);
         let bytes = std::mem::take(&mut self.segments[number as usize]);
-        line.bytes -= bytes.capacity();
+        self.bytes -= bytes.capacity();
         Some(Taken { number, bytes })
     }
 
@@ -158,18 +170,15 @@ impl Arena {
         taken.bytes.capacity()
     }
 
-    fn allocate(&mut self, queue: Queue, size: usize) -> u32 {
+    fn allocate(&mut self, queue: usize, size: usize) -> u32 {
         let number = self.unused.pop().unwrap_or_else(|| {
             self.segments.push(Vec::new());
-            self.queue_of.push(queue);
             self.segments.len() as u32 - 1
         });
         let bytes = Vec::with_capacity(size);
-        let line = &mut self.lines[queue as usize];
-        line.segments.push_back(number);
-        line.bytes += bytes.capacity();
+        self.queues[queue].segments.push_back((number, self.clock));
+        self.bytes += bytes.capacity();
         self.segments[number as usize] = bytes;
-        self.queue_of[number as usize] = queue;
         number
     }
 }

@@ -1,27 +1,27 @@
 //! Items' states in bounded memory, for both tiers.
 //!
 //! Entries are appended to [segments](arena), and memory is won back a segment at a time, so the
-//! limit is exact and nothing fragments. Eviction is S3-FIFO: a new entry waits in a short
-//! *probation* queue, and moves to the *main* queue only if it is read there, or was evicted not long
-//! ago. A sweep over everything therefore displaces little.
+//! limit is exact and nothing fragments. An entry that was read goes round again, up to three times.
+//!
+//! A miss costs about the same whatever it fetches, and an empty list takes a fortieth of the room of an
+//! average object. So each size of entry has a queue of its own, and one of half the size is kept twice
+//! as long.
 //!
 //! A hit takes `&self`, and writes nothing once an entry is known to be popular, so threads that read
 //! one hot entry do not contend.
 
 mod arena;
-mod ghosts;
 mod index;
 
 use liana_graph::change::Change;
 use liana_graph::list::Capacity;
 use liana_graph::{Key, ShardId};
 
-use crate::arena::{Arena, Entry, Queue};
-use crate::ghosts::Ghosts;
+use crate::arena::{Arena, Entry};
 use crate::index::Index;
 
-/// Probation gets one part in this many.
-const PROBATION_SHARE: usize = 10;
+/// No entry may take more than one part in this many.
+const LARGEST_SHARE: usize = 8;
 /// After going through this many bytes, an insert stops sparing entries, to bound its pause.
 const PATIENCE: usize = 4 << 20;
 /// Eviction fetches the slots of this many entries before it comes to them.
@@ -31,7 +31,6 @@ pub struct Cache {
     limit: usize,
     index: Index,
     arena: Arena,
-    ghosts: Ghosts,
     /// An entry counts only while its generation is its shard's.
     generations: Vec<u16>,
 }
@@ -39,8 +38,12 @@ pub struct Cache {
 impl Cache {
     /// `seed` keeps clients from choosing ids that collide.
     pub fn new(limit: usize, shards: usize, seed: u64) -> Cache {
-        let (index, arena, ghosts) = (Index::new(limit, seed), Arena::new(limit), Ghosts::default());
-        Cache { limit, index, arena, ghosts, generations: vec![0; shards] }
+        Cache {
+            limit,
+            index: Index::new(limit, seed),
+            arena: Arena::new(limit),
+            generations: vec![0; shards],
+        }
     }
 
     #[inline]
@@ -52,15 +55,20 @@ impl Cache {
         })
     }
 
-    /// Starts to bring these keys' entries from memory, so that the waits for them overlap.
+    /// A hit waits for memory twice: for the key's slot, and then for its entry. These two start those
+    /// fetches early, so that the waits for many keys overlap.
     #[inline]
-    pub fn prefetch(&self, keys: impl Iterator<Item = Key> + Clone) {
-        keys.clone().for_each(|key| self.index.prefetch(key));
-        keys.filter_map(|key| self.index.guess(key)).for_each(|at| self.arena.prefetch(at));
+    pub fn prefetch_slot(&self, key: Key) {
+        self.index.prefetch(key);
+    }
+
+    #[inline]
+    pub fn prefetch_entry(&self, key: Key) {
+        self.index.guess(key).inspect(|&at| self.arena.prefetch(at));
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
-        if state.len() > self.limit / PROBATION_SHARE {
+        if state.len() > self.limit / LARGEST_SHARE {
             return self.remove(key);
         }
         let entry = Entry { key, generation: self.generations[usize::from(shard)], state };
@@ -69,11 +77,7 @@ impl Cache {
                 let at = self.arena.replace(slot.location(), entry);
                 slot.move_to(at);
             }
-            None => {
-                let returning = self.ghosts.contains(self.index.hash(key));
-                let at = self.arena.append(if returning { Queue::Main } else { Queue::Probation }, entry);
-                self.index.insert(key, at);
-            }
+            None => self.index.insert(key, self.arena.append(entry)),
         }
         self.make_room();
     }
@@ -115,10 +119,7 @@ impl Cache {
 
     /// All the memory in use, the index included.
     pub fn bytes(&self) -> usize {
-        self.arena.bytes(Queue::Probation)
-            + self.arena.bytes(Queue::Main)
-            + self.index.bytes()
-            + self.ghosts.bytes()
+        self.arena.bytes() + self.index.bytes()
     }
 
     fn remove(&mut self, key: Key) {
@@ -130,39 +131,27 @@ impl Cache {
     fn make_room(&mut self) {
         let mut evicted = 0;
         while self.bytes() > self.limit || self.arena.is_full() {
-            let crowded = self.arena.bytes(Queue::Probation) > self.limit / PROBATION_SHARE;
-            let queue =
-                if crowded || self.arena.bytes(Queue::Main) == 0 { Queue::Probation } else { Queue::Main };
-            let Some(size) = self.evict_oldest(queue, evicted < PATIENCE) else { break };
+            let Some(size) = self.evict(evicted < PATIENCE) else { break };
             evicted += size;
         }
     }
 
-    /// Frees the queue's oldest segment, and returns its size. If `sparing`, the entries that were read
-    /// go round again.
-    fn evict_oldest(&mut self, queue: Queue, sparing: bool) -> Option<usize> {
-        let segment = self.arena.take_oldest(queue)?;
-        self.ghosts.fit(self.index.len());
-        let mut spared = Vec::new();
+    /// Frees a segment, and returns its size. If `sparing`, the entries that were read go round again.
+    fn evict(&mut self, sparing: bool) -> Option<usize> {
+        let segment = self.arena.take_victim()?;
         let mut ahead = segment.entries().skip(LOOK_AHEAD);
         for (at, entry) in segment.entries() {
             ahead.next().inspect(|(_, entry)| self.index.prefetch(entry.key));
-            let Some(slot) = self.index.at(entry.key, at) else { continue };
-            if sparing && slot.reads() > 0 {
-                slot.set_reads(slot.reads() - 1);
-                spared.push((at, entry));
-                continue;
-            }
-            self.index.remove(entry.key, at);
-            if queue == Queue::Probation {
-                self.ghosts.insert(self.index.hash(entry.key));
+            match self.index.at(entry.key, at) {
+                Some(slot) if sparing && slot.reads() > 0 => {
+                    slot.set_reads(slot.reads() - 1);
+                    slot.move_to(self.arena.append(entry));
+                }
+                Some(_) => self.index.remove(entry.key, at),
+                None => {}
             }
         }
         drop(ahead);
-        for (at, entry) in spared {
-            let slot = self.index.at(entry.key, at).expect("it was spared");
-            slot.move_to(self.arena.append(Queue::Main, entry));
-        }
         Some(self.arena.release(segment))
     }
 }

@@ -15,15 +15,26 @@ fn read_through(cache: &mut Cache, id: u64) -> bool {
 }
 
 #[test]
-fn a_sweep_over_everything_leaves_the_popular_entries() {
+fn a_sweep_over_everything_leaves_the_entries_that_are_still_being_read() {
     let mut cache = Cache::new(1 << 20, 1, 0);
-    for id in (0..3).flat_map(|_| 0..1000) {
+    for id in (0..4).flat_map(|_| 0..1000) {
         read_through(&mut cache, id);
     }
+    // Each of them is read only once in the time that the sweep takes to fill the whole cache.
     for id in 1000..200_000 {
         read_through(&mut cache, id);
+        assert!(id % 8 != 0 || read_through(&mut cache, id / 8 % 1000));
     }
-    assert!((0..1000).all(|id| read_through(&mut cache, id)));
+}
+
+#[test]
+fn a_small_entry_outlives_the_large_ones_that_came_with_it() {
+    let mut cache = Cache::new(1 << 20, 1, 0);
+    for id in 0..10_000 {
+        cache.insert(0, Key::list(id, 1), &[]);
+        cache.insert(0, Key::object(id), &[0; 700]);
+    }
+    assert!(cache.get(0, Key::list(0, 1)).is_some() && cache.get(0, Key::object(5000)).is_none());
 }
 
 #[test]

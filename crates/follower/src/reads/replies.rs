@@ -42,7 +42,7 @@ impl Read {
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
         for (part, (hole, query)) in self.parts.iter().enumerate() {
-            let mut bytes = Vec::with_capacity(512);
+            let mut bytes = Vec::with_capacity(1024);
             if size > MAX_ANSWER {
                 bytes = error_reply(&too_large());
             } else if !write(part, query, &mut Reply::new(&mut bytes, self.protocol)) {

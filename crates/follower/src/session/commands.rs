@@ -125,7 +125,7 @@ impl Session {
         }
         let request = Request::parse(words, &view.catalog, &view.topology, desk.batch.vacancy());
         if matches!(request, Ok(Request::Read)) {
-            desk.batch.keep();
+            desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));
             if desk.batch.items < BATCH_ITEMS {
                 return true;
             }

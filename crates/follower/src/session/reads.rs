@@ -16,7 +16,7 @@ impl Session {
     pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
         let Desk { now, jobs, tally, sampler, batch } = desk;
         let reads = &batch.reads[..batch.len];
-        view.cache.prefetch(reads.iter().flat_map(|read| read.items.iter().map(|item| item.0)));
+        reads.iter().flat_map(|read| &read.items).for_each(|item| view.cache.prefetch_entry(item.0));
         for request in reads {
             sampler.see(request);
             tally.hits += self.read(request, jobs, view, *now) as u64;

@@ -48,9 +48,10 @@ impl Batch {
 
     /// Keeps what was parsed into the vacancy.
     #[inline]
-    pub fn keep(&mut self) {
-        self.items += self.reads[self.len].items.len();
-        self.len += 1;
+    pub fn keep(&mut self) -> &ReadRequest {
+        let read = &self.reads[self.len];
+        (self.len, self.items) = (self.len + 1, self.items + read.items.len());
+        read
     }
 }
 

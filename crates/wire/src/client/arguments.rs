@@ -61,7 +61,9 @@ impl<'w> Arguments<'_, 'w> {
     #[inline]
     pub fn number(&mut self, what: &str) -> Parsed<u64> {
         let word = self.word(what)?;
-        decimal::parse(word).filter(|&number| number <= MAX_NUMBER).ok_or_else(|| invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word))))
+        decimal::parse(word)
+            .filter(|&number| number <= MAX_NUMBER)
+            .ok_or_else(|| invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word))))
     }
 
     #[inline]

@@ -6,31 +6,63 @@
 const EIGHT_DIGITS: u64 = 100_000_000;
 const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
 
-#[inline(always)]
-pub fn push(out: &mut Vec<u8>, number: u64) {
-    if number < 10 {
-        return out.push(b'0' + number as u8);
-    }
-    let (high, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
-    match high {
-        0 => return push_leading(out, low),
-        1..EIGHT_DIGITS => push_leading(out, high),
-        _ => {
-            push_leading(out, high / EIGHT_DIGITS);
-            out.extend_from_slice(&(digits(high % EIGHT_DIGITS) | ZEROS).to_le_bytes());
-        }
-    }
-    out.extend_from_slice(&(digits(low) | ZEROS).to_le_bytes());
+/// Room for a line or three, written in place. Writing eight bytes and keeping some is one store, where
+/// writing only those needed is a call.
+pub struct Line<'a> {
+    room: &'a mut [u8; Line::ROOM],
+    length: usize,
 }
 
-/// A number from 1 to 99,999,999, without leading zeros. Writing eight bytes and taking some back is one
-/// store, where writing only those needed is a call.
-#[inline(always)]
-fn push_leading(out: &mut Vec<u8>, number: u64) {
-    let digits = digits(number);
-    let zeros = digits.trailing_zeros() / 8;
-    out.extend_from_slice(&((digits | ZEROS) >> (8 * zeros)).to_le_bytes());
-    out.truncate(out.len() - zeros as usize);
+impl Line<'_> {
+    const ROOM: usize = 96;
+
+    /// Appends what `write` writes, which must be 88 bytes at most.
+    #[inline(always)]
+    pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut Line)) {
+        let start = out.len();
+        out.extend_from_slice(&[0; Line::ROOM]);
+        let mut line = Line { room: out.last_chunk_mut().expect("it was just added"), length: 0 };
+        write(&mut line);
+        let end = start + line.length;
+        out.truncate(end);
+    }
+
+    #[inline(always)]
+    pub fn text<const N: usize>(&mut self, text: &[u8; N]) -> &mut Self {
+        self.room[self.length..self.length + N].copy_from_slice(text);
+        self.length += N;
+        self
+    }
+
+    #[inline(always)]
+    pub fn number(&mut self, number: u64) -> &mut Self {
+        if number < EIGHT_DIGITS {
+            return self.leading(number);
+        }
+        let (high, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
+        match high {
+            ..EIGHT_DIGITS => self.leading(high),
+            _ => self.leading(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
+        }
+        .eight(low)
+    }
+
+    #[inline(always)]
+    fn eight(&mut self, number: u64) -> &mut Self {
+        self.text(&(digits(number) | ZEROS).to_le_bytes())
+    }
+
+    /// Up to eight digits, without leading zeros.
+    #[inline(always)]
+    fn leading(&mut self, number: u64) -> &mut Self {
+        if number < 10 {
+            return self.text(&[b'0' + number as u8]);
+        }
+        let digits = digits(number);
+        let zeros = digits.trailing_zeros() / 8;
+        self.text(&((digits | ZEROS) >> (8 * zeros)).to_le_bytes()).length -= zeros as usize;
+        self
+    }
 }
 
 /// One digit in each byte, the first in the lowest. Each step splits every lane in two at once, dividing by
@@ -76,7 +108,7 @@ mod tests {
 
     fn written(number: u64) -> String {
         let mut out = Vec::new();
-        push(&mut out, number);
+        Line::append(&mut out, |line| _ = line.number(number));
         String::from_utf8(out).unwrap()
     }
 
@@ -93,7 +125,7 @@ mod tests {
         fn it_agrees_with_the_standard_library(bits: u64, shift in 1..64u32, at in 0..19usize, stray: u8) {
             let number = bits >> shift;
             let mut text = written(number).into_bytes();
-            prop_assert_eq!(&text, number.to_string().as_bytes());
+            prop_assert_eq!(written(number), number.to_string());
             prop_assert_eq!(parse(&text), Some(number));
             let at = at % text.len();
             text[at] = stray;

@@ -1,10 +1,10 @@
 //! Writes replies in RESP2 or RESP3.
 
-use liana_graph::list::List;
+use liana_graph::list::{Link, List};
 use liana_graph::object::Object;
 use liana_graph::query::{Query, Selection};
 
-use super::decimal;
+use super::decimal::Line;
 use super::error::Error;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,13 +52,25 @@ impl<'a> Reply<'a> {
 
     #[inline]
     fn list(&mut self, query: &Query, list: &List, selection: &Selection) {
-        if matches!(query, Query::Count) {
-            self.raw(b"*2\r\n").integer(list.version).integer(list.count);
-            return;
-        }
-        self.raw(b"*3\r\n").integer(list.version).integer(list.count).array(selection.len as usize);
-        for link in selection.links() {
-            self.raw(b"*3\r\n").integer(link.position.id2).integer(link.position.time).bulk(link.data);
+        Line::append(self.out, |line| {
+            let counting = matches!(query, Query::Count);
+            line.text(if counting { b"*2\r\n:" } else { b"*3\r\n:" }).number(list.version);
+            line.text(b"\r\n:").number(list.count).text(b"\r\n");
+            if !counting {
+                line.text(b"*").number(selection.len).text(b"\r\n");
+            }
+        });
+        for Link { position, data } in selection.links() {
+            Line::append(self.out, |line| {
+                line.text(b"*3\r\n:").number(position.id2).text(b"\r\n:").number(position.time);
+                match data.len() as u64 {
+                    0 => line.text(b"\r\n$0\r\n\r\n"),
+                    length => line.text(b"\r\n$").number(length).text(b"\r\n"),
+                };
+            });
+            if !data.is_empty() {
+                self.raw(data).raw(b"\r\n");
+            }
         }
     }
 
@@ -90,10 +102,7 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
-        match bytes.as_ref() {
-            [] => self.raw(b"$0\r\n\r\n"),
-            bytes => self.line(b'$', bytes.len() as u64).raw(bytes).raw(b"\r\n"),
-        }
+        self.line(b'$', bytes.as_ref().len() as u64).raw(bytes.as_ref()).raw(b"\r\n")
     }
 
     pub fn bulk_or_nil(&mut self, text: Option<&str>) -> &mut Self {
@@ -112,9 +121,8 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     fn line(&mut self, marker: u8, number: u64) -> &mut Self {
-        self.out.push(marker);
-        decimal::push(self.out, number);
-        self.raw(b"\r\n")
+        Line::append(self.out, |line| _ = line.text(&[marker]).number(number).text(b"\r\n"));
+        self
     }
 
     #[inline(always)]

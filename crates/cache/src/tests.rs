@@ -20,10 +20,10 @@ fn a_sweep_over_everything_leaves_the_entries_that_are_still_being_read() {
     for id in (0..4).flat_map(|_| 0..1000) {
         read_through(&mut cache, id);
     }
-    // Each of them is read only once in the time that the sweep takes to fill the whole cache.
+    // Each of them is read only once in the time that the sweep takes to fill half the cache.
     for id in 1000..200_000 {
         read_through(&mut cache, id);
-        assert!(id % 8 != 0 || read_through(&mut cache, id / 8 % 1000));
+        assert!(id % 4 != 0 || read_through(&mut cache, id / 4 % 1000));
     }
 }
 

@@ -12,7 +12,7 @@ use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
 use crate::activity::Activity;
 use crate::auditor::Auditor;
 use crate::job::{Answer, Job, Read, Tally, Work};
-use crate::reads::{Gate, Misses};
+use crate::reads::{Admission, Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
@@ -22,8 +22,7 @@ use crate::writes::Writes;
 
 /// How often the follower must be ticked.
 pub const TICK: Millis = 50;
-/// With this many reads waiting for fills, or for one shard's watermark, further ones are shed.
-const MAX_MISSES: usize = 65_536;
+/// With this many reads waiting for one shard's watermark, further ones are shed.
 const MAX_GATED: usize = 16_384;
 
 pub struct Follower {
@@ -33,6 +32,7 @@ pub struct Follower {
     /// The gates that the next flush must look at.
     stirred: BTreeSet<ShardId>,
     misses: Misses,
+    admission: Admission,
     writes: Writes,
     scans: Scans,
     /// The view's catalog has been filled, and no change to it missed since.
@@ -62,6 +62,7 @@ impl Follower {
             gates,
             stirred: BTreeSet::new(),
             misses: Misses::default(),
+            admission: Admission::default(),
             writes,
             scans: Scans::default(),
             has_catalog: false,
@@ -98,11 +99,11 @@ impl Follower {
         self.has_catalog && topology.shards().all(well)
     }
 
-    pub fn submit(&mut self, job: Job, view: &View) {
+    pub fn submit(&mut self, job: Job, view: &View, now: Now) {
         match job.0 {
             Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
             Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
-            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view),
+            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view, now),
             Work::Read(read) if self.gates[usize::from(read.shard)].len() < MAX_GATED => {
                 self.stirred.insert(read.shard);
                 self.gates[usize::from(read.shard)].hold(read, &self.uplink);
@@ -144,6 +145,13 @@ impl Follower {
             self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
         }
         self.misses.tick(view, &mut self.uplink, now);
+        let trips = self
+            .uplink
+            .sources
+            .iter()
+            .filter_map(Source::peer)
+            .map(|peer| view.topology.distance(view.me, peer));
+        self.admission.tick(self.misses.len(), trips.max().unwrap_or(0), now);
         self.writes.tick(view, &mut self.uplink, now);
         self.scans.tick(&mut self.uplink, now);
     }
@@ -155,7 +163,7 @@ impl Follower {
             for read in
                 self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now)
             {
-                self.read(read, view);
+                self.read(read, view, now);
             }
         }
         self.writes.flush(view, &mut self.uplink, now);
@@ -163,10 +171,10 @@ impl Follower {
         self.uplink.answers.drain(..)
     }
 
-    fn read(&mut self, read: Read, view: &View) {
-        match self.misses.len() {
-            ..MAX_MISSES => self.misses.read(read, view, &mut self.uplink),
-            _ => self.shed(&read),
+    fn read(&mut self, read: Read, view: &View, now: Now) {
+        match self.admission.admits(self.misses.len(), now) {
+            true => self.misses.read(read, view, &mut self.uplink),
+            false => self.shed(&read),
         }
     }
 

@@ -12,6 +12,7 @@ mod auditor;
 mod follower;
 mod job;
 mod lot;
+mod overload;
 mod reads;
 mod report;
 mod scans;

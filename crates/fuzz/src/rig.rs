@@ -120,7 +120,7 @@ impl Rig {
 
     fn serve_client(&mut self) -> bool {
         let Rig { follower, view, desk, session, client, .. } = self;
-        desk.jobs.drain(..).for_each(|job| follower.submit(job, view));
+        desk.jobs.drain(..).for_each(|job| follower.submit(job, view, desk.now));
         for answer in follower.flush(view, desk.now).filter(|answer| answer.client == *client) {
             session.deliver(answer, desk);
         }

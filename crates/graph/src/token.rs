@@ -56,6 +56,7 @@ impl Token {
         if *sum != checksum(body, topology) {
             return None;
         }
+        self.entries.reserve(entries.len());
         for [low, high, version @ ..] in entries {
             self.raise(u16::from_le_bytes([*low, *high]), Version::from_le_bytes(*version));
         }
@@ -106,6 +107,10 @@ impl Token {
     }
 
     fn raise(&mut self, place: u16, version: Version) {
+        // A token's text is in order, so this is all that parsing one needs.
+        if self.entries.last().is_none_or(|last| last.0 < place) {
+            return self.entries.push((place, version));
+        }
         match self.entries.binary_search_by_key(&place, |entry| entry.0) {
             Ok(at) => self.entries[at].1 = self.entries[at].1.max(version),
             Err(at) => self.entries.insert(at, (place, version)),

@@ -15,6 +15,7 @@ mod http;
 mod leader;
 mod metrics;
 mod net;
+mod pacer;
 mod plan;
 mod reporter;
 mod serve;

@@ -12,8 +12,8 @@ use crate::graph::Piece;
 use crate::op::Write;
 use crate::targets::{Client, Failure, ReadReply, Replies, Target, Ticket, WriteReply};
 
-/// Writes in flight for each thread: enough for 20,000 a second across 400 ms.
-const MOST_IN_FLIGHT: usize = 8192;
+/// Writes in flight for each thread: enough for 30,000 a second when the slowest takes one.
+const MOST_IN_FLIGHT: usize = 30_000;
 const LEAST_IN_FLIGHT: usize = 64;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 

@@ -2,6 +2,7 @@
 
 use liana_graph::command::Operation;
 use liana_graph::{Key, Millis};
+use liana_wire::buffer::discard;
 use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
@@ -23,6 +24,7 @@ impl Session {
             return self.ahead.get_or_insert((desk.now.steady, Vec::new())).1.extend_from_slice(bytes);
         }
         self.take_input(bytes, desk.now.steady, view, desk);
+        desk.shedding = false;
     }
 
     #[inline]
@@ -41,8 +43,8 @@ impl Session {
         let was_ended = self.ended;
         if self.input.len() >= self.needed {
             let mut input = std::mem::take(&mut self.input);
-            input.drain(..self.take_commands(&input, view, desk));
-            input.shrink_to(self.needed.max(4096));
+            let taken = self.take_commands(&input, view, desk);
+            discard(&mut input, taken);
             self.input = input;
         }
         if let Some((arrived_at, bytes)) = self.ahead.take_if(|_| !self.paused && self.ended == was_ended) {
@@ -123,7 +125,12 @@ impl Session {
         {
             return false;
         }
-        let request = Request::parse(words, &view.catalog, &view.topology, desk.batch.vacancy());
+        let request = match desk.shedding && Request::is_read(words[0]) {
+            true => Err(ParseError::Invalid(
+                Code::Overloaded.because("this follower is too busy; try again later"),
+            )),
+            false => Request::parse(words, &view.catalog, &view.topology, desk.batch.vacancy()),
+        };
         if matches!(request, Ok(Request::Read)) {
             desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));
             if desk.batch.items < BATCH_ITEMS {

@@ -5,10 +5,12 @@
 
 use std::collections::VecDeque;
 
+use liana_wire::buffer::discard;
+
 use crate::job::Hole;
 
-/// A buffer that has grown past this gives its memory back when it is next empty.
-const KEEP: usize = 256 << 10;
+/// Replies are joined up for sending only while less than this is waiting to go.
+const SEND_AHEAD: usize = 256 << 10;
 
 /// Counts bytes from the start of the connection.
 type Offset = usize;
@@ -83,7 +85,7 @@ impl Output {
             std::mem::swap(&mut self.held, &mut self.ready);
             self.base += self.ready.len();
             self.released = self.base;
-        } else if self.ready.len() - self.sent < KEEP {
+        } else if self.ready.len() - self.sent < SEND_AHEAD {
             self.release();
         }
         &self.ready[self.sent..]
@@ -92,9 +94,8 @@ impl Output {
     pub fn consume(&mut self, count: usize) {
         self.sent += count;
         if self.sent * 2 >= self.ready.len() {
-            self.ready.drain(..self.sent);
+            discard(&mut self.ready, self.sent);
             self.sent = 0;
-            self.ready.shrink_to(KEEP.max(2 * self.ready.len()));
         }
     }
 
@@ -114,10 +115,9 @@ impl Output {
                 (self.first_hole + 1, self.filled - 1, self.filled_bytes - bytes.len());
         }
         self.release_held(end);
-        if (self.released - self.base) * 2 >= self.held.len() {
-            self.held.drain(..self.released - self.base);
+        if (self.released - self.base) * 4 >= self.held.len() * 3 {
+            discard(&mut self.held, self.released - self.base);
             self.base = self.released;
-            self.held.shrink_to(KEEP.max(2 * self.held.len()));
         }
     }
 

@@ -14,7 +14,7 @@ type Deferred = SmallVec<[Read; 4]>;
 
 impl Session {
     pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
-        let Desk { now, jobs, tally, sampler, batch } = desk;
+        let Desk { now, jobs, tally, sampler, batch, .. } = desk;
         let reads = &batch.reads[..batch.len];
         reads.iter().flat_map(|read| &read.items).for_each(|item| view.cache.prefetch_entry(item.0));
         for request in reads {

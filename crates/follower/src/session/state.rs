@@ -8,6 +8,7 @@ use liana_wire::client::{Error, Protocol, ReadRequest, Reply};
 use super::output::Output;
 use super::sampler::Sampler;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
+use crate::overload::{Overload, SHORT_QUEUE};
 
 /// With this much unsent, or this many holes, a session takes no more commands.
 pub(super) const PAUSE_BYTES: usize = 32 << 20;
@@ -26,6 +27,17 @@ pub struct Desk {
     pub tally: Tally,
     pub sampler: Sampler,
     pub(super) batch: Batch,
+    overload: Overload,
+    /// The input in hand has waited too long, so its reads are refused.
+    pub(super) shedding: bool,
+}
+
+impl Desk {
+    /// To be told before [`Session::receive`], with how long those bytes may have lain in their socket.
+    pub fn input_waited(&mut self, waited: Millis) {
+        self.overload.observe(waited, self.now);
+        self.shedding = waited > SHORT_QUEUE && self.overload.sheds(self.now);
+    }
 }
 
 /// Reads that are parsed and not yet answered. Their entries are fetched from memory together.

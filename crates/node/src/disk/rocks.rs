@@ -12,7 +12,7 @@ use rocksdb::{
 };
 
 const GRAPH_BUFFER: usize = 32 << 20;
-const LOG_BUFFER: usize = 16 << 20;
+const LOG_BUFFER: usize = 4 << 20;
 
 pub struct Rocks(Arc<DB>);
 
@@ -33,6 +33,8 @@ impl Rocks {
         options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
         options.set_max_total_wal_size(256 << 20);
         options.set_max_background_jobs(4);
+        // Only the turn thread writes.
+        options.set_allow_concurrent_memtable_write(false);
         options.set_log_level(LogLevel::Warn);
         options.set_keep_log_file_num(3);
         let cache = Cache::new_lru_cache(cache_bytes);

@@ -1,6 +1,7 @@
 //! The worker that also accepts clients, keeps the links, and does every session's jobs.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
 use liana_follower::{Answer, Follower, View};
@@ -15,10 +16,14 @@ use super::worker::{Worker, read, worker_of};
 use crate::clock::{self, Ticker};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
+use crate::pacer::Pacer;
 use crate::plan::Plan;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
 const MAX_CLIENTS: i64 = 20_000;
+/// While turns find this many misses and writes, they are kept this far apart. Hits alone never cause a rest.
+const BUSY_JOBS: usize = 4;
+const BUSY_TURN: Duration = Duration::from_micros(500);
 
 pub struct Hub<'a> {
     plan: &'a Plan,
@@ -28,6 +33,7 @@ pub struct Hub<'a> {
     listener: TcpListener,
     accepted: usize,
     mesh: Mesh,
+    pacer: Pacer,
     follower: Follower,
     posting: Ticker,
     /// This turn's answers for each of the other workers.
@@ -47,8 +53,19 @@ impl<'a> Hub<'a> {
         let mesh = Mesh::new(plan.topology.clone(), plan.me, worker.registry(), None)?;
         let follower = Follower::new(&read(view), rand::random(), clock::now());
         let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
-        let posting = Ticker::new(POST_EVERY);
-        Ok(Hub { plan, worker, view, mailboxes, listener, accepted: 0, mesh, follower, posting, outgoing })
+        Ok(Hub {
+            plan,
+            worker,
+            view,
+            mailboxes,
+            listener,
+            accepted: 0,
+            pacer: Pacer::new(BUSY_TURN, BUSY_JOBS),
+            mesh,
+            follower,
+            posting: Ticker::new(POST_EVERY),
+            outgoing,
+        })
     }
 
     pub fn take_turn(&mut self) -> io::Result<()> {
@@ -64,9 +81,13 @@ impl<'a> Hub<'a> {
         }
         self.hear_leaders(ticking, now);
         self.worker.read();
+        let jobs = self.worker.desk.jobs.len();
         self.do_jobs(ticking, now);
         self.mesh.send(self.follower.links(), now);
         self.worker.write();
+        if !self.worker.is_busy() && !self.mesh.is_busy() {
+            self.pacer.rest(jobs);
+        }
         Ok(())
     }
 
@@ -103,7 +124,7 @@ impl<'a> Hub<'a> {
 
     fn do_jobs(&mut self, ticking: bool, now: Now) {
         let view = read(self.view);
-        self.worker.desk.jobs.drain(..).for_each(|job| self.follower.submit(job, &view));
+        self.worker.desk.jobs.drain(..).for_each(|job| self.follower.submit(job, &view, now));
         if ticking {
             self.follower.tick(&view, now);
             self.report(&view, now);

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use liana_follower::{Answer, ClientId, Desk, Session, TICK, Tally, View};
-use liana_graph::Now;
+use liana_graph::{Millis, Now};
 use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -26,6 +26,8 @@ struct Client {
     socket: Socket,
     session: Session,
     stirred: bool,
+    /// Since when its socket has never been emptied, though its session wanted more.
+    behind_since: Option<Millis>,
 }
 
 pub struct Worker<'a> {
@@ -85,9 +87,14 @@ impl<'a> Worker<'a> {
         self.poll.registry()
     }
 
+    /// Whether the next turn has work already.
+    pub fn is_busy(&self) -> bool {
+        !self.stirred.is_empty() || !self.desk.jobs.is_empty()
+    }
+
     /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
     pub fn wait(&mut self, busy: bool, mut claims: impl FnMut(&Event, Now) -> bool) -> io::Result<bool> {
-        let timeout = self.ticker.timeout(busy || !self.stirred.is_empty() || !self.desk.jobs.is_empty());
+        let timeout = self.ticker.timeout(busy || self.is_busy());
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(false),
             other => other?,
@@ -116,19 +123,25 @@ impl<'a> Worker<'a> {
         };
         self.admitted += 1;
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
-        place.insert(Client { id, socket, session: Session::new(id), stirred: false });
+        place.insert(Client { id, socket, session: Session::new(id), stirred: false, behind_since: None });
     }
 
     /// Takes commands from the clients that have sent any.
     pub fn read(&mut self) {
         for &place in &self.stirred {
-            let Client { socket, session, .. } = &mut self.clients[place];
+            let (Client { socket, session, behind_since, .. }, now) =
+                (&mut self.clients[place], self.desk.now);
+            let since = behind_since.take().unwrap_or(now.steady);
             if session.wants_input() {
                 match socket.read(&mut self.scratch) {
                     Ok([]) => {}
-                    Ok(bytes) => session.receive(bytes, &read(self.view), &mut self.desk),
+                    Ok(bytes) => {
+                        self.desk.input_waited(now.since(since));
+                        session.receive(bytes, &read(self.view), &mut self.desk);
+                    }
                     Err(_) => session.end_input(),
                 }
+                *behind_since = socket.is_readable().then_some(since);
             }
         }
     }
@@ -144,6 +157,9 @@ impl<'a> Worker<'a> {
 
     /// Ends a turn.
     pub fn write(&mut self) {
+        // Counted first, so that a client that has its reply finds the read in the metrics.
+        let tally = std::mem::take(&mut self.desk.tally);
+        self.count(tally);
         self.stirred.retain(|&place| {
             let client = &mut self.clients[place];
             match client.write(self.view, &mut self.desk) {
@@ -158,12 +174,10 @@ impl<'a> Worker<'a> {
                 }
             }
         });
-        let tally = std::mem::take(&mut self.desk.tally);
         if tally.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
             self.latencies.record(clock::now().wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
         }
-        self.count(tally);
     }
 
     fn report(&mut self) {

@@ -23,7 +23,7 @@ pub struct Crew {
     syncs: Sender<u64>,
     quick_reads: Sender<ReadBatch>,
     slow_reads: Sender<ReadBatch>,
-    last_sync: u64,
+    pub last_sync: u64,
     pub finished: Receiver<Result<Finished>>,
 }
 
@@ -33,14 +33,14 @@ impl Crew {
         let report = move |result| report.send(result).is_ok() && waker.wake().is_ok();
         let ((syncs, wanted), (quick_reads, quick), (slow_reads, slow)) =
             (unbounded(), unbounded(), unbounded());
-        for batches in std::iter::repeat_n(quick, readers).chain([slow]) {
+        for (name, batches) in std::iter::repeat_n(("read", quick), readers).chain([("slow-read", slow)]) {
             let report = report.clone();
-            scope.spawn(move || {
+            spawn(scope, name, move || {
                 batches.iter().all(|batch: ReadBatch| report(batch.run().map(Finished::Read)))
             });
         }
         // One sync covers everything that was written while the last was running: the group commit.
-        scope.spawn(move || {
+        spawn(scope, "sync", move || {
             wanted.iter().all(|first| {
                 let last = wanted.try_iter().last().unwrap_or(first);
                 report(rocks.sync().map(|()| Finished::Sync(last)))
@@ -50,12 +50,15 @@ impl Crew {
     }
 
     pub fn sync(&mut self, wanted: u64) {
-        if wanted > std::mem::replace(&mut self.last_sync, wanted) {
-            _ = self.syncs.send(wanted);
-        }
+        self.last_sync = wanted;
+        _ = self.syncs.send(wanted);
     }
 
     pub fn read(&self, batch: ReadBatch) {
         _ = if batch.is_slow() { &self.slow_reads } else { &self.quick_reads }.send(batch);
     }
+}
+
+fn spawn<'s>(scope: &'s Scope<'s, '_>, name: &str, work: impl FnOnce() -> bool + Send + 's) {
+    std::thread::Builder::new().name(name.into()).spawn_scoped(scope, work).expect("a thread can be started");
 }

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use liana_graph::cluster::Role;
 use liana_graph::{Millis, Now};
@@ -17,11 +18,16 @@ use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, Rocks};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
+use crate::pacer::Pacer;
 use crate::plan::Plan;
 
 /// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
 const BLOCK_CACHE_SHARE: usize = 4;
 const REPLAY_BYTES: usize = 32 << 20;
+/// While turns find this many messages, they are kept this far apart, and syncs this far.
+const BUSY_MESSAGES: usize = 8;
+const BUSY_TURN: Duration = Duration::from_millis(1);
+const BUSY_SYNC: Millis = 3;
 const TRY_DISK_EVERY: Millis = 3000;
 
 pub enum Stop {
@@ -50,6 +56,8 @@ struct Turns<'a> {
     crew: Crew,
     ticker: Ticker,
     posting: Ticker,
+    pacer: Pacer,
+    sync_pace: Ticker,
     reported: Stats,
 }
 
@@ -67,9 +75,20 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     std::thread::scope(|scope| {
         let crew = Crew::start(scope, &rocks, &waker, plan.options.threads);
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
-        let posting = Ticker::new(POST_EVERY);
-        let mut turns =
-            Turns { plan, leader, poll, events, mesh, crew, ticker, posting, reported: Stats::default() };
+        let (pacer, sync_pace) = (Pacer::new(BUSY_TURN, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
+        let mut turns = Turns {
+            plan,
+            leader,
+            poll,
+            events,
+            mesh,
+            crew,
+            ticker,
+            posting: Ticker::new(POST_EVERY),
+            pacer,
+            sync_pace,
+            reported: Stats::default(),
+        };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
         disk_trial.fires(clock::now());
         while !plan.is_stopping() {
@@ -85,7 +104,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
-        let timeout = self.ticker.timeout(self.mesh.is_busy() || self.leader.store().is_busy());
+        let timeout = self.ticker.timeout(self.is_busy() || self.owes_sync());
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,
@@ -97,6 +116,7 @@ impl Turns<'_> {
         if ticking {
             self.mesh.tick(self.leader.links(), now);
         }
+        let work = self.mesh.events.len();
         for (peer, event) in self.mesh.events.drain(..) {
             self.leader.handle(peer, event, now)?;
         }
@@ -111,9 +131,22 @@ impl Turns<'_> {
             self.report(now);
         }
         self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
-        self.crew.sync(self.leader.store().sync_wanted());
+        if self.owes_sync() && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
+            self.crew.sync(self.leader.store().sync_wanted());
+        }
         self.mesh.send(self.leader.links(), now);
+        if !self.is_busy() {
+            self.pacer.rest(work);
+        }
         Ok(now)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.mesh.is_busy() || self.leader.store().is_busy()
+    }
+
+    fn owes_sync(&self) -> bool {
+        self.leader.store().sync_wanted() > self.crew.last_sync
     }
 
     fn report(&mut self, now: Now) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
+use liana_wire::buffer::discard;
 use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 use mio::event::Event;
@@ -210,8 +211,8 @@ impl Mesh {
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
             self.events.push((*peer, LinkEvent::Message(message)));
         }
-        input.drain(..input.len() - rest.len());
-        input.shrink_to(SCRATCH.max(2 * input.len()));
+        let taken = input.len() - rest.len();
+        discard(input, taken);
         Ok(())
     }
 

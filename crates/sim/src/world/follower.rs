@@ -46,7 +46,7 @@ impl FollowerProcess {
         answers.into_iter().for_each(|answer| self.deliver(answer));
         self.read();
         for job in self.desks[0].jobs.drain(..).chain(jobs) {
-            self.follower.submit(job, &self.view);
+            self.follower.submit(job, &self.view, now);
         }
         if ticking {
             self.follower.tick(&self.view, now);

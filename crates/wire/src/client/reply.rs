@@ -75,8 +75,9 @@ impl<'a> Reply<'a> {
     }
 
     pub fn error(&mut self, error: &Error) -> &mut Self {
-        let line = error.message.replace(['\r', '\n'], " ");
-        self.raw(b"-").raw(error.code.as_str().as_bytes()).raw(b" ").raw(line.as_bytes()).raw(b"\r\n")
+        self.raw(b"-").raw(error.code.as_str().as_bytes()).raw(b" ");
+        self.out.extend(error.message.bytes().map(|byte| if byte < b' ' { b' ' } else { byte }));
+        self.raw(b"\r\n")
     }
 
     pub fn status(&mut self, status: &str) -> &mut Self {

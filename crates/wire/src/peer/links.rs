@@ -7,6 +7,7 @@ use liana_graph::NodeId;
 
 use super::codec::encode;
 use super::message::Message;
+use crate::buffer::discard;
 
 /// Past this, a peer is sent only what cannot be asked for again.
 const CONGESTED: usize = 16 << 20;
@@ -113,8 +114,7 @@ impl Links {
         link.sent += count;
         *self.carried.entry(peer).or_default() += count as u64;
         if link.sent * 2 >= link.bytes.len() {
-            link.bytes.drain(..link.sent);
-            link.bytes.shrink_to((2 * link.bytes.len()).max(256 << 10));
+            discard(&mut link.bytes, link.sent);
             link.sent = 0;
         }
     }

@@ -1,0 +1,47 @@
+//! Keeps a busy loop's turns a little apart. A turn costs wake-ups and system calls however little is in
+//! it, so fewer and fuller turns do the same work with much less CPU, for a delay that nobody notices.
+//!
+//! A rest pays only if work piles up meanwhile, and not if a lone client is waiting to send its next
+//! request. So after a rest that gathered little, the loop runs freely for a while.
+
+use std::time::{Duration, Instant};
+
+pub struct Pacer {
+    period: Duration,
+    /// How much work a turn must find for the rest before it to have paid.
+    worthwhile: usize,
+    turn_began: Instant,
+    /// Falls with each turn that finds too little, and the loop rests while it is above zero.
+    credit: u32,
+    next_trial: Instant,
+}
+
+impl Pacer {
+    const CREDIT: u32 = 4;
+    const TRIAL_EVERY: Duration = Duration::from_millis(100);
+
+    pub fn new(period: Duration, worthwhile: usize) -> Pacer {
+        Pacer { period, worthwhile, turn_began: Instant::now(), credit: 0, next_trial: Instant::now() }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.credit > 0
+    }
+
+    /// To be called between turns, with the amount of work that the last one found.
+    pub fn rest(&mut self, work: usize) {
+        let now = Instant::now();
+        if work >= self.worthwhile {
+            self.credit = Pacer::CREDIT;
+        } else if self.credit > 0 {
+            self.credit -= 1;
+            self.next_trial = now + Pacer::TRIAL_EVERY;
+        } else if work > 0 && now >= self.next_trial {
+            self.credit = 1;
+        }
+        if self.is_resting() {
+            std::thread::sleep((self.turn_began + self.period).saturating_duration_since(now));
+        }
+        self.turn_began = Instant::now();
+    }
+}

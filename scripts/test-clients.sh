@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 . scripts/server.sh
 . scripts/venv.sh
 
-suites=${*:-python typescript go threadleaf}
+suites=${*:-python typescript go threadleaf tutorial}
 port=${PORT:-14000}
 export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev PYTHONDONTWRITEBYTECODE=1
 LIANA_BIN=$(realpath "$liana")
@@ -44,6 +44,13 @@ test_go() {
 test_threadleaf() {
     scripts/install.sh browser
     check_python examples/threadleaf examples/threadleaf/app.py
+}
+
+# It starts a cluster of its own, as the reader would.
+test_tutorial() {
+    use_venv clients scripts/requirements.txt
+    stop_server
+    PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_tutorial.py
 }
 
 for suite in $suites; do

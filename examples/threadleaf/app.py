@@ -102,7 +102,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--port", type=int, default=8500, help="the page's port (default: 8500)")
     parser.add_argument("--regions", nargs=2, default=["virginia", "frankfurt"], metavar=("HOME", "OTHER"))
     parser.add_argument(
-        "--people", nargs=2, type=int, default=[1, 2], metavar="ID", help="whose feeds to show"
+        "--people", nargs=2, type=int, metavar="ID", help="whose feeds to show (default: add sample people)"
     )
     parser.add_argument(
         "--dir", help="the folder of `liana dev`, for the button that cuts off the home region"
@@ -117,12 +117,12 @@ def main() -> None:
     try:
         with liana.Client(args.connect, region=args.regions[0]) as graph:
             feed.define_links(graph)
-            sample.plant(graph)
+            people = args.people or sample.plant(graph)
     except liana.LianaError as error:
         sys.exit(f"error: {error}\nIs a cluster running, with both regions? docs/tutorial.md starts one.")
     fault = [args.liana, "fault", "--dir", args.dir] if args.dir else None
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
-    server = make_server("127.0.0.1", args.port, create_app(graphs, args.people, fault), threaded=True)
+    server = make_server("127.0.0.1", args.port, create_app(graphs, people, fault), threaded=True)
     print(f"ready: Threadleaf is at http://127.0.0.1:{server.port}", flush=True)
     server.serve_forever()
 

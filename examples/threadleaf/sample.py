@@ -36,15 +36,15 @@ POSTS = [
 ]
 
 
-def plant(graph: Client) -> None:
-    """Does nothing if person 1 exists. The posts' home is the client's region."""
-    if graph.session().get(query.obj(ADA), fresh=True):
-        return
-    with ThreadPoolExecutor(len(PEOPLE) + len(POSTS)) as threads:
-        jobs = [threads.submit(_add_person, graph, id) for id in PEOPLE]
-        jobs += [threads.submit(_add_post, graph, *post) for post in POSTS]
-    for job in jobs:
-        job.result()
+def plant(graph: Client) -> list[int]:
+    """Gives two people whose feeds to show. It writes nothing if any of the sample's ids is taken."""
+    if not any(graph.session().read(*map(query.obj, PEOPLE), fresh=True)):
+        with ThreadPoolExecutor(len(PEOPLE) + len(POSTS)) as threads:
+            jobs = [threads.submit(_add_person, graph, id) for id in PEOPLE]
+            jobs += [threads.submit(_add_post, graph, *post) for post in POSTS]
+        for job in jobs:
+            job.result()
+    return [ADA, BO]
 
 
 def _add_person(graph: Client, id: int) -> None:

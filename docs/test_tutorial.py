@@ -62,7 +62,7 @@ def steps():
     text = (DOCS / "tutorial.md").read_text()
     for old, new in {
         "liana dev ": f"liana dev --port {PORT} ",
-        "liana import ": f"liana import --connect 127.0.0.1:{PORT} ",
+        "liana import --": f"liana import --connect 127.0.0.1:{PORT} --",
         'app.py" ': f'app.py" --connect 127.0.0.1:{PORT} --port {PAGE_PORT} ',
         ":7379": f":{PORT}",
         ":8500": f":{PAGE_PORT}",

@@ -16,19 +16,21 @@ DISCOVERY = [
 
 def play(plan, *answers):
     """Gives the plan these answers in turn, and returns its result and its requests."""
-    script, sent, outcomes = iter([*DISCOVERY, *answers]), [], None
+    script, sent, outcomes = iter(answers), [], None
     try:
         while True:
             if not isinstance(step := plan.send(outcomes), Pause):
                 sent += step
                 outcomes = [next(script, "the script is over") for _ in step]
     except StopIteration as end:
-        return end.value, sent[len(DISCOVERY) :]
+        return end.value, sent
 
 
 @pytest.fixture
 def calls():
-    return Calls(["one:1"], None, retry_for=60)
+    calls = Calls(["one:1"], None, retry_for=60)
+    play(calls.link_types(), *DISCOVERY, [])
+    return calls
 
 
 def test_a_shed_write_goes_again_unchanged_to_another_follower(calls):
@@ -36,6 +38,12 @@ def test_a_shed_write_goes_again_unchanged_to_another_follower(calls):
     assert result == [1, 5, b"t"]
     assert first.words == second.words
     assert first.address != second.address
+
+
+def test_a_follower_that_seems_cut_off_is_avoided_by_the_next_call(calls):
+    _, (stranded, _) = play(calls.write(1, ("OBJ.DEL", 1), "", None), liana.UnknownOutcome(), [1, 5, b"t"])
+    _, [following] = play(calls.read([query.obj(1)], ""), [None])
+    assert following.address != stranded.address
 
 
 def test_a_refusal_after_a_doubtful_attempt_does_not_end_the_doubt(calls):

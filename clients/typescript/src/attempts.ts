@@ -8,6 +8,8 @@ const LONGEST_PAUSE_MS = 1000;
 
 export class Attempts {
   readonly tried = new Set<string>();
+  /** The first follower to say that it could not reach the cluster. */
+  stranded?: string;
   readonly #deadline: number;
   #pause = FIRST_PAUSE_MS;
 
@@ -22,7 +24,10 @@ export class Attempts {
   async after(address: string, error: unknown): Promise<void> {
     if (![Unavailable, Overloaded, UnknownOutcome].some((kind) => error instanceof kind)) throw error;
     this.tried.add(address);
-    if (!(error instanceof NoAnswer)) this.refusalsLeft--;
+    if (!(error instanceof NoAnswer)) {
+      this.refusalsLeft--;
+      if (!(error instanceof Overloaded)) this.stranded ??= address;
+    }
     const pause = this.#pause * (0.5 + Math.random() / 2);
     this.#pause = Math.min(this.#pause * 2, LONGEST_PAUSE_MS);
     if (this.refusalsLeft <= 0 || performance.now() + pause > this.#deadline) throw error;
@@ -33,6 +38,7 @@ export class Attempts {
   fork(): Attempts {
     const fork = new Attempts(this.#deadline - performance.now(), this.refusalsLeft);
     fork.#pause = this.#pause;
+    fork.stranded = this.stranded;
     this.tried.forEach((address) => fork.tried.add(address));
     return fork;
   }

@@ -48,7 +48,9 @@ export class Calls {
         return this.#scatter(part, options, own);
       }),
     );
-    return (await Promise.all(answered)).flat();
+    const replies = await Promise.all(answered);
+    this.region.succeeded(attempts);
+    return replies.flat();
   }
 
   async #readFrom(address: string, queries: Batch, options: Word[]): Promise<[Query<unknown>, Reply][]> {
@@ -77,7 +79,9 @@ export class Calls {
       for (;;) {
         const address = (await this.region.chooser(attempts))(id);
         try {
-          return await this.region.send(address, lane, words);
+          const reply = await this.region.send(address, lane, words);
+          this.region.succeeded(attempts);
+          return reply;
         } catch (error) {
           inDoubt ||= lane === "write" && leavesDoubt(error);
           await attempts.after(address, error);

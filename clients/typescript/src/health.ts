@@ -2,15 +2,26 @@
 
 // Longer than a request waits for its answer, so that one request at a time tries a silent follower.
 const REST_MS = 10_000;
+const SUSPECT_MS = 30_000;
 
 export class Health {
   readonly #restsUntil = new Map<string, number>();
+  #suspect = { address: "", until: 0 };
 
   /** Those that have not failed lately and that this call has not tried; failing that, the next best. */
   usable(addresses: readonly string[], tried: ReadonlySet<string>): readonly string[] {
     const now = performance.now();
     const untried = prefer(addresses, (address) => !tried.has(address));
-    return prefer(untried, (address) => (this.#restsUntil.get(address) ?? 0) <= now);
+    const alive = prefer(untried, (address) => (this.#restsUntil.get(address) ?? 0) <= now);
+    return prefer(alive, (address) => address !== this.#suspect.address || this.#suspect.until <= now);
+  }
+
+  /**
+   * It could not reach the cluster where another follower could, so it may be cut off. The fault may have been
+   * the cluster's, so there is one suspect at most: a wrong guess moves little load.
+   */
+  suspect(address: string): void {
+    this.#suspect = { address, until: performance.now() + SUSPECT_MS };
   }
 
   asking(address: string): void {

@@ -43,6 +43,10 @@ export class Region {
     }
   }
 
+  succeeded(attempts: Attempts): void {
+    if (attempts.stranded) this.#health.suspect(attempts.stranded);
+  }
+
   async #rediscover(known: Router): Promise<void> {
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
     this.#router = await this.#discover(known.addresses, new Attempts(0)).catch(() => known);

@@ -33,6 +33,14 @@ test("a shed write goes again, unchanged, to another follower", async () => {
   notEqual(first?.address, second?.address);
 });
 
+test("a follower that seems cut off is avoided by the next call", async () => {
+  const { calls, sent } = scripted(new UnknownOutcome(), ["1", "5", "token"], [null]);
+  await calls.write(1n, ["OBJ.DEL", 1n], "");
+  await calls.read([query.obj(1)], []);
+  const [stranded, , next] = sent.slice(DISCOVERY.length);
+  notEqual(next?.address, stranded?.address);
+});
+
 test("a refusal after a doubtful attempt does not end the doubt", async () => {
   const { calls } = scripted(new UnknownOutcome(), new Conflict());
   await rejects(calls.write(1n, ["OBJ.DEL", 1n], "", "key"), { code: "UNKNOWN", once: "key" });

@@ -14,9 +14,16 @@ LONGEST_PAUSE = 1.0
 class Attempts:
     def __init__(self, seconds: float, refusals: float = math.inf) -> None:
         self.tried: set[str] = set()
+        # The first follower to say that it could not reach the cluster.
+        self.stranded: str | None = None
         self._deadline = time.monotonic() + seconds
         self._refusals_left = refusals
         self._pause = FIRST_PAUSE
+
+    def failed_at(self, address: str, error: LianaError) -> None:
+        self.tried.add(address)
+        if isinstance(error, Unavailable | UnknownOutcome) and not isinstance(error, NoAnswer):
+            self.stranded = self.stranded or address
 
     def after(self, error: LianaError) -> Pause | None:
         """How long to wait before the next attempt, or None if there is to be none."""

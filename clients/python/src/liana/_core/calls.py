@@ -40,6 +40,7 @@ class Calls:
                 if not (pause := attempts.after(error)):
                     raise error
                 yield pause
+        self._region.succeeded(attempts)
         return tuple(query.decode(answers[at]) for at, query in enumerate(queries))
 
     def _read_once(
@@ -49,15 +50,16 @@ class Calls:
         parts: dict[str, list[int]] = defaultdict(list)
         for at, address in zip(waiting, addresses, strict=True):
             parts[address].append(at)
+        lane: Lane = "wait" if options else "read"
         requests = [
-            Request(address, "read", ("READ", *(word for at in part for word in waiting[at].words), *options))
+            Request(address, lane, ("READ", *(word for at in part for word in waiting[at].words), *options))
             for address, part in parts.items()
         ]
         outcomes = yield from self._region.send(requests)
         failure = None
         for (address, part), outcome in zip(parts.items(), outcomes, strict=True):
             if error := _error_in(outcome):
-                attempts.tried.add(address)
+                attempts.failed_at(address, error)
                 failure = error
             else:
                 answers.update(zip(part, outcome, strict=True))
@@ -94,8 +96,9 @@ class Calls:
             [address] = yield from self._region.choose([id], attempts)
             [outcome] = yield from self._region.send([Request(address, lane, words)])
             if not isinstance(outcome, LianaError):
+                self._region.succeeded(attempts)
                 return outcome
-            attempts.tried.add(address)
+            attempts.failed_at(address, outcome)
             in_doubt |= lane == "write" and _leaves_doubt(outcome)
             if pause := attempts.after(outcome):
                 yield pause

@@ -13,6 +13,8 @@ DEFAULTS = {
     "socket_timeout": 6,
     "socket_connect_timeout": 2,
     "max_connections": 64,
+    # For a free connection. If none comes, the follower is stuck or busy, and another is tried.
+    "timeout": 2,
 }
 # Trying again is the plans' business, and data is bytes.
 FIXED = {"retry": None, "decode_responses": False, "protocol": 2}

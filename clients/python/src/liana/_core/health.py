@@ -5,17 +5,28 @@ from collections.abc import Collection
 
 # Longer than a request waits for its answer, so that one request at a time tries a silent follower.
 REST_SECONDS = 10
+SUSPECT_SECONDS = 30
 
 
 class Health:
     def __init__(self) -> None:
         self._rests_until: dict[str, float] = {}
+        self._suspect = ("", 0.0)
 
     def usable(self, addresses: Collection[str], tried: Collection[str] = ()) -> set[str]:
         """Those that have not failed lately and that this call has not tried; failing that, the next best."""
         now = time.monotonic()
         untried = set(addresses).difference(tried) or set(addresses)
-        return {address for address in untried if self._rests_until.get(address, 0) <= now} or untried
+        alive = {address for address in untried if self._rests_until.get(address, 0) <= now} or untried
+        suspect, until = self._suspect
+        return (alive - {suspect} or alive) if now < until else alive
+
+    def suspect(self, address: str) -> None:
+        """It could not reach the cluster where another follower could, so it may be cut off.
+
+        The fault may have been the cluster's. With one suspect at most, a wrong guess moves little load.
+        """
+        self._suspect = (address, time.monotonic() + SUSPECT_SECONDS)
 
     def asking(self, address: str) -> None:
         if address in self._rests_until:

@@ -39,6 +39,10 @@ class Region:
             note(request.address)
         return outcomes
 
+    def succeeded(self, attempts: Attempts) -> None:
+        if attempts.stranded:
+            self._health.suspect(attempts.stranded)
+
     def _current_router(self, attempts: Attempts) -> Plan[Router]:
         if self._router and time.monotonic() > self._rediscover_at:
             self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS

@@ -8,13 +8,14 @@ from ..errors import Unavailable
 
 T = TypeVar("T")
 Words = tuple[str | bytes | int, ...]
-Lane = Literal["read", "write"]
+# Plain reads never queue for a connection behind what may wait on another region: writes, and the reads that
+# carry a token or ask for freshness.
+Lane = Literal["read", "wait", "write"]
 
 
 @dataclass(frozen=True, slots=True)
 class Request:
     address: str
-    # Answers come in order, so a write that crosses regions must not share a connection with reads.
     lane: Lane
     words: Words
 

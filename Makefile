@@ -33,6 +33,10 @@ fuzz: build
 bench: build
 	@scripts/bench.sh
 
+# measure-faults, measure-soak, measure-curve and measure-big-data
+measure-%: build
+	@scripts/measure/$*.sh
+
 # compare-hits, compare-cores, compare-job and compare-memory
 compare-%: build
 	@scripts/compare/$*.sh

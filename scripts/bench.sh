@@ -8,15 +8,10 @@
 #   WORKLOAD, USERS and CACHE_SHARE are in graph.sh.
 set -euo pipefail
 cd "$(dirname "$0")/.."
+port=${PORT:-15000}
 . scripts/server.sh
 . scripts/graph.sh
+. scripts/job.sh
 
-port=${PORT:-15000}
-# One generator thread offers about 100,000 renders/s. Either way, a follower gets two connections for reads.
-generators=(--threads 1 --connections 2)
-[ "$cores" -lt 16 ] || generators=(--threads 2 --connections 1)
-
-start_server dev --dir "$scratch/dev" --port "$port" \
-    --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB" ${DEV_FLAGS:-}
-"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
-"$liana" bench peak --address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}" ${JSON:+--json "$JSON"} ${PEAK_FLAGS:-}
+start_and_load
+"$liana" bench peak "${load[@]}" ${JSON:+--json "$JSON"} ${PEAK_FLAGS:-}

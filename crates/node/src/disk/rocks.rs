@@ -7,10 +7,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, Read, Result, Space, Visit};
 use rocksdb::{
-    BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBCompressionType, DBRecoveryMode,
-    ErrorKind, LogLevel, Options, ReadOptions, Snapshot, WriteBatch,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB,
+    DBCompactionStyle, DBCompressionType, DBRecoveryMode, ErrorKind, LogLevel, Options, ReadOptions,
+    Snapshot, WriteBatch,
 };
 
+/// Enough for the indexes and filters of a small store, however little memory the node was given.
+const LEAST_CACHE: usize = 16 << 20;
 const GRAPH_BUFFER: usize = 32 << 20;
 const LOG_BUFFER: usize = 4 << 20;
 
@@ -37,7 +40,7 @@ impl Rocks {
         options.set_allow_concurrent_memtable_write(false);
         options.set_log_level(LogLevel::Warn);
         options.set_keep_log_file_num(3);
-        let cache = Cache::new_lru_cache(cache_bytes);
+        let cache = Cache::new_lru_cache(cache_bytes + LEAST_CACHE);
         let families = [Space::Graph, Space::Log]
             .map(|space| ColumnFamilyDescriptor::new(name(space), family(space, &cache)));
         let opened = match read_only {
@@ -63,10 +66,15 @@ fn name(space: Space) -> &'static str {
 fn family(space: Space, cache: &Cache) -> Options {
     let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
     table.set_block_cache(cache);
+    // Indexes and filters grow with the data, so they live in the cache too, in pieces small enough to evict.
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(space == Space::Graph);
     match space {
         Space::Graph => {
             // Nearly half of all lists are empty, so many fills look for a key that is not there.
             table.set_bloom_filter(10.0, false);
+            table.set_partition_filters(true);
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_write_buffer_size(GRAPH_BUFFER);
@@ -75,6 +83,11 @@ fn family(space: Space, cache: &Cache) -> Options {
         Space::Log => {
             options.set_write_buffer_size(LOG_BUFFER);
             options.set_compression_type(DBCompressionType::None);
+            // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
+            options.set_compaction_style(DBCompactionStyle::Universal);
+            options.set_level_zero_file_num_compaction_trigger(32);
+            options.set_level_zero_slowdown_writes_trigger(256);
+            options.set_level_zero_stop_writes_trigger(512);
         }
     }
     options.set_max_write_buffer_number(3);

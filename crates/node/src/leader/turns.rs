@@ -22,7 +22,7 @@ use crate::pacer::Pacer;
 use crate::plan::Plan;
 
 /// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
-const BLOCK_CACHE_SHARE: usize = 4;
+const BLOCK_CACHE_SHARE: usize = 8;
 const REPLAY_BYTES: usize = 32 << 20;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 8;

@@ -1,0 +1,16 @@
+# Sourced after graph.sh, with $port set. It starts the main job's cluster, and gives the flags that drive it as $load.
+
+# One generator thread offers about 100,000 renders/s. Either way, a follower gets two connections for reads.
+generators=(--threads 1 --connections 2)
+[ "$cores" -lt 16 ] || generators=(--threads 2 --connections 1)
+load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
+
+start_cluster() {
+    start_server dev --dir "$scratch/dev" --port "$port" \
+        --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB" ${DEV_FLAGS:-}
+}
+
+start_and_load() {
+    start_cluster
+    "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+}

@@ -1,0 +1,32 @@
+# Sourced by the measurements. It starts the main job's cluster and loads it, as `make bench` does.
+#
+#   RATE                    the highest rate, if it is known already
+#   PORT                    the first of a thousand ports    17000
+#   DEV_FLAGS, PEAK_FLAGS   more flags for `liana dev` and `liana bench peak`
+#   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/server.sh
+. scripts/graph.sh
+port=${PORT:-17000}
+. scripts/job.sh
+
+# find_peak sets $peak.
+find_peak() {
+    peak=${RATE:-}
+    if [ -n "$peak" ]; then
+        offer 70 20 >/dev/null
+    else
+        "$liana" bench peak "${load[@]}" --json "$scratch/peak.json" ${PEAK_FLAGS:---budget 110} | tail -n 14
+        peak=$(scripts/measure/summary.py rate "$scratch/peak.json")
+    fi
+}
+
+# offer PERCENT SECONDS FLAGS... offers that much of the highest rate, and leaves the report in $scratch/run.json.
+offer() {
+    "$liana" bench run "${load[@]}" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
+}
+
+fault() {
+    "$liana" fault --dir "$scratch/dev" "$@" >/dev/null
+}

@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# The share of renders on time while something fails, at 70% of the highest rate; and what twice that rate does.
+# DEV_FLAGS="--leaders 2 --copies 2" gives each region a second copy.
+. "$(dirname "$0")/common.sh"
+
+start_and_load
+find_peak
+
+# strike NAME FAULT UNDO runs for 40 s, with the fault from the 8th second to the 20th.
+strike() {
+    (sleep 10 && fault $2 && sleep 12 && fault $3) &
+    offer 70 40 >/dev/null
+    wait $!
+    echo "$1: $(scripts/measure/summary.py on-time "$scratch/run.json")"
+}
+
+for _ in $(seq "${RUNS:-3}"); do
+    strike "a follower dies, and comes back cold" "kill oregon-follower-2" "start oregon-follower-2"
+    strike "a leader dies, and comes back" "kill frankfurt-leader-1" "start frankfurt-leader-1"
+    strike "a region is cut off, and healed" "isolate virginia" heal
+    offer 200 15 --warm-up 0 >/dev/null
+    echo "twice the highest rate: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
+    offer 70 15 --warm-up 0 >/dev/null
+    echo "straight after that: $(scripts/measure/summary.py recovery "$scratch/run.json")"
+done

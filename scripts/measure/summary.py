@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""Prints one figure from a report of `liana bench --json`."""
+import json
+import sys
+
+WINDOW = 5
+
+
+def share(seconds):
+    return sum(s["on_time"] for s in seconds) / max(1, sum(s["renders"] for s in seconds))
+
+
+def regions(report):
+    return [tally["seconds"] for tally in report["regions"].values()]
+
+
+def rate(report):
+    return round(sum(s["renders"] for seconds in regions(report) for s in seconds) / report["seconds"])
+
+
+def on_time(report):
+    windows = [seconds[i : i + WINDOW] for seconds in regions(report) for i in range(len(seconds) - WINDOW + 1)]
+    worst, window = min(map(share, regions(report))), min(map(share, windows))
+    return f"{worst:.3%} on time in the worst region, {window:.3%} in its worst {WINDOW} s"
+
+
+def useful(report, peak):
+    per_second = sum(s["on_time"] for seconds in regions(report) for s in seconds) / report["seconds"]
+    return f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate"
+
+
+def recovery(report):
+    late = [i for seconds in regions(report) for i, second in enumerate(seconds) if share([second]) < 0.99]
+    return f"every region has 99% on time in each second from second {max(late, default=-1) + 1} on"
+
+
+figure, path, *more = sys.argv[1:]
+with open(path) as file:
+    figures = {"rate": rate, "on-time": on_time, "useful": useful, "recovery": recovery}
+    print(figures[figure](json.load(file), *more))

@@ -155,9 +155,10 @@ impl Cluster {
             {
                 return Some(Ailment::ReplicaLags(shard, node));
             }
-            if self.world.leader_of(shard) != Some(group.voters[0]) {
-                return Some(Ailment::NotLedFromHome(shard));
-            }
+        }
+        let is_away = |&shard: &ShardId| self.world.leader_of(shard) != Some(topology.group(shard).voters[0]);
+        if let Some(shard) = topology.shards().find(is_away) {
+            return Some(Ailment::NotLedFromHome(shard));
         }
         let unready = self.world.tier(Role::Follower).into_iter().find(|&node| !self.world.is_ready(node));
         unready.map(Ailment::FollowerUnready)

@@ -3,18 +3,32 @@
 use liana_graph::cluster::{Role, Survive};
 use liana_graph::{NodeId, RegionId, ShardId};
 
-use super::run::Run;
-use super::storm::Fault;
+use super::faults::Fault;
+use super::stage::Stage;
 use crate::clients::{Expectations, Reply, Ticket};
 use crate::violation::demand;
-use crate::{Checked, MS, Micros, Promise, SECOND};
+use crate::{Ailment, Checked, MS, Micros, Promise, SECOND};
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
 /// Clients that keep trying are stood in for by writes sent at these times after the loss.
 const ATTEMPTS: [Micros; 3] = [3000 * MS, 3800 * MS, 4400 * MS];
 
-pub fn suffer(run: &mut Run) -> Checked {
-    let (world, dice) = (&run.cluster.world, &mut run.dice);
+/// The second loss comes as soon as the first is made good, while leadership is on its way home.
+pub fn suffer_twice(stage: &mut Stage) -> Checked {
+    suffer(stage)?;
+    stage.cluster.world.heal()?;
+    for _ in 0..100 {
+        stage.run_for(100 * MS)?;
+        if !matches!(stage.cluster.ailment(), Some(Ailment::ReplicaLags(..))) {
+            let delay = stage.dice.roll(..1500 * MS);
+            return stage.run_for(delay).and_then(|()| suffer(stage));
+        }
+    }
+    Ok(())
+}
+
+pub fn suffer(stage: &mut Stage) -> Checked {
+    let (world, dice) = (&stage.cluster.world, &mut stage.dice);
     let (topology, region) = (world.topology().clone(), dice.one_in(2));
     let lost = match region {
         true => world.region(dice.roll(..topology.regions().len() as u64) as RegionId),
@@ -27,45 +41,45 @@ pub fn suffer(run: &mut Run) -> Checked {
     let writable: Vec<_> = topology.shards().filter(has_majority).collect();
     let reads = (topology.spec().survive != Survive::Nothing).then_some(Promise::ReadsOutliveTheWan);
 
-    run.cluster.clients.excuse();
-    let reads = if strike(&lost, run) == Fault::Pause && region { None } else { reads };
-    run.cluster.clients.expect(Expectations { reads, ..Expectations::default() });
-    await_writes(&lost, &writable, run)?;
-    run.cluster.clients.expect(Expectations { reads, converged: false, writable, lost });
-    run.run_for(1500 * MS)?;
-    run.cluster.clients.excuse();
+    stage.cluster.clients.excuse();
+    let reads = if strike(&lost, stage) == Fault::Pause && region { None } else { reads };
+    stage.cluster.clients.expect(Expectations { reads, ..Expectations::default() });
+    await_writes(&lost, &writable, stage)?;
+    stage.cluster.clients.expect(Expectations { reads, converged: false, writable, lost });
+    stage.run_for(1500 * MS)?;
+    stage.cluster.clients.excuse();
     Ok(())
 }
 
-fn strike(lost: &[NodeId], run: &mut Run) -> Fault {
+fn strike(lost: &[NodeId], stage: &mut Stage) -> Fault {
     let fault =
-        run.dice.pick(&[Fault::Kill, Fault::PowerCut, Fault::Pause, Fault::Partition, Fault::OneWayCut]);
-    run.count(fault);
-    let world = &mut run.cluster.world;
+        stage.dice.pick(&[Fault::Kill, Fault::PowerCut, Fault::Pause, Fault::Partition, Fault::OneWayCut]);
+    stage.tally.count(fault);
+    let world = &mut stage.cluster.world;
     let others = world.others(lost);
     match fault {
         Fault::Kill => lost.iter().for_each(|&node| world.kill(node)),
         Fault::PowerCut => lost.iter().for_each(|&node| world.cut_power(node)),
         Fault::Pause => lost.iter().for_each(|&node| world.pause(node)),
         Fault::Partition => world.isolate(lost),
-        _ if run.dice.one_in(2) => world.cut(lost, &others),
+        _ if stage.dice.one_in(2) => world.cut(lost, &others),
         _ => world.cut(&others, lost),
     }
     fault
 }
 
 /// Every follower that is left must have a write to every shard that is left acknowledged in time.
-fn await_writes(lost: &[NodeId], writable: &[ShardId], run: &mut Run) -> Checked {
-    let (lost_at, catalog) = (run.cluster.world.now(), run.cluster.world.topology().catalog_shard());
+fn await_writes(lost: &[NodeId], writable: &[ShardId], stage: &mut Stage) -> Checked {
+    let (lost_at, catalog) = (stage.cluster.world.now(), stage.cluster.world.topology().catalog_shard());
     let mut wanted = Vec::new();
-    for follower in run.cluster.world.tier(Role::Follower).into_iter().filter(|node| !lost.contains(node)) {
+    for follower in stage.cluster.world.tier(Role::Follower).into_iter().filter(|node| !lost.contains(node)) {
         wanted.extend(
             writable.iter().filter(|&&shard| shard != catalog).map(|&shard| (follower, shard, Vec::new())),
         );
     }
     for time in ATTEMPTS.into_iter().chain([RESUME_WITHIN]) {
-        run.run_for(lost_at + time - run.cluster.world.now())?;
-        let cluster = &mut run.cluster;
+        stage.run_for(lost_at + time - stage.cluster.world.now())?;
+        let cluster = &mut stage.cluster;
         let acknowledged = |ticket: &Ticket| matches!(cluster.clients.kept[ticket], Some(Reply::Array(_)));
         wanted.retain(|(_, _, tickets)| !tickets.iter().any(acknowledged));
         for (follower, shard, tickets) in &mut wanted {
@@ -75,7 +89,7 @@ fn await_writes(lost: &[NodeId], writable: &[ShardId], run: &mut Run) -> Checked
                 "{follower} cannot write to shard {shard} without {lost:?}"
             );
             let operation =
-                run.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not run out"));
+                stage.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not stage out"));
             let write = cluster.model.ledger.enter(operation, false).expect("its data is new");
             let client = cluster.connect(*follower);
             let ticket = cluster.send_write(client, write, None);

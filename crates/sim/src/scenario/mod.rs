@@ -1,9 +1,12 @@
 //! What a seed stands for: a cluster's shape, its traffic, and the trials that it is put through.
 
+mod amnesia;
 mod commands;
+mod faults;
 mod loss;
 mod run;
 mod shape;
+mod stage;
 mod storm;
 mod tally;
 mod traffic;

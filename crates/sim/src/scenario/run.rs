@@ -4,10 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use liana_graph::cluster::Role;
 
-use super::storm::{Fault, Storm};
+use super::stage::Stage;
 use super::tally::Tally;
 use super::traffic::Traffic;
-use super::{loss, shape};
+use super::{loss, shape, storm};
 use crate::clients::{Expectations, Read};
 use crate::dice::Dice;
 use crate::violation::{broken, demand};
@@ -15,13 +15,6 @@ use crate::world::World;
 use crate::{Checked, Cluster, MS, Micros, Promise, SECOND, Violation};
 
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
-
-pub struct Run {
-    pub cluster: Cluster,
-    pub traffic: Traffic,
-    pub dice: Dice,
-    pub tally: Tally,
-}
 
 /// The same seed always gives the same run. With `trace`, all that happens in it is printed.
 pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
@@ -32,34 +25,30 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
         world.start_tracing();
     }
     let cluster = Cluster::new(world);
-    let mut run =
-        Run { traffic: Traffic::new(dice.fork(), &cluster), cluster, dice, tally: Tally::default() };
-    let outcome = catch_unwind(AssertUnwindSafe(|| run.play())).unwrap_or_else(|panic| {
+    let mut stage =
+        Stage { traffic: Traffic::new(dice.fork(), &cluster), cluster, dice, tally: Tally::default() };
+    let outcome = catch_unwind(AssertUnwindSafe(|| stage.play())).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         broken!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
     });
-    let seconds = run.cluster.world.now() as f64 / SECOND as f64;
-    outcome.map(|()| run.tally.of(&run.cluster)).map_err(|Violation { promise, detail }| Violation {
+    let seconds = stage.cluster.world.now() as f64 / SECOND as f64;
+    outcome.map(|()| stage.tally.of(&stage.cluster)).map_err(|Violation { promise, detail }| Violation {
         promise,
         detail: format!("at {seconds} s, {detail}"),
     })
 }
 
-impl Run {
-    pub fn run_for(&mut self, time: Micros) -> Checked {
-        self.traffic.run_for(time, &mut self.cluster)
-    }
-
-    pub fn count(&mut self, fault: Fault) {
-        *self.tally.faults.entry(format!("{fault:?}")).or_default() += 1;
-    }
-
+impl Stage {
     fn play(&mut self) -> Checked {
         self.cluster.boot()?;
         self.traffic.load(&mut self.cluster);
         for _ in 0..self.dice.pick(&[1, 1, 1, 2]) {
             self.be_calm()?;
-            if self.dice.one_in(4) { loss::suffer(self) } else { Storm::rage(self) }?;
+            match self.dice.roll(..8) {
+                0 => loss::suffer(self),
+                1 => loss::suffer_twice(self),
+                _ => storm::rage(self),
+            }?;
             self.recover()?;
         }
         self.be_calm()?;

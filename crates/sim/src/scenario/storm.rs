@@ -1,218 +1,110 @@
 //! Faults upon faults. Nothing need succeed in a storm, but no answer may be wrong or late.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use liana_graph::cluster::Role;
 use liana_graph::{NodeId, RegionId, ShardId};
-use liana_store::disk::MemoryEngine;
+use liana_store::disk::Area;
 use liana_wire::peer::Health;
 
-use super::run::Run;
-use crate::world::{Pace, Weather};
-use crate::{Checked, MS, Micros, SECOND};
+use super::amnesia::Amnesia;
+use super::faults::Fault::{self, *};
+use super::faults::Strike;
+use super::stage::Stage;
+use crate::{Checked, Cluster, MS, Micros, SECOND};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Fault {
-    Kill,
-    PowerCut,
-    /// Of every machine at once.
-    Blackout,
-    OldDisk,
-    EmptyDisk,
-    FullDisk,
-    SlowDisk,
-    SlowNode,
-    Pause,
-    /// Every machine pauses for minutes, which ages `ONCE` keys at no cost.
-    Freeze,
-    Partition,
-    OneWayCut,
-    BrokenConnections,
-    Loss,
-    ClockJump,
+#[rustfmt::skip]
+const FAULTS: &[Fault] = &[
+    Kill, PowerCut, Blackout, OldDisk, OldDisk, EmptyDisk, FullDisk, SlowDisk, SlowNode, Pause, Freeze,
+    Partition, Partition, Partition, OneWayCut, BrokenConnections, Congestion, Loss, ClockJump, Zombie,
+];
+/// How long an ambush waits for something to happen, and how often it looks.
+const AMBUSH: Micros = 2 * SECOND;
+const GLANCE: Micros = 10 * MS;
+
+struct Storm {
+    amnesia: Amnesia,
+    /// What to undo, and when; the last is the soonest.
+    endings: Vec<(Micros, Strike)>,
 }
 
-const FAULTS: [Fault; 18] = {
-    use Fault::*;
-    [
-        Kill,
-        PowerCut,
-        Blackout,
-        OldDisk,
-        OldDisk,
-        EmptyDisk,
-        FullDisk,
-        SlowDisk,
-        SlowNode,
-        Pause,
-        Freeze,
-        Partition,
-        Partition,
-        Partition,
-        OneWayCut,
-        BrokenConnections,
-        Loss,
-        ClockJump,
-    ]
-};
-
 /// Each storm has only some of the faults, so that each mix of a few gets a good trial.
-pub struct Storm {
-    faults: Vec<Fault>,
-    backups: BTreeMap<NodeId, MemoryEngine>,
-    /// The nodes whose disks were swapped, and which have not caught up since.
-    forgetful: BTreeSet<NodeId>,
-    /// What to undo, and when.
-    endings: Vec<(Micros, Fault, Vec<NodeId>, Vec<NodeId>)>,
+pub fn rage(stage: &mut Stage) -> Checked {
+    let faults: Vec<_> = (0..stage.dice.roll(2..=8)).map(|_| stage.dice.pick(FAULTS)).collect();
+    let mut storm = Storm { amnesia: Amnesia::new(&stage.cluster), endings: Vec::new() };
+    let (gap, length) = (stage.dice.pick(&[1, 3, 6]) * SECOND, stage.dice.pick(&[2, 12, 12]) * SECOND);
+    stage.cluster.clients.excuse();
+    for _ in 0..stage.dice.roll(3..=14) {
+        let fault = stage.dice.pick(&faults);
+        let caught = if stage.dice.one_in(3) { storm.ambush(stage)? } else { None };
+        let mut strike = aim(fault, caught, stage);
+        stage.traffic.surge(&stage.cluster);
+        strike.make(&mut storm.amnesia, stage)?;
+        storm.endings.push((stage.cluster.world.now() + stage.dice.skewed(length), strike));
+        storm.endings.sort_by_key(|ending| std::cmp::Reverse(ending.0));
+        let lull = stage.dice.skewed(gap);
+        storm.wait(lull, stage)?;
+    }
+    Ok(())
 }
 
 impl Storm {
-    pub fn rage(run: &mut Run) -> Checked {
-        let faults = (0..run.dice.roll(2..=8)).map(|_| run.dice.pick(&FAULTS)).collect();
-        let leaders = run.cluster.world.tier(Role::Leader).into_iter();
-        let backups = leaders.map(|node| (node, run.cluster.world.back_up(node))).collect();
-        let mut storm = Storm { faults, backups, forgetful: BTreeSet::new(), endings: Vec::new() };
-        let gap = run.dice.pick(&[SECOND, 3 * SECOND, 6 * SECOND]);
-        run.cluster.clients.excuse();
-        for _ in 0..run.dice.roll(3..=16) {
-            storm.strike(run)?;
-            let lull = run.dice.skewed(gap);
-            storm.wait(lull, run)?;
+    fn wait(&mut self, time: Micros, stage: &mut Stage) -> Checked {
+        let end = stage.cluster.world.now() + time;
+        while let Some((at, strike)) = self.endings.pop_if(|ending| ending.0 <= end) {
+            stage.run_for(at.saturating_sub(stage.cluster.world.now()))?;
+            strike.undo(stage)?;
         }
-        Ok(())
+        stage.run_for(end - stage.cluster.world.now())
     }
 
-    fn wait(&mut self, time: Micros, run: &mut Run) -> Checked {
-        let end = run.cluster.world.now() + time;
-        self.endings.sort_by_key(|ending| std::cmp::Reverse(ending.0));
-        while let Some((at, fault, victims, others)) = self.endings.pop_if(|ending| ending.0 <= end) {
-            run.run_for(at.saturating_sub(run.cluster.world.now()))?;
-            undo(fault, &victims, &others, run)?;
-        }
-        run.run_for(end - run.cluster.world.now())
-    }
-
-    fn strike(&mut self, run: &mut Run) -> Checked {
-        let fault = run.dice.pick(&self.faults);
-        let everyone = matches!(fault, Fault::Blackout | Fault::Freeze);
-        let victims = if everyone { run.cluster.world.nodes() } else { victims(run) };
-        let mut others = run.cluster.world.others(&victims);
-        if run.dice.one_in(4) {
-            others.retain(|_| run.dice.one_in(2));
-        }
-        let (victims, others) = if fault == Fault::OneWayCut && run.dice.one_in(2) {
-            (others, victims)
-        } else {
-            (victims, others)
-        };
-        run.count(fault);
-        let (world, dice) = (&mut run.cluster.world, &mut run.dice);
-        match fault {
-            Fault::Freeze => return freeze(run),
-            Fault::OneWayCut => world.cut(&victims, &others),
-            Fault::Partition => {
-                world.cut(&victims, &others);
-                world.cut(&others, &victims);
-            }
-            Fault::Loss => {
-                world.set_weather(Weather { jitter: dice.skewed(300 * MS), loss_percent: dice.skewed(30) })
-            }
-            _ => victims.iter().for_each(|&node| self.strike_node(fault, node, run)),
-        }
-        self.endings.push((run.cluster.world.now() + run.dice.skewed(12 * SECOND), fault, victims, others));
-        Ok(())
-    }
-
-    fn strike_node(&mut self, fault: Fault, node: NodeId, run: &mut Run) {
-        let may_forget = matches!(fault, Fault::OldDisk | Fault::EmptyDisk) && self.may_forget(node, run);
-        let (world, dice) = (&mut run.cluster.world, &mut run.dice);
-        let usual = world.plan().pace;
-        match fault {
-            Fault::Kill => world.kill(node),
-            Fault::OldDisk if may_forget => {
-                let old = self.backups.insert(node, world.back_up(node));
-                world.swap_disk(node, old.expect("every leader has a backup"));
-            }
-            Fault::EmptyDisk if may_forget => world.swap_disk(node, MemoryEngine::default()),
-            Fault::PowerCut | Fault::Blackout | Fault::OldDisk | Fault::EmptyDisk => world.cut_power(node),
-            Fault::FullDisk => world.fill_disk(node),
-            Fault::SlowDisk => world.set_pace(
-                node,
-                Pace { sync: dice.skewed(2 * SECOND), read: dice.skewed(2 * SECOND), ..usual },
-            ),
-            Fault::SlowNode => world.set_pace(node, Pace { turn: 10 * MS + dice.skewed(400 * MS), ..usual }),
-            Fault::Pause => world.pause(node),
-            Fault::BrokenConnections => world.sever_connections(node),
-            Fault::ClockJump => {
-                let most = dice.pick(&[SECOND, 600 * SECOND]);
-                world.set_clock(node, dice.roll(..2 * most) as i64 - most as i64);
-            }
-            Fault::Freeze | Fault::Partition | Fault::OneWayCut | Fault::Loss => {
-                unreachable!("it has no one victim")
+    /// Waits for a node to win or lose a shard, come out of doubt or install a snapshot, and returns it.
+    /// Such moments are the most delicate, and too brief to be hit by chance.
+    fn ambush(&mut self, stage: &mut Stage) -> Checked<Option<NodeId>> {
+        let leaders = stage.cluster.world.tier(Role::Leader);
+        let before: Vec<_> = leaders.iter().map(|&node| standing(node, &stage.cluster)).collect();
+        for _ in 0..AMBUSH / GLANCE {
+            self.wait(GLANCE, stage)?;
+            let changed = leaders
+                .iter()
+                .zip(&before)
+                .find(|(node, before)| standing(**node, &stage.cluster) != **before);
+            if let Some((&node, _)) = changed {
+                return Ok(Some(node));
             }
         }
-    }
-
-    /// Only a minority of each shard's voters may have forgotten anything. Counts the node among them if so.
-    fn may_forget(&mut self, node: NodeId, run: &Run) -> bool {
-        let (cluster, topology) = (&run.cluster, run.cluster.world.topology());
-        self.forgetful.retain(|&node| {
-            let held = |&shard: &ShardId| topology.group(shard).rank(node).is_some();
-            topology.shards().filter(held).any(|shard| cluster.health(node, shard) <= Some(Health::InDoubt))
-        });
-        let safe = topology.shards().all(|shard| {
-            let voters = &topology.group(shard).voters;
-            2 * voters.iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter)).count()
-                < voters.len()
-        });
-        let may = safe && self.backups.contains_key(&node);
-        self.forgetful.extend(may.then_some(node));
-        may
+        Ok(None)
     }
 }
 
-fn victims(run: &mut Run) -> Vec<NodeId> {
-    let (world, dice) = (&run.cluster.world, &mut run.dice);
-    let shard = dice.roll(..u64::from(world.topology().spec().shards)) as ShardId;
-    match dice.roll(..8) {
-        0 => vec![dice.pick(&world.tier(Role::Follower))],
-        1 => world.nodes().into_iter().filter(|_| dice.one_in(3)).collect(),
-        2..=3 => world.region(dice.roll(..world.topology().regions().len() as u64) as RegionId),
-        4..=5 => world.leader_of(shard).into_iter().collect(),
+fn standing(node: NodeId, cluster: &Cluster) -> Vec<(bool, bool, Area)> {
+    let (replicas, now) = (
+        cluster.world.store(node).into_iter().flat_map(|store| store.replicas()),
+        cluster.world.clocks(node),
+    );
+    replicas
+        .map(|replica| (replica.leads(), replica.health(now) == Health::InDoubt, replica.area()))
+        .collect()
+}
+
+fn aim(fault: Fault, caught: Option<NodeId>, stage: &mut Stage) -> Strike {
+    let (world, dice) = (&stage.cluster.world, &mut stage.dice);
+    let victims = match (dice.roll(..8), caught) {
+        _ if matches!(fault, Blackout | Freeze) => world.nodes(),
+        (2.., Some(node)) => vec![node],
+        (0, _) => vec![dice.pick(&world.tier(Role::Follower))],
+        (1, _) => world.nodes().into_iter().filter(|_| dice.one_in(3)).collect(),
+        (2..=3, _) => world.region(dice.roll(..world.topology().regions().len() as u64) as RegionId),
+        (4..=5, _) => world
+            .leader_of(dice.roll(..world.topology().shards().len() as u64) as ShardId)
+            .into_iter()
+            .collect(),
         _ => vec![dice.pick(&world.tier(Role::Leader))],
+    };
+    let mut others = world.others(&victims);
+    if dice.one_in(4) {
+        others.retain(|_| dice.one_in(2));
     }
-}
-
-fn undo(fault: Fault, victims: &[NodeId], others: &[NodeId], run: &mut Run) -> Checked {
-    let world = &mut run.cluster.world;
-    let mut each = victims.iter().copied();
-    match fault {
-        Fault::Kill | Fault::PowerCut | Fault::Blackout | Fault::OldDisk | Fault::EmptyDisk => {
-            return each.try_for_each(|node| world.start(node));
-        }
-        Fault::FullDisk => return each.try_for_each(|node| world.free_disk(node)),
-        Fault::SlowDisk | Fault::SlowNode => each.for_each(|node| world.set_pace(node, world.plan().pace)),
-        Fault::Pause => each.for_each(|node| world.resume(node)),
-        Fault::OneWayCut => world.mend(victims, others),
-        Fault::Partition => {
-            world.mend(victims, others);
-            world.mend(others, victims);
-        }
-        Fault::Loss => world.set_weather(Weather::default()),
-        Fault::ClockJump if run.dice.one_in(2) => each.for_each(|node| world.set_clock(node, 0)),
-        Fault::ClockJump | Fault::BrokenConnections | Fault::Freeze => {}
+    match fault == OneWayCut && dice.one_in(2) {
+        true => Strike { fault, victims: others, others: victims },
+        false => Strike { fault, victims, others },
     }
-    Ok(())
-}
-
-/// Clients give up meanwhile, so that no retry lies in a socket for longer than its key is promised to last.
-fn freeze(run: &mut Run) -> Checked {
-    let cluster = &mut run.cluster;
-    cluster.clients.hang_up_all(&mut cluster.world);
-    cluster.world.nodes().into_iter().for_each(|node| cluster.world.pause(node));
-    let time = run.dice.roll(60 * SECOND..290 * SECOND);
-    run.tally.frozen += time;
-    cluster.run_for(time)?;
-    cluster.world.nodes().into_iter().for_each(|node| cluster.world.resume(node));
-    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::faults::Fault;
 use crate::{Cluster, Micros, SECOND};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +36,10 @@ impl Tally {
             fingerprint: world.fingerprint,
             ..self
         }
+    }
+
+    pub(super) fn count(&mut self, fault: Fault) {
+        *self.faults.entry(format!("{fault:?}")).or_default() += 1;
     }
 
     pub fn add(&mut self, other: Tally) {

@@ -12,6 +12,7 @@ use crate::history::WriteId;
 use crate::{Checked, Cluster, MS, Micros, SECOND};
 
 const CONNECTIONS_PER_FOLLOWER: usize = 3;
+const SURGE_GAP: Micros = 10 * MS;
 /// How long after its first attempt a write may be sent again with its `ONCE` key.
 const RETRY_WITHIN: Micros = 300 * SECOND;
 
@@ -21,6 +22,8 @@ pub struct Traffic {
     /// The longest gap between bursts.
     gap: Micros,
     next_burst: Micros,
+    /// Until then, bursts come thick and fast on one connection, at this place.
+    surge: (Micros, usize),
     /// Each with its follower. One that has broken is replaced when it is next wanted.
     connections: Vec<(NodeId, ClientId)>,
     /// The writes with a `ONCE` key: when, and in which region, each was first sent.
@@ -32,7 +35,7 @@ impl Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
         let (commands, gap) = (Commands::new(dice.fork()), dice.pick(&[60 * MS, 200 * MS, 200 * MS]));
-        Traffic { commands, dice, gap, next_burst: 0, connections, keyed: Vec::new() }
+        Traffic { commands, dice, gap, next_burst: 0, surge: (0, 0), connections, keyed: Vec::new() }
     }
 
     /// Writes the long list.
@@ -49,14 +52,31 @@ impl Traffic {
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
-            self.next_burst = cluster.world.now() + 2 * self.dice.skewed(2 * self.gap);
+            let gap = if cluster.world.now() < self.surge.0 { SURGE_GAP } else { self.gap };
+            self.next_burst = cluster.world.now() + self.dice.skewed(4 * gap);
         }
         cluster.run_for(end - cluster.world.now())
     }
 
+    /// Now and then, keeps many writes in flight for a moment.
+    pub fn surge(&mut self, cluster: &Cluster) {
+        if self.dice.one_in(8) {
+            self.next_burst = cluster.world.now();
+            self.surge = (self.next_burst + self.dice.skewed(2 * SECOND), self.place());
+        }
+    }
+
+    fn place(&mut self) -> usize {
+        self.dice.roll(..self.connections.len() as u64) as usize
+    }
+
     /// Pipelines a few commands on one connection.
     fn burst(&mut self, cluster: &mut Cluster) {
-        let place = self.dice.roll(..self.connections.len() as u64) as usize;
+        let place = if cluster.world.now() < self.surge.0 && !self.dice.one_in(4) {
+            self.surge.1
+        } else {
+            self.place()
+        };
         let (follower, client) = &mut self.connections[place];
         if !cluster.world.is_running(*follower) {
             return;

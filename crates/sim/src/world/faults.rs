@@ -6,7 +6,7 @@ use liana_graph::NodeId;
 use liana_store::Start;
 use liana_store::disk::MemoryEngine;
 
-use super::machine::Machine;
+use super::machine::{Machine, Process};
 use super::outside::{Outside, Weather};
 use super::plan::Pace;
 use super::state::World;
@@ -123,6 +123,16 @@ impl World {
         }
     }
 
+    /// The node takes a link for congested when it holds more than this, or the usual amount.
+    pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
+        let links = match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {
+            Some(Process::Leader(process)) => process.leader.links(),
+            Some(Process::Follower(process)) => process.follower.links(),
+            None => return,
+        };
+        links.set_congestion_limit(bytes);
+    }
+
     pub fn set_weather(&mut self, weather: Weather) {
         self.trace(0, format_args!("and every other node have {weather:?}"));
         self.outside.weather = weather;
@@ -134,6 +144,7 @@ impl World {
         self.mend_all();
         for node in self.nodes() {
             self.machines[usize::from(node)].pace = self.plan.pace;
+            self.congest(node, None);
             self.free_disk(node)?;
             self.start(node)?;
             self.resume(node);

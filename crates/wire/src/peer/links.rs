@@ -35,13 +35,20 @@ pub struct Links {
     links: Vec<Link>,
     unsent: BTreeSet<NodeId>,
     wanted: BTreeSet<NodeId>,
+    congested_past: usize,
     carried: BTreeMap<NodeId, u64>,
 }
 
 impl Links {
     pub fn new(nodes: usize) -> Links {
         let links = std::iter::repeat_with(Link::default).take(nodes).collect();
-        Links { links, unsent: BTreeSet::new(), wanted: BTreeSet::new(), carried: BTreeMap::new() }
+        Links {
+            links,
+            unsent: BTreeSet::new(),
+            wanted: BTreeSet::new(),
+            congested_past: CONGESTED,
+            carried: BTreeMap::new(),
+        }
     }
 
     /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
@@ -80,8 +87,13 @@ impl Links {
         }
     }
 
+    /// Lets a simulation congest the links with a few bytes. `None` is the usual limit.
+    pub fn set_congestion_limit(&mut self, bytes: Option<usize>) {
+        self.congested_past = bytes.unwrap_or(CONGESTED);
+    }
+
     pub fn is_congested(&self, peer: NodeId) -> bool {
-        self.pending(peer).len() > CONGESTED
+        self.pending(peer).len() > self.congested_past
     }
 
     /// The driver must break such a link.

@@ -1,0 +1,51 @@
+//! Old and empty disks. The promises hold while only a minority of each shard's voters has forgotten
+//! anything, and a node counts among those until it has caught up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_graph::cluster::Role;
+use liana_graph::{NodeId, ShardId};
+use liana_store::disk::MemoryEngine;
+use liana_wire::peer::Health;
+
+use crate::Cluster;
+
+pub struct Amnesia {
+    backups: BTreeMap<NodeId, MemoryEngine>,
+    forgetful: BTreeSet<NodeId>,
+}
+
+impl Amnesia {
+    /// Backs up every leader.
+    pub fn new(cluster: &Cluster) -> Amnesia {
+        let leaders = cluster.world.tier(Role::Leader).into_iter();
+        let backups = leaders.map(|node| (node, cluster.world.back_up(node))).collect();
+        Amnesia { backups, forgetful: BTreeSet::new() }
+    }
+
+    /// The node loses power, and also its disk if that is allowed. Returns whether it was.
+    pub fn strike(&mut self, node: NodeId, empty: bool, cluster: &mut Cluster) -> bool {
+        if !self.may_forget(node, cluster) {
+            cluster.world.cut_power(node);
+            return false;
+        }
+        let old = self.backups.insert(node, cluster.world.back_up(node)).filter(|_| !empty);
+        cluster.world.swap_disk(node, old.unwrap_or_default());
+        self.forgetful.insert(node);
+        true
+    }
+
+    fn may_forget(&mut self, node: NodeId, cluster: &Cluster) -> bool {
+        let topology = cluster.world.topology();
+        self.forgetful.retain(|&node| {
+            let votes = |&shard: &ShardId| topology.group(shard).rank(node).is_some();
+            topology.shards().filter(votes).any(|shard| cluster.health(node, shard) <= Some(Health::InDoubt))
+        });
+        let is_safe = |shard| {
+            let voters = &topology.group(shard).voters;
+            let forgetful = voters.iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter));
+            2 * forgetful.count() < voters.len()
+        };
+        self.backups.contains_key(&node) && topology.shards().all(is_safe)
+    }
+}

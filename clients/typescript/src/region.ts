@@ -27,7 +27,12 @@ export class Region {
     const router = (this.#router ??= await this.#discover(this.seeds, attempts.fork()));
     if (performance.now() > this.#rediscoverAt) void this.#rediscover(router);
     const usable = this.#health.usable(router.addresses, attempts.tried);
-    return (id) => router.choose(id, usable);
+    // An id may turn hot between two of its reads, and they must go together to be of one version.
+    const chosen = new Map<bigint, string>();
+    return (id) => {
+      if (!chosen.has(id)) chosen.set(id, router.choose(id, usable));
+      return chosen.get(id)!;
+    };
   }
 
   async send(address: string, lane: Lane, words: readonly Word[]): Promise<Reply> {
@@ -68,12 +73,14 @@ export class Region {
     const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
-    const addresses = decodeNodes(topology).flatMap((node) =>
-      node.region === this.name && node.address ? [this.#reachedAt.get(node.name) ?? node.address] : [],
+    const followers = decodeNodes(topology).flatMap((node) =>
+      node.region === this.name && node.address
+        ? [{ name: node.name, address: this.#reachedAt.get(node.name) ?? node.address }]
+        : [],
     );
-    if (addresses.length === 0)
+    if (followers.length === 0)
       throw new InvalidCommand(`the cluster has no follower in a region called '${this.name}'`);
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
-    return new Router(addresses);
+    return new Router(followers);
   }
 }

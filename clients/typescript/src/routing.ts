@@ -1,13 +1,67 @@
-// Which follower to ask. Any follower answers for any id, so a poor choice costs only time.
+// Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
+
+/** An id is hot once it is asked for this often, among WINDOW ids for each follower. */
+const HOT = 32;
+const WINDOW = 256;
 
 export class Router {
-  readonly #first: number;
+  readonly addresses: readonly string[];
+  readonly #hashes: readonly bigint[];
+  readonly #rankings = new Map<bigint, string[]>();
+  /** Each client has its own, so that many clients spread a hot id among them. */
+  readonly #lot = Math.floor(Math.random() * 2 ** 32);
+  readonly #counts = new Map<bigint, number>();
+  #asked = 0;
+  #hot = new Set<bigint>();
 
-  constructor(readonly addresses: readonly string[]) {
-    this.#first = Math.floor(Math.random() * 2 ** 32);
+  constructor(followers: readonly { name: string; address: string }[]) {
+    this.addresses = followers.map((follower) => follower.address);
+    this.#hashes = followers.map((follower) => fnv(follower.name));
   }
 
-  choose(_id: bigint, usable: readonly string[]): string {
-    return usable[this.#first % usable.length]!;
+  choose(id: bigint, usable: readonly string[]): string {
+    if (this.#isHot(id)) return usable[this.#lot % usable.length]!;
+    return this.#ranking(mix(word(id)) >> 52n).find((address) => usable.includes(address))!;
   }
+
+  #ranking(slot: bigint): string[] {
+    if (!this.#rankings.has(slot)) {
+      const weighed = this.addresses.map((address, at) => ({
+        address,
+        weight: mix(this.#hashes[at]! ^ slot),
+      }));
+      weighed.sort((one, other) => (one.weight > other.weight ? -1 : 1));
+      this.#rankings.set(
+        slot,
+        weighed.map((follower) => follower.address),
+      );
+    }
+    return this.#rankings.get(slot)!;
+  }
+
+  #isHot(id: bigint): boolean {
+    this.#counts.set(id, (this.#counts.get(id) ?? 0) + 1);
+    if (++this.#asked >= WINDOW * this.addresses.length) {
+      this.#hot = new Set([...this.#counts].flatMap(([id, count]) => (count >= HOT ? [id] : [])));
+      this.#counts.clear();
+      this.#asked = 0;
+    }
+    return this.#hot.has(id);
+  }
+}
+
+function word(value: bigint): bigint {
+  return BigInt.asUintN(64, value);
+}
+
+function mix(value: bigint): bigint {
+  value = word((value ^ (value >> 30n)) * 0xbf58476d1ce4e5b9n);
+  value = word((value ^ (value >> 27n)) * 0x94d049bb133111ebn);
+  return value ^ (value >> 31n);
+}
+
+function fnv(name: string): bigint {
+  let hash = 0xcbf29ce484222325n;
+  for (const byte of new TextEncoder().encode(name)) hash = word((hash ^ BigInt(byte)) * 0x100000001b3n);
+  return hash;
 }

@@ -111,6 +111,9 @@ pub(crate) struct Setup {
     /// Connections for reads, from each thread to each follower of its region
     #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
+    /// Ask each id of the follower that owns it, as Liana's own clients do, and not of any
+    #[arg(long)]
+    pub route: bool,
     #[command(flatten)]
     pub workload: WorkloadArguments,
 }

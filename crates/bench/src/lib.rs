@@ -53,7 +53,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         | Action::Run(Run { setup, .. })
         | Action::Peak(Peak { setup, .. })) => match &setup.postgres {
             Some(data) => drive(&LookAside::discover(setup.redis.clone(), data)?, setup, action),
-            None => drive(&Liana::discover(setup.address, &setup.regions, setup.connections)?, setup, action),
+            None => {
+                let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
+                liana.routed = setup.route;
+                drive(&liana, setup, action)
+            }
         },
     }
 }

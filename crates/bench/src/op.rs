@@ -4,6 +4,9 @@ use std::ops::Range;
 
 use crate::graph::{Id, LinkType, List, Position};
 
+/// In one round.
+pub const MOST_READS: usize = 4;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Read {
     Object(Id),

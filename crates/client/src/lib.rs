@@ -29,6 +29,7 @@ mod graph;
 mod pool;
 mod read;
 mod reply;
+pub mod routing;
 mod session;
 mod write;
 

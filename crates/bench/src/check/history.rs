@@ -34,9 +34,9 @@ impl Memory {
         Memory(vec![Remembered::default(); MEMORY_SLOTS])
     }
 
-    pub fn check(&mut self, key: u64, seen: Sighting, round: &Round) -> Result<(), Wrong> {
+    pub fn check(&mut self, key: u64, seen: Sighting, round: &Round, place: usize) -> Result<(), Wrong> {
         // Reads with a token promise nothing about order, whichever connection they use.
-        let connection = round.connection.filter(|_| round.own.is_none());
+        let connection = round.connections.filter(|_| round.own.is_none()).map(|each| each[place]);
         let slot = &mut self.0[mix(key, connection.unwrap_or(0)) as usize % MEMORY_SLOTS];
         if (slot.key, slot.connection) != (key, connection) || seen.version > slot.seen.version {
             *slot = Remembered { key, connection, seen, answered: round.answered };

@@ -9,7 +9,7 @@ pub use history::Ledger;
 use history::{Memory, Sighting};
 
 use crate::graph::Graph;
-use crate::op::{Answer, Answers, Read, Write};
+use crate::op::{Answer, Answers, MOST_READS, Read, Write};
 
 /// With no fault, every follower has an acknowledged write within this time.
 pub const CONVERGENCE: Duration = Duration::from_secs(5);
@@ -53,8 +53,8 @@ pub struct Round<'a> {
     pub bytes: &'a [u8],
     /// The write that the round's token must cover, if it had a token.
     pub own: Option<OwnWrite>,
-    /// The connection, if the target promises that a reply is of one version and none goes back.
-    pub connection: Option<u64>,
+    /// Each read's connection, if the target promises that a reply is of one version and none goes back.
+    pub connections: Option<[u64; MOST_READS]>,
     pub sent: Duration,
     pub answered: Duration,
 }
@@ -97,7 +97,7 @@ impl<'a> Checker<'a> {
         let key = read.key();
         let mut earlier = round.reads[..place].iter().zip(&round.answers.items);
         let differs = |(other, its): (&Read, _)| other.key() == key && version(its) != version(answer);
-        if round.connection.is_some() && earlier.any(differs) {
+        if round.connections.is_some() && earlier.any(differs) {
             return Err(Wrong::TwoStates);
         }
         if let Some(own) = round.own.filter(|own| own.write.witness().key() == key) {
@@ -112,7 +112,7 @@ impl<'a> Checker<'a> {
         if matches!((read, answer), (Read::Object(id), Answer::Absent) if id.is_mortal()) {
             return Ok(None);
         }
-        self.memory.check(key, seen, round)?;
+        self.memory.check(key, seen, round, place)?;
         Ok(self.ledger.missed_for(key, seen.version, round.sent))
     }
 }

@@ -177,7 +177,7 @@ impl<'a> Lane<'a> {
             answers: reply.answers,
             bytes: reply.bytes,
             own: session.own().filter(|_| promised),
-            connection: promised.then_some(reply.connection),
+            connections: promised.then_some(reply.connections),
             sent: *round_sent,
             answered: now,
         };

@@ -12,7 +12,7 @@ pub use lookaside::LookAside;
 pub use process::{Process, family_usage};
 
 use crate::graph::Payloads;
-use crate::op::{Answers, Read, Write};
+use crate::op::{Answers, MOST_READS, Read, Write};
 
 /// Names a round or a write while it is in flight.
 pub type Ticket = usize;
@@ -68,7 +68,8 @@ pub trait Replies {
 pub struct ReadReply<'a> {
     pub answers: &'a Answers,
     pub bytes: &'a [u8],
-    pub connection: u64,
+    /// The one that carried each read.
+    pub connections: [u64; MOST_READS],
 }
 
 pub struct WriteReply<'a> {

@@ -180,7 +180,11 @@ impl Client for ModelClient<'_> {
             let reply = state.answer(&reads, has_token, self.payloads);
             let outcome = match state.fault {
                 Fault::Fail(failure) if rand::random_ratio(1, 100) => Err(failure),
-                _ => Ok(ReadReply { answers: &reply.answers, bytes: &reply.bytes, connection: 0 }),
+                _ => Ok(ReadReply {
+                    answers: &reply.answers,
+                    bytes: &reply.bytes,
+                    connections: Default::default(),
+                }),
             };
             replies.read(ticket, outcome);
         }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 
 use super::{Mix, Popularity, Workload, pick};
 use crate::graph::{EPOCH_MS, Graph, Id, Kind, LinkType, List, STEP_MS};
-use crate::op::{Answers, Query, Read};
+use crate::op::{Answers, MOST_READS, Query, Read};
 
 pub const READS_PER_RENDER: u32 = 10;
 
@@ -18,7 +18,7 @@ type Ids = ArrayVec<Id, 16>;
 
 pub struct Render {
     /// The reads of the present round.
-    pub reads: ArrayVec<Read, 4>,
+    pub reads: ArrayVec<Read, MOST_READS>,
     rounds_done: u8,
     viewer: Id,
     posts: Ids,

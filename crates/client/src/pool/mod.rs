@@ -3,8 +3,8 @@
 mod dial;
 mod discovery;
 mod follower;
-mod routing;
 
+use std::collections::HashMap;
 use std::sync::{Arc, RwLock, Weak};
 use std::time::Duration;
 
@@ -19,6 +19,7 @@ use self::follower::{ANSWER_WITHIN, Follower};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
+use crate::routing::Routes;
 
 /// A plain read that takes this long is tried at another follower, if there is one.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
@@ -27,11 +28,27 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const DISCOVER_EVERY: Duration = Duration::from_secs(5);
 
-type Followers = Arc<[Arc<Follower>]>;
+struct Region {
+    /// Never empty.
+    followers: Vec<Arc<Follower>>,
+    routes: Routes,
+}
+
+/// Where a command is best sent: to the follower named first, if any, and then by the id's weights.
+#[derive(Clone, Copy)]
+pub struct Aim {
+    pub id: Id,
+    pub first: Option<usize>,
+}
+
+impl From<Id> for Aim {
+    fn from(id: Id) -> Aim {
+        Aim { id, first: None }
+    }
+}
 
 pub struct Pool {
-    /// Never empty.
-    followers: RwLock<Followers>,
+    region: RwLock<Arc<Region>>,
     seeds: Vec<Dialer>,
     retry_for: Duration,
 }
@@ -45,26 +62,29 @@ pub struct Failure {
 impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
         let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
-        let followers = RwLock::new(ask_seeds(&seeds, &[]).await?.into());
-        let pool = Arc::new(Pool { followers, seeds, retry_for: config.retry_for });
+        let region = RwLock::new(Region::new(ask_seeds(&seeds, &[]).await?));
+        let pool = Arc::new(Pool { region, seeds, retry_for: config.retry_for });
         tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
         tokio::spawn(every(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
         Ok(pool)
     }
 
-    /// Gives the same number for ids that are best asked of the same follower.
-    pub fn router(&self) -> impl Fn(Id) -> usize + use<> {
-        let followers = self.followers();
-        move |id| choose(&followers, id, &[])
+    /// Gives the follower to ask first about each id of one batch, and the same each time for one id.
+    pub fn router(&self) -> impl FnMut(Id) -> usize + use<> {
+        let (region, lot, mut chosen) = (self.region(), rand::random::<u32>() as usize, HashMap::new());
+        move |id| {
+            let choose = || region.choose(Aim { id, first: Some(region.routes.for_read(id, lot)) }, &[]);
+            *chosen.entry(id).or_insert_with(choose)
+        }
     }
 
     /// Tries until there is an answer, an error that will not pass, or no more time.
-    pub async fn send(&self, lane: Lane, id: Id, command: &Cmd) -> std::result::Result<Value, Failure> {
+    pub async fn send(&self, lane: Lane, aim: Aim, command: &Cmd) -> std::result::Result<Value, Failure> {
         let (deadline, mut pause) = (Instant::now() + self.retry_for, FIRST_PAUSE);
         let (mut tried, mut in_doubt) = (Vec::new(), false);
         loop {
-            let followers = self.followers();
-            let chosen = choose(&followers, id, &tried);
+            let region = self.region();
+            let (followers, chosen) = (&region.followers, region.choose(aim, &tried));
             tried.push(chosen);
             let has_stand_in =
                 (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
@@ -86,37 +106,49 @@ impl Pool {
     }
 
     /// For a command that is harmless to repeat, so that an attempt with no outcome does not matter.
-    pub async fn ask(&self, lane: Lane, id: Id, command: &Cmd) -> Result<Value> {
-        self.send(lane, id, command).await.map_err(|failure| harmless(failure.error))
+    pub async fn ask(&self, lane: Lane, aim: Aim, command: &Cmd) -> Result<Value> {
+        self.send(lane, aim, command).await.map_err(|failure| harmless(failure.error))
     }
 
-    fn followers(&self) -> Followers {
-        self.followers.read().expect("nothing panics while holding it").clone()
+    fn region(&self) -> Arc<Region> {
+        self.region.read().expect("nothing panics while holding it").clone()
     }
 
     async fn probe(self: Arc<Pool>) {
-        let followers = self.followers();
-        join_all(followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe()))
-            .await;
+        let region = self.region();
+        join_all(
+            region.followers.iter().filter(|follower| follower.is_suspect()).map(|follower| follower.probe()),
+        )
+        .await;
     }
 
     async fn rediscover(self: Arc<Pool>) {
-        let known = self.followers();
-        let found = match discover(&known[choose(&known, rand::random(), &[])], &known).await {
+        let region = self.region();
+        let (known, any) = (&region.followers, region.choose(rand::random::<Id>().into(), &[]));
+        let found = match discover(&known[any], known).await {
             Ok(found) => Ok(found),
-            Err(_) => ask_seeds(&self.seeds, &known).await,
+            Err(_) => ask_seeds(&self.seeds, known).await,
         };
         if let Ok(found) = found {
-            *self.followers.write().expect("nothing panics while holding it") = found.into();
+            let found = Region::new(found);
+            *self.region.write().expect("nothing panics while holding it") = found;
         }
     }
 }
 
-fn choose(followers: &[Arc<Follower>], id: Id, tried: &[usize]) -> usize {
-    let merit = |&at: &usize| {
-        (!followers[at].is_suspect(), !tried.contains(&at), routing::rank(&followers[at].name, id))
-    };
-    (0..followers.len()).max_by_key(merit).expect("there is always a follower")
+impl Region {
+    fn new(followers: Vec<Arc<Follower>>) -> Arc<Region> {
+        let routes = Routes::new(followers.iter().map(|follower| follower.name.as_str()));
+        Arc::new(Region { followers, routes })
+    }
+
+    fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
+        let fitness = |at: usize| (!self.followers[at].is_suspect(), !tried.contains(&at));
+        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true));
+        let best =
+            || (0..self.followers.len()).max_by_key(|&at| (fitness(at), self.routes.weight(at, aim.id)));
+        first.or_else(best).expect("there is always a follower")
+    }
 }
 
 async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Vec<Arc<Follower>>> {

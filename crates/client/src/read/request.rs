@@ -10,7 +10,7 @@ use super::batch::Batch;
 use super::item::{self, Question};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
-use crate::pool::{Lane, Pool};
+use crate::pool::{Aim, Lane, Pool};
 use crate::reply::parse;
 use crate::session::Session;
 
@@ -107,7 +107,7 @@ impl Asker<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut questions = Vec::new();
         batch.ask(&mut questions);
-        let route = self.pool.router();
+        let mut route = self.pool.router();
         let mut routed: Vec<_> = (questions.into_iter().enumerate())
             .map(|(place, question)| Routed { follower: route(question.id), place, question })
             .collect();
@@ -129,7 +129,8 @@ impl Asker<'_> {
         // A short `MAXAGE` is met in the same way as `FRESH`.
         let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
         let lane = if may_cross { Lane::Writes } else { Lane::Reads };
-        let replies: Vec<Value> = parse(self.pool.ask(lane, part[0].question.id, &command).await?)?;
+        let aim = Aim { id: part[0].question.id, first: Some(part[0].follower) };
+        let replies: Vec<Value> = parse(self.pool.ask(lane, aim, &command).await?)?;
         let is_whole = replies.len() == part.len();
         is_whole.then_some(replies).ok_or_else(|| Error::Protocol("READ left out an item".into()))
     }

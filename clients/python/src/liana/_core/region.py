@@ -28,7 +28,8 @@ class Region:
         """A follower for each id."""
         router = yield from self._current_router(attempts)
         usable = self._health.usable(router.addresses, attempts.tried)
-        return [router.choose(id, usable) for id in ids]
+        chosen = {id: router.choose(id, usable) for id in set(ids)}
+        return [chosen[id] for id in ids]
 
     def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
         for request in requests:
@@ -72,11 +73,11 @@ class Region:
         self.name = self.name or info["region"]
         if address in self._seeds:
             self._reached_at[info["node"]] = address
-        addresses = [
-            self._reached_at.get(node.name, node.address)
+        addresses = {
+            self._reached_at.get(node.name, node.address): node.name
             for node in nodes
             if node.region == self.name and node.address
-        ]
+        }
         if not addresses:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS

@@ -1,12 +1,52 @@
-"""Which follower to ask. Any follower answers for any id, so a poor choice costs only time."""
+"""Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time."""
 
 import random
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+_WORD = 2**64 - 1
+# An id is hot once it is asked for this often, among _WINDOW ids for each follower.
+_HOT = 32
+_WINDOW = 256
 
 
 class Router:
-    def __init__(self, addresses: Sequence[str]) -> None:
-        self.addresses = random.sample(addresses, len(addresses))
+    def __init__(self, names: Mapping[str, str]) -> None:
+        """`names` has each follower's name, by its address."""
+        self.addresses = random.sample(list(names), len(names))
+        self._hashes = {address: _fnv(name) for address, name in names.items()}
+        self._rankings: dict[int, list[str]] = {}
+        self._counts: Counter[int] = Counter()
+        self._asked = 0
+        self._hot: set[int] = set()
 
     def choose(self, id: int, usable: Collection[str]) -> str:
-        return next(address for address in self.addresses if address in usable)
+        # Each client has its own order of addresses, so that many clients spread a hot id among them.
+        ranking = self.addresses if self._is_hot(id) else self._ranking(_mix(id & _WORD) >> 52)
+        return next(address for address in ranking if address in usable)
+
+    def _ranking(self, slot: int) -> list[str]:
+        if slot not in self._rankings:
+            self._rankings[slot] = sorted(self.addresses, key=lambda it: -_mix(self._hashes[it] ^ slot))
+        return self._rankings[slot]
+
+    def _is_hot(self, id: int) -> bool:
+        self._counts[id] += 1
+        self._asked += 1
+        if self._asked >= _WINDOW * len(self.addresses):
+            counts, self._counts, self._asked = self._counts, Counter(), 0
+            self._hot = {id for id, count in counts.items() if count >= _HOT}
+        return id in self._hot
+
+
+def _mix(value: int) -> int:
+    value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & _WORD
+    value = (value ^ value >> 27) * 0x94D049BB133111EB & _WORD
+    return value ^ value >> 31
+
+
+def _fnv(name: str) -> int:
+    value = 0xCBF29CE484222325
+    for byte in name.encode():
+        value = (value ^ byte) * 0x100000001B3 & _WORD
+    return value

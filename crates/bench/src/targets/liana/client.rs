@@ -4,12 +4,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::bail;
+use arrayvec::ArrayVec;
+use liana_client::routing::Routes;
 
+use super::gathering::{Gathering, Places};
 use super::protocol;
-use crate::graph::Payloads;
+use crate::graph::{Id, Payloads};
 use crate::net::Pipes;
 use crate::net::resp::{Reader, Unreadable};
-use crate::op::{Answers, Read, Write};
+use crate::op::{Answers, MOST_READS, Read, Write};
 use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteSession};
 
 /// Replies come in order, so a write that crosses the world holds up those behind it. Writes
@@ -17,32 +20,89 @@ use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteSession};
 const WRITE_CONNECTIONS: usize = 8;
 
 pub struct LianaClient<'a> {
-    /// The first `readers` carry reads, and the others writes.
-    pipes: Pipes<Ticket>,
+    /// The first `readers` carry reads, and the others writes. Pipe `n` leads to follower `n % followers`.
+    /// A request that is only part of its round has the places of its reads.
+    pipes: Pipes<(Ticket, Places)>,
     readers: usize,
+    followers: usize,
+    /// Without them, a whole round goes to any follower, as with a stock client.
+    routes: Option<Routes>,
+    /// By ticket.
+    gatherings: Vec<Gathering>,
     answers: Answers,
     payloads: &'a Payloads,
 }
 
 impl<'a> LianaClient<'a> {
-    pub fn connect(followers: &[SocketAddr], each: usize, payloads: &'a Payloads) -> anyhow::Result<Self> {
+    pub fn connect(
+        followers: &[SocketAddr],
+        each: usize,
+        routes: Option<Routes>,
+        payloads: &'a Payloads,
+    ) -> anyhow::Result<Self> {
         let addresses = followers.iter().copied().cycle().take(followers.len() * (each + WRITE_CONNECTIONS));
-        let (pipes, readers) = (Pipes::open(addresses)?, followers.len() * each);
-        Ok(LianaClient { pipes, readers, answers: Answers::default(), payloads })
+        Ok(LianaClient {
+            pipes: Pipes::open(addresses)?,
+            readers: followers.len() * each,
+            followers: followers.len(),
+            routes,
+            gatherings: Vec::new(),
+            answers: Answers::default(),
+            payloads,
+        })
+    }
+
+    /// A pipe for reads that is up.
+    fn reader_for(&self, id: Id, route: usize) -> Option<usize> {
+        let (first, is_up) = (route % self.readers, |&pipe: &usize| self.pipes.all[pipe].is_up());
+        let Some(routes) = &self.routes else { return (first..self.readers).chain(0..first).find(is_up) };
+        let row = first - first % self.followers;
+        Some(row + routes.for_read(id.0, route)).filter(is_up).or_else(|| {
+            (0..self.readers).filter(is_up).max_by_key(|pipe| routes.weight(pipe % self.followers, id.0))
+        })
+    }
+
+    /// The reads of one id stay together, so that they are of one version.
+    fn split(&self, reads: &[Read], route: usize) -> Option<ArrayVec<(usize, Places), MOST_READS>> {
+        let mut parts = ArrayVec::<(usize, Places), MOST_READS>::new();
+        for (place, id) in (0..).zip(reads.iter().map(Read::subject)) {
+            let with_id = |places: &Places| places.iter().any(|&at| reads[usize::from(at)].subject() == id);
+            let pipe = match parts.iter().find(|part| self.routes.is_none() || with_id(&part.1)) {
+                Some(part) => part.0,
+                None => self.reader_for(id, route)?,
+            };
+            match parts.iter_mut().find(|part| part.0 == pipe) {
+                Some(part) => part.1.push(place),
+                None => parts.push((pipe, Places::from_iter([place]))),
+            }
+        }
+        Some(parts)
     }
 }
 
 impl Client for LianaClient<'_> {
     fn read(&mut self, ticket: Ticket, route: usize, reads: &[Read], token: &[u8]) -> bool {
-        let (before, from) = self.pipes.all[..self.readers].split_at_mut(route % self.readers);
-        let pipe = from.iter_mut().chain(before).find(|pipe| pipe.is_up());
-        pipe.map(|pipe| protocol::encode_reads(pipe.request(ticket), reads, token)).is_some()
+        let Some(parts) = self.split(reads, route) else { return false };
+        if let [(pipe, _)] = parts[..] {
+            protocol::encode_reads(self.pipes.all[pipe].request((ticket, Places::new())), reads, token);
+            return true;
+        }
+        self.gatherings.resize_with(self.gatherings.len().max(ticket + 1), Gathering::default);
+        self.gatherings[ticket].begin(reads.len());
+        for (pipe, places) in parts {
+            let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
+            protocol::encode_reads(self.pipes.all[pipe].request((ticket, places)), &part, token);
+        }
+        true
     }
 
     fn write(&mut self, ticket: Ticket, write: Write, session: Option<WriteSession>) -> bool {
-        let writers = self.pipes.all[self.readers..].iter_mut().filter(|pipe| pipe.is_up());
-        let pipe = writers.min_by_key(|pipe| pipe.in_flight());
-        pipe.map(|pipe| protocol::encode_write(pipe.request(ticket), write, session, self.payloads)).is_some()
+        let owner = self.routes.as_ref().map(|routes| routes.owner(write.witness().subject().0));
+        let writers = self.pipes.all[self.readers..].iter_mut().enumerate().filter(|(_, pipe)| pipe.is_up());
+        let elsewhere = |index| owner.is_some_and(|owner| index % self.followers != owner);
+        let pipe = writers.min_by_key(|(index, pipe)| (elsewhere(*index), pipe.in_flight()));
+        let out = pipe.map(|(_, pipe)| pipe.request((ticket, Places::new())));
+        out.map(|out| protocol::encode_write(out, write, session, self.payloads)).is_some()
     }
 
     fn send(&mut self) {
@@ -53,15 +113,17 @@ impl Client for LianaClient<'_> {
         self.pipes.wait(timeout)?;
         for (index, pipe) in self.pipes.all.iter_mut().enumerate() {
             let (reads, connection) = (index < self.readers, u64::from(pipe.openings) << 32 | index as u64);
-            while let Some((&ticket, bytes)) = pipe.reply() {
+            while let Some((request, bytes)) = pipe.reply() {
                 let mut reader = Reader::new(bytes);
                 let parsed = if reads {
                     protocol::parse_reads(&mut reader, &mut self.answers).map(|outcome| {
-                        let reply = ReadReply { answers: &self.answers, bytes, connection };
-                        replies.read(ticket, outcome.map(|()| reply));
+                        let (bytes, connections) = (&bytes[..reader.at], [connection; MOST_READS]);
+                        let reply =
+                            outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
+                        hand_over(request, reply, &mut self.gatherings, replies);
                     })
                 } else {
-                    protocol::parse_write(&mut reader).map(|outcome| replies.written(ticket, outcome))
+                    protocol::parse_write(&mut reader).map(|outcome| replies.written(request.0, outcome))
                 };
                 match parsed {
                     Ok(()) => pipe.consume(reader.at),
@@ -69,14 +131,27 @@ impl Client for LianaClient<'_> {
                     Err(Unreadable::Malformed) => bail!(Unreadable::describe(bytes)),
                 }
             }
-            while let Some(ticket) = pipe.lost() {
+            while let Some(request) = pipe.lost() {
                 if reads {
-                    replies.read(ticket, Err(Failure::Lost));
+                    hand_over(&request, Err(Failure::Lost), &mut self.gatherings, replies);
                 } else {
-                    replies.written(ticket, Err(Failure::Lost));
+                    replies.written(request.0, Err(Failure::Lost));
                 }
             }
         }
         Ok(())
+    }
+}
+
+fn hand_over(
+    (ticket, places): &(Ticket, Places),
+    reply: Result<ReadReply, Failure>,
+    gatherings: &mut [Gathering],
+    replies: &mut impl Replies,
+) {
+    if places.is_empty() {
+        replies.read(*ticket, reply);
+    } else if let Some(whole) = gatherings[*ticket].add(places, reply) {
+        replies.read(*ticket, whole);
     }
 }

@@ -1,6 +1,7 @@
 //! A Liana cluster, found through `TOPOLOGY` and watched through `/metrics`.
 
 mod client;
+mod gathering;
 pub mod protocol;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::ensure;
+use liana_client::routing::Routes;
 
 use super::{Process, Target};
 use crate::check::CONVERGENCE;
@@ -29,6 +31,8 @@ pub struct Liana {
     nodes: Vec<Node>,
     regions: Vec<String>,
     read_connections: usize,
+    /// Whether each read and write goes to the follower that owns its id.
+    pub routed: bool,
 }
 
 impl Liana {
@@ -42,7 +46,7 @@ impl Liana {
         let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
         let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
         ensure!(!regions.is_empty(), "the cluster has no followers");
-        Ok(Liana { entry, nodes, regions, read_connections })
+        Ok(Liana { entry, nodes, regions, read_connections, routed: false })
     }
 }
 
@@ -68,9 +72,15 @@ impl Target for Liana {
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
-        let here = self.nodes.iter().filter(|node| node.region == region);
+        let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
+        let routes = self.routed.then(|| Routes::new(here.clone().map(|node| node.name.as_str())));
         let followers = here.filter_map(|node| node.client.as_deref()).map(resolve);
-        LianaClient::connect(&followers.collect::<Result<Vec<_>, _>>()?, self.read_connections, payloads)
+        LianaClient::connect(
+            &followers.collect::<Result<Vec<_>, _>>()?,
+            self.read_connections,
+            routes,
+            payloads,
+        )
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {

@@ -242,8 +242,14 @@ impl Work {
             let one_link = matches!(round.reads[place], Read::List(_, Query::Link(_)));
             self.fetches[if one_link { Fetch::Link } else { Fetch::Stretch } as usize].push(slot);
         } else if round.unanswered == 0 {
-            replies
-                .read(ticket, Ok(ReadReply { answers: &round.answers, bytes: &round.bytes, connection: 0 }));
+            replies.read(
+                ticket,
+                Ok(ReadReply {
+                    answers: &round.answers,
+                    bytes: &round.bytes,
+                    connections: Default::default(),
+                }),
+            );
         }
     }
 }

@@ -1,0 +1,12 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Router } from "../src/routing.js";
+
+test("ids go where the protocol's examples say", () => {
+  const all = ["1", "2", "3"];
+  const router = new Router(all.map((address) => ({ name: `oregon-follower-${address}`, address })));
+  const owners = [1n, 2n, 1000n, 2n ** 63n - 1n].map((id) => router.choose(id, all));
+  assert.deepEqual(owners, ["3", "2", "2", "1"]);
+  assert.equal(router.choose(1n, ["1", "2"]), "1");
+});

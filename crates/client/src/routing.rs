@@ -1,0 +1,112 @@
+//! Which follower to ask about an id, by the rule in `docs/protocol.md`. Any of them would answer
+//! rightly, so this only helps their caches.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicUsize};
+
+use crate::graph::Id;
+
+const SLOTS: u64 = 4096;
+/// Counts are halved whenever this many ids for each follower have been noted.
+const WINDOW: usize = 256;
+/// An id that is an eighth of one follower's share hovers between 32 and 64.
+const HOT: u8 = 48;
+
+/// How some followers divide the ids. Each is known by its place among the names given.
+pub struct Routes {
+    names: Vec<u64>,
+    /// For each slot.
+    owners: Vec<u16>,
+    /// How often ids were noted lately, by their hash. A lost update does no harm.
+    counts: Vec<AtomicU8>,
+    noted: AtomicUsize,
+}
+
+impl Routes {
+    pub fn new<'a>(followers: impl IntoIterator<Item = &'a str>) -> Routes {
+        let names: Vec<_> = followers.into_iter().map(fnv).collect();
+        let owner = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot)).unwrap_or(0) as u16;
+        let counts = (0..(WINDOW * names.len()).next_power_of_two()).map(|_| AtomicU8::new(0)).collect();
+        Routes { owners: (0..SLOTS).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
+    }
+
+    /// The follower with the greatest weight.
+    pub fn owner(&self, id: Id) -> usize {
+        self.owners[slot(id) as usize].into()
+    }
+
+    /// When the owner is down, the next heaviest stands in.
+    pub fn weight(&self, follower: usize, id: Id) -> u64 {
+        mix(self.names[follower] ^ slot(id))
+    }
+
+    /// Notes a read of the id. Returns its owner, or the follower that `lot` picks if the id is hot.
+    pub fn for_read(&self, id: Id, lot: usize) -> usize {
+        let noted = self.noted.load(Relaxed) + 1;
+        self.noted.store(noted, Relaxed);
+        if noted >= WINDOW * self.names.len() {
+            self.noted.store(0, Relaxed);
+            self.counts.iter().for_each(|count| count.store(count.load(Relaxed) / 2, Relaxed));
+        }
+        let count = &self.counts[mix(id) as usize & (self.counts.len() - 1)];
+        let reads = count.load(Relaxed).saturating_add(1);
+        count.store(reads, Relaxed);
+        if reads >= HOT { lot % self.names.len() } else { self.owner(id) }
+    }
+}
+
+fn slot(id: Id) -> u64 {
+    mix(id) >> 52
+}
+
+fn mix(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+fn fnv(name: &str) -> u64 {
+    name.bytes()
+        .fold(0xcbf2_9ce4_8422_2325, |hash, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn routes(followers: usize) -> Routes {
+        let names: Vec<_> = (1..=followers).map(|number| format!("oregon-follower-{number}")).collect();
+        Routes::new(names.iter().map(String::as_str))
+    }
+
+    #[test]
+    fn owners_are_those_in_the_protocols_examples() {
+        assert_eq!([1, 2, 1000, i64::MAX as Id].map(|id| routes(3).owner(id) + 1), [3, 2, 2, 1]);
+    }
+
+    #[test]
+    fn a_new_follower_takes_its_share_and_nothing_else_moves() {
+        let (before, after) = (routes(9), routes(10));
+        let moved: Vec<_> = (0..10_000).filter(|&id| before.owner(id) != after.owner(id)).collect();
+        assert!(moved.iter().all(|&id| after.owner(id) == 9));
+        assert!((850..1150).contains(&moved.len()));
+    }
+
+    #[test]
+    fn a_hot_id_is_spread_while_the_others_stay_with_their_owners() {
+        let (routes, mut asked) = (routes(8), BTreeSet::new());
+        for turn in 1..5000 {
+            asked.insert(routes.for_read(0, turn));
+            assert!(
+                routes.for_read(turn as Id, turn) == routes.owner(turn as Id) || shares_count(turn as Id)
+            );
+        }
+        assert_eq!(asked.len(), 8);
+    }
+
+    fn shares_count(id: Id) -> bool {
+        (mix(id) ^ mix(0)).is_multiple_of(8 * WINDOW as u64)
+    }
+}

@@ -1,0 +1,33 @@
+# Resting between turns
+
+**Problem.** At 20,000 renders/s in a region, a third of a leader's time was in the kernel: waking up, system calls
+and a sync for nearly every write. Turns batch by themselves only on a thread that is saturated, and we are judged
+by CPU used, at a rate where most threads are not.
+
+**Tried**, in one region with 100 reads for each write (which gives one leader the writes of five regions). The
+figures are µs of CPU for each render. The machines were shared, and runs differ by up to a quarter.
+
+| Leader, at 80,000 renders/s | µs | Write p50, ms |
+|---|---|---|
+| No rest | 21.9, 22.0 | 6.2, 3.3 |
+| Turns 0.5 ms apart, syncs 2 ms | 17.2, and a run that fell behind | 9.2 |
+| **Turns 1 ms apart, syncs 3 ms** | 11.7, 15.7, 15.9, 16.4 | 6.7 to 16 |
+
+| Follower, at 30,000 renders/s from a client that does not batch | 4 connections | 32 connections |
+|---|---|---|
+| No rest | 24.0, 25.5 | 37.5, 34.6 |
+| **Turns 0.5 ms apart** | 17.7, 16.6 | 30.1, 24.3 |
+| Turns 1 ms apart | 16.6, 19.9 | 25.3, 23.5 |
+
+With a client that batches every 0.5 ms by itself, a follower's rest gained nothing.
+
+**What it costs elsewhere.** A fixed rest would hold a lone client to a thousand misses a second. So a loop rests only
+while rests gather work, and tries again every 100 ms. A follower never rests for hits alone.
+
+**Also tried, on the leader.**
+
+- Reading the store on the turn thread, to save the hand-over: no less CPU (15.0 against 15.1), and the one thread
+  saturated at a rate that two carried. Dropped.
+- RocksDB's settings, against 17.5: no block cache 16.6, HyperClockCache 17.5, twice the block cache 17.4, blocks of
+  2 KiB uncompressed 16.8, a write buffer of 8 MiB 22.0. Only the last is beyond the noise. A get takes about 8 µs,
+  spread over a dozen waits for memory, and no setting removes them. The way to spend less is to miss less.

@@ -12,12 +12,19 @@ user=$((1 << 48))
 
 echo "Starting five regions, each with a leader and two followers."
 start_server dev --dir "$scratch/dev" --port "$port"
+console=$(grep -o 'http://[^;]*' "$scratch/output")
 "$liana" bench load "${graph[@]}"
+echo "Watch it live at $console"
 "$liana" bench run "${graph[@]}" --rate 1000 --seconds 10
 
 cat <<TEXT
 
-The cluster stays up until Ctrl-C. In another terminal, read a user's feed in Virginia:
+The cluster stays up until Ctrl-C. Its console is at $console, and one of its users at
+$console#explore/$user. In another terminal, give the console more to show:
+
+  $liana bench run ${graph[*]} --rate 1000 --seconds 300
+
+Read that user's feed in Virginia:
 
   redis-cli -p $port LINK.RANGE $user feed 0 3
 
@@ -27,6 +34,7 @@ Write there and read in Singapore, even while it is cut off:
   redis-cli -p $((port + 6)) OBJ.GET 1 FRESH
   $liana fault --dir $scratch/dev isolate singapore
   redis-cli -p $((port + 6)) OBJ.GET 1
+  $liana status --connect 127.0.0.1:$port
   $liana fault --dir $scratch/dev heal
 TEXT
 trap 'exit 0' INT

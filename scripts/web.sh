@@ -5,5 +5,15 @@ cd "$(dirname "$0")/.."
 . scripts/venv.sh
 
 use_venv web crates/web/tests/requirements.txt
+scripts/install.sh browser
+
+# Debian's promtool comes with a server that would start at once, so the package is only unpacked. Without
+# promtool, one test is skipped.
+tools=$(realpath "$venv")/prometheus
+export PATH=$PATH:$tools/usr/bin
+if ! command -v promtool >/dev/null && command -v apt-get >/dev/null; then
+    (mkdir -p "$tools" && cd "$tools" && apt-get download -qq prometheus && dpkg -x prometheus_*.deb .) || true
+fi
+
 LIANA=$(realpath "${CARGO_TARGET_DIR:-target}/release/liana") PORT=${PORT:-14000} \
-    "$venv/bin/python" -B -m pytest -q -p no:cacheprovider crates/web/tests "$@"
+    "$venv/bin/python" -B -m pytest -q -rs -p no:cacheprovider crates/web/tests "$@"

@@ -94,18 +94,6 @@ paths:
               oneOf: &oneForm [{required: [data]}, {required: [data_base64]}]
       responses: *foundOrNot
 
-  /v1/objects/{id}/version:
-    parameters: [*id]
-    get:
-      operationId: getVersion
-      summary: Read an object's version without its data
-      parameters: *readOptions
-      responses:
-        "200":
-          description: The version, which is 0 if there is no such object.
-          content: {application/json: {schema: {type: object, required: [version], properties: {version: *decimal}}}}
-        <<: *errors
-
   /v1/lists/{id1}/{type}:
     parameters: &list
       - &id1 {name: id1, in: path, required: true, schema: *decimal, example: "1"}

@@ -1,4 +1,4 @@
-//! The console's files, and the two questions that only it asks.
+//! The console's files, and the questions that only it asks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ const SURVEY_EVERY: Duration = Duration::from_millis(800);
 /// How many of a region's followers to try for its version of an object.
 const TRIES: usize = 2;
 
-macro_rules! file {
+macro_rules! asset {
     ($name:literal, $kind:literal) => {
         (
             concat!("/console/", $name),
@@ -38,14 +38,14 @@ macro_rules! file {
 
 const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../console/index.html")),
-    file!("style.css", "text/css"),
-    file!("icon.svg", "image/svg+xml"),
-    file!("main.js", "text/javascript"),
-    file!("page.js", "text/javascript"),
-    file!("format.js", "text/javascript"),
-    file!("overview.js", "text/javascript"),
-    file!("placement.js", "text/javascript"),
-    file!("explorer.js", "text/javascript"),
+    asset!("style.css", "text/css"),
+    asset!("icon.svg", "image/svg+xml"),
+    asset!("main.js", "text/javascript"),
+    asset!("page.js", "text/javascript"),
+    asset!("format.js", "text/javascript"),
+    asset!("overview.js", "text/javascript"),
+    asset!("placement.js", "text/javascript"),
+    asset!("explorer.js", "text/javascript"),
 ];
 
 struct Console {
@@ -62,6 +62,7 @@ pub fn routes(follower: Arc<Gateway>) -> Router {
     files
         .route("/v1/status", get(status))
         .route("/v1/versions/{id}", get(versions))
+        .route("/v1/versions/{id}/here", get(version_here))
         .with_state(console.into())
 }
 
@@ -88,6 +89,13 @@ async fn versions(State(console): State<Arc<Console>>, Path(id): Path<Decimal>) 
     Ok(Json(json!({ "regions": versions })))
 }
 
+/// It spares sending the data across the world. An absent object's version is 0.
+async fn version_here(State(console): State<Arc<Console>>, Path(id): Path<Decimal>) -> Result<Json<Decimal>> {
+    let object = console.follower.send(Command::new("OBJ.GET").word(id)).await?.or_nil();
+    let version = object.map_or(Ok(0), |object| object.fields().and_then(|[version, _, _]| version.number()));
+    Ok(Json(version?.into()))
+}
+
 impl Console {
     async fn members(&self) -> Result<Vec<Member>> {
         survey::members(self.follower.send(Command::new("TOPOLOGY")).await?)
@@ -96,8 +104,8 @@ impl Console {
     async fn version(&self, id: &Decimal, followers: &[&Member]) -> Value {
         let mut answer = Value::Null;
         for Member { name, region, http, .. } in followers.iter().take(TRIES) {
-            match self.peers.get::<Value>(http, &format!("/v1/objects/{id}/version")).await {
-                Ok(found) => return json!({ "region": region, "node": name, "version": found["version"] }),
+            match self.peers.get::<Decimal>(http, &format!("/v1/versions/{id}/here")).await {
+                Ok(version) => return json!({ "region": region, "node": name, "version": version }),
                 Err(problem) => answer = json!({ "region": region, "node": name, "problem": problem }),
             }
         }

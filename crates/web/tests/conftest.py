@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import subprocess
+import time
 from dataclasses import dataclass
 
 import pytest
@@ -21,6 +22,21 @@ class Server:
 
     def __call__(self, method, path, body=None, **query):
         return requests.request(method, self.url + path, json=body, params=query, timeout=10)
+
+    @contextlib.contextmanager
+    def suffering(self, fault, target):
+        liana("fault", "--dir", self.folder, fault, target).check_returncode()
+        try:
+            yield
+        finally:
+            liana("fault", "--dir", self.folder, *(["start", target] if fault == "kill" else ["heal"]))
+
+
+def eventually(holds):
+    deadline = time.monotonic() + 30
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.1)
 
 
 def liana(*arguments):
@@ -44,4 +60,11 @@ def running(port, folder, *arguments):
 @pytest.fixture(scope="module")
 def server(tmp_path_factory):
     with running(PORT, str(tmp_path_factory.mktemp("serve")), "serve", "--data") as server:
+        yield server
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = str(tmp_path_factory.mktemp("dev") / "cluster")
+    with running(PORT + 10, folder, "dev", "--regions", "east,west,south", "--followers", "1", "--dir") as server:
         yield server

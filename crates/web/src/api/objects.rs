@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::Follower;
 use super::input::{Body, Options, Path, Plain, Query, RawBody, ReadOptions, WriteOptions};
@@ -53,17 +53,8 @@ pub async fn get(
     Path(id): Path<Decimal>,
     Query(_, options): Query<Plain, ReadOptions>,
 ) -> Result<Json<Object>> {
-    read(follower, id, options).await?.map(Json).ok_or_else(|| Failure::not_found("there is no such object"))
-}
-
-/// An absent object's is 0, as it is for `if_version`.
-pub async fn version(
-    follower: Follower,
-    Path(id): Path<Decimal>,
-    Query(_, options): Query<Plain, ReadOptions>,
-) -> Result<Json<Value>> {
-    let object = read(follower, id, options).await?;
-    Ok(Json(json!({ "version": object.map_or(0.into(), |object| object.version) })))
+    let reply = follower.send(options.add_to(Command::new("OBJ.GET").word(&id))).await?;
+    Object::of(id, reply)?.map(Json).ok_or_else(|| Failure::not_found("there is no such object"))
 }
 
 pub async fn add(
@@ -113,11 +104,6 @@ pub async fn merge(
 
 pub async fn delete(follower: Follower, Path(id): Path<Decimal>, query: Conditional) -> Result<Response> {
     Ok(write(follower, Command::new("OBJ.DEL").word(id), query).await?.found_or_not("object"))
-}
-
-async fn read(follower: Follower, id: Decimal, options: ReadOptions) -> Result<Option<Object>> {
-    let reply = follower.send(options.add_to(Command::new("OBJ.GET").word(&id))).await?;
-    Object::of(id, reply)
 }
 
 async fn write(follower: Follower, command: Command, query: Conditional) -> Result<Written> {

@@ -12,7 +12,7 @@ use crate::gateway::Reply;
 #[derive(Serialize)]
 pub struct Object {
     id: Decimal,
-    pub version: Decimal,
+    version: Decimal,
     #[serde(rename = "type")]
     kind: String,
     #[serde(flatten)]

@@ -1,0 +1,83 @@
+# Alert rules for Prometheus. They assume that every node's HTTP address is a target of the job `liana`.
+# docs/monitoring.md explains the metrics.
+groups:
+  - name: liana
+    rules:
+      - alert: LianaNodeDown
+        expr: up{job="liana"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          action: Start it again. If it was a leader, its shards have one replica fewer until then.
+
+      - alert: LianaShardsUnreadable
+        expr: liana_troubled_shards{trouble="unreadable"} > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no copy of {{ $value }} shards, so their misses fail."
+          action: Look at the leaders of its region, and at its network.
+
+      - alert: LianaShardsUnwritable
+        expr: liana_troubled_shards{trouble="unwritable"} > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to {{ $value }} shards."
+          action: A failover takes 5 s, so its region is cut off or those shards have lost a majority. Run `liana status`.
+
+      - alert: LianaFollowerStale
+        expr: max without (home) (liana_lag_seconds{tier="follower"}) > 5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} serves data that is {{ $value | humanizeDuration }} old."
+          action: The console's lag table shows from which home. If nothing else is wrong, check the clocks.
+
+      - alert: LianaUnderReplicated
+        expr: liana_replicas - liana_replicas_current > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are not current."
+          action: A rebuild shows in liana_snapshots_sending. Stop no other leader until this is over.
+
+      - alert: LianaDiskFailed
+        expr: liana_disk_failed == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk."
+          action: Make room, or replace the disk. The node tries again by itself.
+
+      - alert: LianaWrongEntry
+        expr: increase(liana_audit_mismatches_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} held an entry that differed from its leader's."
+          action: That is a bug or bad memory, and there may be more. Keep its log, and restart it.
+
+      - alert: LianaRequestsFailing
+        expr: |
+          sum by (job) (rate(liana_errors_total{operation="read", code=~"UNAVAILABLE|OVERLOADED"}[5m]))
+            / sum by (job) (rate(liana_reads_total[5m])) > 0.001
+          or
+          sum by (job) (rate(liana_errors_total{operation="write", code=~"UNAVAILABLE|OVERLOADED|UNKNOWN"}[5m]))
+            / sum by (job) (rate(liana_writes_total[5m])) > 0.02
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of reads or of writes fail."
+          action: OVERLOADED asks for more nodes. Any other code means that something is down.
+
+      # A render is ten reads, so this is about one render in a thousand.
+      - alert: LianaReadsSlow
+        expr: |
+          1 - sum by (job) (rate(liana_read_duration_seconds_bucket{le="0.1"}[5m]))
+            / sum by (job) (rate(liana_read_duration_seconds_count[5m])) > 0.0001
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of reads take over 100 ms."
+          action: Look for misses that cross regions, and for busy leaders. Raise the limit if you use FRESH often.

@@ -25,5 +25,5 @@ mod writes;
 pub use activity::Activity;
 pub use follower::{Follower, TICK};
 pub use job::{Answer, ClientId, Job, Tally};
-pub use session::{Desk, Session};
+pub use session::{Desk, Session, Sizes, Terms};
 pub use view::View;

@@ -1,10 +1,11 @@
-//! `liana init`: the cluster file for real machines.
+//! `liana init`: the cluster file and the keys for real machines.
 
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role};
+use liana_keys::Folder;
 
 use crate::shape::{self, Shape};
 
@@ -23,6 +24,9 @@ pub struct Args {
     /// A follower: clients reach it on PORT (7379), and HTTP is on the next. Repeat for each
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
     followers: Vec<Machine>,
+    /// Make no keys: the cluster will have neither TLS nor passwords
+    #[arg(long)]
+    insecure: bool,
     #[command(flatten)]
     shape: Shape,
 }
@@ -58,12 +62,27 @@ pub fn run(args: Args) -> Result<()> {
     let file = args.cluster.display();
     ensure!(!args.cluster.exists(), "{file} exists already; name another file with --cluster");
     let cluster = args.describe()?;
+    let keys = Folder::beside(&args.cluster);
+    let folder = keys.0.display();
+    ensure!(args.insecure || !keys.0.exists(), "{folder} exists already; name another file with --cluster");
     shape::save(&cluster, &args.cluster)?;
 
-    println!("Wrote {file}. Copy it to every machine, and run there:\n");
+    let security = if args.insecure {
+        println!("Wrote {file}. Copy it to every machine, and run there:\n");
+        "--insecure".to_owned()
+    } else {
+        let passwords = keys.create(&cluster)?;
+        println!("Wrote {file} and {folder}. These users' passwords are kept nowhere, so save them now:\n");
+        passwords.iter().for_each(|(role, password)| println!("  {:6} {password}", role.as_str()));
+        println!(
+            "\nClients need ca.pem. Copy {file}, ca.pem, users.toml and the node's own file (never ca.key)"
+        );
+        println!("to every machine, and run there:\n");
+        format!("--keys {folder}")
+    };
     for (machine, NodeSpec { name, .. }) in args.leaders.iter().chain(&args.followers).zip(&cluster.nodes) {
         println!(
-            "liana serve --cluster {file} --node {name} --data liana-data/{name}  # on {}",
+            "liana serve --cluster {file} --node {name} --data liana-data/{name} {security}  # on {}",
             machine.host
         );
     }

@@ -23,8 +23,10 @@ enum Command {
     Serve(serve::Args),
     /// Show health, lag and under-replicated shards. It fails unless all is well
     Status(liana_web::status::Args),
-    /// Write the cluster file for real machines
+    /// Write the cluster file and the keys for real machines
     Init(liana_lab::init::Args),
+    /// Add a user or a node's certificate to a cluster's keys
+    Keys(liana_keys::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
     Dev(liana_lab::dev::Args),
     /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal
@@ -52,6 +54,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => liana_web::status::run(args),
         Command::Init(args) => liana_lab::init::run(args),
+        Command::Keys(args) => liana_keys::cli::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),
         Command::Import(args) => liana_data::import::run(args),

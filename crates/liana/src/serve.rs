@@ -3,9 +3,12 @@
 use std::io::IsTerminal;
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::Options;
+use liana_keys::{Folder, Identity};
+use liana_node::{Limits, Options};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -41,6 +44,48 @@ pub struct Args {
     /// gone for good: if this disk is older than it was, acknowledged writes are lost
     #[arg(long, requires = "cluster")]
     trust_disk: bool,
+    /// The folder of certificates and users that `liana init` makes. Every connection then needs TLS, and
+    /// every client a password
+    #[arg(long, value_name = "DIR", requires = "cluster")]
+    keys: Option<PathBuf>,
+    /// Listen beyond loopback without --keys. Whoever can reach the node can then do anything
+    #[arg(long, requires = "cluster", conflicts_with = "keys")]
+    insecure: bool,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Limits on a follower's clients")]
+struct LimitArgs {
+    /// Connections beyond these are refused
+    #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    max_clients: u32,
+    /// A longer command ends its connection. It is never more than the default
+    #[arg(long, value_name = "SIZE", default_value = "16MiB")]
+    max_request: ByteSize,
+    /// Unsent replies on one connection. At a third of this its commands wait, and beyond it reads are refused
+    #[arg(long, value_name = "SIZE", default_value = "96MiB")]
+    max_replies: ByteSize,
+    /// Commands and replies on all the connections of one thread. Beyond it, the largest connection is closed
+    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
+    client_memory: ByteSize,
+    /// A connection that neither sends nor reads for this long is closed
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
+    idle_timeout: u32,
+}
+
+impl LimitArgs {
+    fn limits(&self) -> Limits {
+        let bytes = |size: ByteSize| size.as_u64() as usize;
+        Limits {
+            clients: self.max_clients as usize,
+            request: bytes(self.max_request),
+            replies: bytes(self.max_replies),
+            memory: bytes(self.client_memory),
+            idle: Duration::from_secs(self.idle_timeout.into()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -68,12 +113,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
+    let identity = args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&Folder(keys), node));
     let options = Options {
         data: args.data.unwrap_or_else(|| "liana-data".into()),
         memory: args.memory.as_u64().try_into()?,
         threads: args.threads.into(),
         bind: args.bind,
         trust_disk: args.trust_disk,
+        identity: identity.transpose()?.map(Arc::new),
+        insecure: args.insecure,
+        limits: args.limits.limits(),
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),

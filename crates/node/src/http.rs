@@ -28,13 +28,17 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
     let reporter = Reporter::start(plan.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
     let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect);
-    // These name no item, and are open to whatever scrapes or probes the node.
-    let open = Router::new()
+    // These name no item, so any page may ask for them.
+    let plain = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/serving", get(serving))
         .route("/ready", get(ready));
-    axum::serve(tokio::net::TcpListener::from_std(listener)?, open.with_state(reporter).merge(guarded)).await
+    let mut router = plain.with_state(reporter).merge(guarded);
+    if let Some(identity) = &plan.options.identity {
+        router = liana_web::protect(router, identity.users.clone());
+    }
+    crate::net::serve_http(listener, router, &plan.options).await
 }
 
 async fn metrics(node: Node) -> impl IntoResponse {

@@ -20,5 +20,5 @@ mod plan;
 mod reporter;
 mod serve;
 
-pub use plan::Options;
+pub use plan::{Limits, Options};
 pub use serve::{serve_alone, serve_node};

@@ -4,9 +4,11 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
+use liana_keys::Identity;
 
 use crate::metrics::Metrics;
 
@@ -21,6 +23,24 @@ pub struct Options {
     pub bind: Option<IpAddr>,
     /// Vote at once, without first catching up.
     pub trust_disk: bool,
+    /// With it, every connection has TLS, and every client a password.
+    pub identity: Option<Arc<Identity>>,
+    /// Listen beyond loopback without an identity.
+    pub insecure: bool,
+    pub limits: Limits,
+}
+
+/// What a follower's clients may cost it.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub clients: usize,
+    /// In bytes, as are the next two.
+    pub request: usize,
+    /// Unsent, on one connection.
+    pub replies: usize,
+    /// For all the connections of one serving thread.
+    pub memory: usize,
+    pub idle: Duration,
 }
 
 /// All that the threads of one tier share.

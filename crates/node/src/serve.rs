@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use liana_graph::NodeId;
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -33,6 +33,12 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
         [&node.client, &node.peer_listen, &node.peer].into_iter().flatten().next().expect("it is validated");
     DataFolder::check(&options.data, &topology, me)?;
     let (listener, http) = (listen(address, options.bind)?, listen(&node.http, options.bind)?);
+    for address in [listener.local_addr()?, http.local_addr()?] {
+        ensure!(
+            options.identity.is_some() || options.insecure || address.ip().is_loopback(),
+            "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
+        );
+    }
     run(topology, vec![(me, listener)], http, options, None)
 }
 

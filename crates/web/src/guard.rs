@@ -1,4 +1,4 @@
-//! The one place that decides whether a request may go on.
+//! Keeps other sites' pages out.
 //!
 //! A browser sends what any page tells it to, from inside the visitor's network. So no page may write,
 //! and none but the console may read.
@@ -11,6 +11,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use liana_wire::client::Access;
 
 use crate::failure::{Failure, Result};
 
@@ -25,18 +26,14 @@ pub struct Site {
     pub loopback: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Access {
-    Read,
-    Write,
-}
-
-impl Access {
-    fn of(request: &Request) -> Access {
-        match (request.method(), request.uri().path()) {
-            (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read") => Access::Read,
-            _ => Access::Write,
+/// The least role that may make the request.
+pub fn needed(request: &Request) -> Access {
+    match (request.method(), request.uri().path()) {
+        (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read") => Access::Read,
+        (_, path) if ["/v1/objects", "/v1/links/"].iter().any(|start| path.starts_with(start)) => {
+            Access::Write
         }
+        _ => Access::Admin,
     }
 }
 
@@ -58,7 +55,7 @@ impl Site {
     fn check(&self, request: &Request) -> Result<()> {
         let headers = request.headers();
         // Browsers name the page's origin on every request that is not a GET or a HEAD.
-        if Access::of(request) == Access::Write && headers.contains_key(header::ORIGIN) {
+        if needed(request) > Access::Read && headers.contains_key(header::ORIGIN) {
             return Err(Failure::new("NOPERM", "a web page may not write; write from your server"));
         }
         // A site can point its own name at 127.0.0.1, and so pass for the console. It cannot hide the name.

@@ -1,9 +1,9 @@
 //! What a node offers over HTTP. It is one more client of the follower, and knows none of its rules.
 //!
 //! ```text
-//! request ─► guard ─┬─► api: JSON to a command, and its reply to JSON ─► gateway ─► a session
-//!                   └─► console ─► survey ─► every node's report
-//!                  liana status ───┘
+//! request ─► login ─► guard ─┬─► api: JSON to a command, and its reply to JSON ─► gateway ─► a session
+//!                            └─► console ─► survey ─► every node's report
+//!                           liana status ───┘
 //! ```
 
 pub mod status;
@@ -14,6 +14,7 @@ mod failure;
 mod gateway;
 mod guard;
 mod survey;
+mod login;
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use crate::gateway::Gateway;
 pub use gateway::Connect;
 pub use guard::Site;
 pub use survey::REPORT_PATH;
+pub use login::{FromNode, protect};
 
 /// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process
 /// has a follower to connect to.

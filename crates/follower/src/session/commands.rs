@@ -6,7 +6,7 @@ use liana_wire::buffer::discard;
 use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
-use super::state::{CatalogCheck, Desk, MAX_BYTES, PAUSE_BYTES, PAUSE_HOLES, Session};
+use super::state::{CatalogCheck, Desk, PAUSE_HOLES, Session};
 use crate::job::{
     Answer, Content, Job, Need, READ_TIME, Read, ScanJob, WRITE_TIME, Work, Write, error_reply,
 };
@@ -54,7 +54,7 @@ impl Session {
 
     pub fn deliver(&mut self, answer: Answer, desk: &mut Desk) {
         match answer.content {
-            Content::Read(hole, _) if self.output.bytes() > MAX_BYTES => {
+            Content::Read(hole, bytes) if self.output.bytes() + bytes.len() > self.sizes.replies => {
                 self.output.fill(hole, error_reply(&not_reading()))
             }
             Content::Read(hole, bytes) => self.output.fill(hole, bytes),
@@ -88,15 +88,17 @@ impl Session {
         (self.paused, self.needed) = (false, 0);
         loop {
             let length = match Framing::split(&input[taken..], &mut frame) {
+                Ok(length) | Err(Framing::Incomplete(length)) if length > self.sizes.request => {
+                    self.break_off(&format!("a command may be at most {} bytes", self.sizes.request), view, desk);
+                    return input.len();
+                }
                 Ok(length) => length,
                 Err(Framing::Incomplete(needed)) => {
                     self.needed = needed;
                     return taken;
                 }
                 Err(Framing::Broken(reason)) => {
-                    self.answer_batch(view, desk);
-                    self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
-                    self.ended = true;
+                    self.break_off(reason, view, desk);
                     return input.len();
                 }
             };
@@ -112,10 +114,18 @@ impl Session {
         }
     }
 
+    #[cold]
+    fn break_off(&mut self, reason: &str, view: &View, desk: &mut Desk) {
+ self.answer_batch(view, desk);
+        self.output.begin();
+        self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
+        self.ended = true;
+    }
+
     /// Returns false if the command must wait.
     #[inline]
     fn take_command(&mut self, words: &[&[u8]], view: &View, desk: &mut Desk) -> bool {
-        if self.output.bytes() > PAUSE_BYTES {
+        if self.output.bytes() > self.sizes.replies / 3 {
             // Time that the client loses by not reading is not counted against its commands.
             self.arrived_at = desk.now.steady;
             return false;
@@ -129,7 +139,7 @@ impl Session {
             true => Err(ParseError::Invalid(
                 Code::Overloaded.because("this follower is too busy; try again later"),
             )),
-            false => Request::parse(words, &view.catalog, &view.topology, desk.batch.vacancy()),
+            false => self.parse(words, view, desk.batch.vacancy()),
         };
         if matches!(request, Ok(Request::Read)) {
             desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));

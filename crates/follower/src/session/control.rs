@@ -11,7 +11,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 impl Session {
     pub(super) fn control(&mut self, control: Control, view: &View) {
-        if let Control::Hello(Some(protocol)) = control {
+        if let Control::Hello(Some(protocol), _) = control {
             self.protocol = protocol;
         }
         self.ended |= control == Control::Quit;
@@ -20,10 +20,10 @@ impl Session {
         match control {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
-            Control::Courtesy | Control::Quit => _ = reply.status("OK"),
+            Control::Auth(_) | Control::Courtesy | Control::Quit => _ = reply.status("OK"),
             Control::Command { docs: true } => _ = reply.map(0),
             Control::Command { docs: false } => _ = reply.array(0),
-            Control::Hello(_) => hello(reply, client, protocol),
+            Control::Hello(..) => hello(reply, client, protocol),
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),

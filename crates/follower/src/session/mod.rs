@@ -6,5 +6,7 @@ mod output;
 mod reads;
 mod sampler;
 mod state;
+mod terms;
 
 pub use state::{Desk, Session};
+pub use terms::{Sizes, Terms};

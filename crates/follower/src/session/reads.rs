@@ -5,7 +5,7 @@ use liana_graph::{Key, Now, ShardId};
 use liana_wire::client::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
-use super::state::{Desk, MAX_BYTES, Session};
+use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
 use crate::view::View;
 
@@ -65,7 +65,7 @@ impl Session {
         for (position, &(key, ref query)) in request.items.iter().enumerate() {
             if let Some(read) = deferred.iter_mut().find(|read| read.key == key) {
                 read.parts.push((self.output.hole(), query.clone()));
-            } else if self.output.bytes() > MAX_BYTES {
+            } else if self.output.bytes() > self.sizes.replies {
                 self.reply().error(&not_reading());
             } else if parked || !self.answer_item(key, query, &request.freshness, view, now) {
                 if !parked && request.items[..position].iter().any(|item| item.0 == key) {

@@ -1,20 +1,19 @@
 //! One client's connection. Its behaviour is in the sibling modules.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use liana_graph::{Millis, Now};
-use liana_wire::client::{Error, Protocol, ReadRequest, Reply};
+use liana_wire::client::{Access, Error, Protocol, ReadRequest, Reply};
 
 use super::output::Output;
 use super::sampler::Sampler;
+use super::terms::{Sizes, Terms};
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 use crate::overload::{Overload, SHORT_QUEUE};
 
-/// With this much unsent, or this many holes, a session takes no more commands.
-pub(super) const PAUSE_BYTES: usize = 32 << 20;
+/// With this many holes, a session takes no more commands.
 pub(super) const PAUSE_HOLES: usize = 32_768;
-/// With this much unsent, even the reads that it has taken are answered with an error.
-pub(super) const MAX_BYTES: usize = 96 << 20;
 /// How much is taken from the socket of a session that waits for the catalog.
 const READ_AHEAD: usize = 1 << 20;
 
@@ -78,6 +77,10 @@ pub(super) enum CatalogCheck {
 pub struct Session {
     pub(super) client: ClientId,
     pub(super) protocol: Protocol,
+    pub(super) terms: Arc<Terms>,
+    /// None until the client has logged in, and then its role. The sizes in force change with it.
+    pub(super) access: Option<Access>,
+    pub(super) sizes: Sizes,
     /// Commands not yet taken, and how long this must be before it is worth looking at again.
     pub(super) input: Vec<u8>,
     pub(super) needed: usize,
@@ -99,8 +102,16 @@ pub struct Session {
 }
 
 impl Session {
+    /// For a client that needs no password.
     pub fn new(client: ClientId) -> Session {
+        Session::on_terms(client, Arc::default())
+    }
+
+    pub fn on_terms(client: ClientId, terms: Arc<Terms>) -> Session {
         Session {
+            access: terms.users.is_none().then_some(Access::Admin),
+            sizes: if terms.users.is_none() { terms.sizes } else { Sizes::STRANGER },
+            terms,
             client,
             protocol: Protocol::default(),
             input: Vec::new(),
@@ -137,6 +148,17 @@ impl Session {
 
     pub fn is_finished(&self) -> bool {
         self.ended && !self.paused && self.output.holes() == 0 && self.output.bytes() == 0
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        self.output.holes() > 0 || matches!(self.catalog_check, CatalogCheck::Running)
+    }
+
+    /// About how much memory its unanswered commands and unsent replies take.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        let ahead = self.ahead.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        self.input.len() + ahead + self.output.bytes() + self.output.holes() * size_of::<Read>()
     }
 
     pub fn sendable(&mut self) -> &[u8] {

@@ -1,7 +1,8 @@
 //! DIR: the cluster file, and a folder for each node.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -70,6 +71,26 @@ impl Folder {
     pub fn settle(&self, cluster: &ClusterSpec) -> Result<()> {
         let file = self.cluster_file();
         if file.exists() { Ok(()) } else { shape::save(cluster, &file) }
+    }
+
+    /// Makes the keys the first time. Such a cluster is for trials, so its admin's password is kept beside it.
+    pub fn keys(&self, cluster: &ClusterSpec) -> Result<liana_keys::Folder> {
+        let keys = liana_keys::Folder::beside(&self.cluster_file());
+        if !keys.0.exists() {
+            let (_, password) = keys.create(cluster)?.pop().expect("the admin comes last");
+            let mut file = File::options()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(0o600)
+                .open(self.path.join("client.env"))?;
+            writeln!(
+                file,
+                "export LIANA_CA='{}'\nexport LIANA_PASSWORD='{password}'",
+                keys.authority().display()
+            )?;
+        }
+        Ok(keys)
     }
 
     pub fn cluster_file(&self) -> PathBuf {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use liana_graph::cluster::ClusterSpec;
+use liana_keys::Pass;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -33,6 +34,9 @@ pub struct Args {
     layout: Layout,
     #[command(flatten)]
     sizes: Sizes,
+    /// Use TLS and passwords, as a real cluster does. `. DIR/client.env` lets this program's commands in
+    #[arg(long)]
+    secure: bool,
 }
 
 /// Runs the cluster until SIGINT or SIGTERM.
@@ -66,11 +70,20 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
     let mut child_changed = signal(SignalKind::child())?;
     let mut requests = control::listen(&args.dir, plan.control).context("cannot listen for faults")?;
     let relay = Relay::start(cluster.clone(), relay::listen(plan.relay).context("cannot start the relay")?);
-    let processes = Processes::new(folder, &cluster.nodes, args.sizes.flags(cluster.nodes.len()))?;
+    let keys = args.secure.then(|| folder.keys(cluster)).transpose()?;
+    let pass = Pass::new(keys.as_ref().map(|keys| keys.authority()).as_deref(), None)?;
+    let sizes = args.sizes.flags(cluster.nodes.len());
+    let flags = |role| {
+        sizes(role)
+            .into_iter()
+            .chain(keys.iter().map(|keys| format!("--keys={}", keys.0.display())))
+            .collect()
+    };
+    let processes = Processes::new(folder, &cluster.nodes, flags)?;
     let mut lab = Lab { cluster, relay, processes, ready: false };
     lab.processes.start(&lab.processes.all())?;
 
-    let mut readiness = std::pin::pin!(ready::all(&cluster.nodes));
+    let mut readiness = std::pin::pin!(ready::all(&cluster.nodes, &pass));
     loop {
         tokio::select! {
             biased;

@@ -37,7 +37,7 @@ struct Node {
 
 impl Processes {
     /// Starts no node yet.
-    pub fn new(folder: &Folder, nodes: &[NodeSpec], sizes: impl Fn(Role) -> [String; 2]) -> io::Result<Self> {
+    pub fn new(folder: &Folder, nodes: &[NodeSpec], flags: impl Fn(Role) -> Vec<String>) -> io::Result<Self> {
         let program = std::env::current_exe()?;
         let watchdog = (Command::new("/bin/sh").args(["-c", WATCHDOG]).process_group(0))
             .stdin(Stdio::piped())
@@ -48,7 +48,7 @@ impl Processes {
             let own = folder.of_node(name);
             let mut command = Command::new(&program);
             command.arg("serve").arg("--cluster").arg(folder.cluster_file()).args(["--node", name]);
-            command.arg("--data").arg(own.join("data")).args(sizes(*role));
+            command.arg("--data").arg(own.join("data")).args(flags(*role));
             command.stdin(folder.share_lock()?).process_group(watchdog.id() as i32);
             Ok(Node { name: name.clone(), folder: own, command, child: None })
         };

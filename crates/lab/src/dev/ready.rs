@@ -4,8 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use liana_graph::cluster::NodeSpec;
+use liana_keys::Pass;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::note;
@@ -15,10 +15,10 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const NOTE_EVERY: Duration = Duration::from_secs(15);
 
 /// Returns once every node has said that it is ready. A long wait says whom it is for.
-pub async fn all(nodes: &[NodeSpec]) {
+pub async fn all(nodes: &[NodeSpec], pass: &Pass) {
     let mut noted = Instant::now();
     for node in nodes {
-        while !matches!(timeout(ANSWER_TIMEOUT, is_ready(&node.http)).await, Ok(Ok(true))) {
+        while !matches!(timeout(ANSWER_TIMEOUT, is_ready(&node.http, pass)).await, Ok(Ok(true))) {
             if noted.elapsed() > NOTE_EVERY {
                 note(&format!("still waiting for {}", node.name));
                 noted = Instant::now();
@@ -28,8 +28,8 @@ pub async fn all(nodes: &[NodeSpec]) {
     }
 }
 
-async fn is_ready(address: &str) -> io::Result<bool> {
-    let mut node = TcpStream::connect(address).await?;
+async fn is_ready(address: &str, pass: &Pass) -> io::Result<bool> {
+    let mut node = pass.dial(address).await?;
     node.write_all(format!("GET /ready HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").as_bytes())
         .await?;
     let mut status = [0; "HTTP/1.1 200".len()];

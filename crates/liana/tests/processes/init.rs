@@ -9,8 +9,11 @@ fn the_commands_that_init_prints_start_a_cluster_that_works() {
     let leaders = ["us", "eu", "asia"].iter().zip(2..);
     let leaders: String =
         leaders.map(|(region, node)| format!(" --leader {region}={}", address(node))).collect();
-    let advice =
-        site.run(&format!("init --follower us={} --follower eu={} {leaders}", address(0), address(1)));
+    let advice = site.run(&format!(
+        "init --insecure --follower us={} --follower eu={} {leaders}",
+        address(0),
+        address(1)
+    ));
 
     let commands = advice.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
     let nodes: Vec<_> = commands.map(|command| site.spawn(command)).collect();

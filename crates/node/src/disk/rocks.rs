@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, Read, Result, Space, Visit};
@@ -14,6 +15,7 @@ use rocksdb::{
 
 /// Enough for the indexes and filters of a small store, however little memory the node was given.
 const LEAST_CACHE: usize = 16 << 20;
+const INSPECTION: Duration = Duration::from_secs(1);
 const GRAPH_BUFFER: usize = 32 << 20;
 const LOG_BUFFER: usize = 4 << 20;
 
@@ -48,6 +50,12 @@ impl Rocks {
             false => DB::open_cf_descriptors(&options, path, families),
         };
         opened.map(|db| Rocks(Arc::new(db))).map_err(classify)
+    }
+
+    /// Reads the graph for a moment, which checks it. Damage further on is found when it is first read.
+    pub fn inspect(&self) -> Result<()> {
+        let began = Instant::now();
+        self.scan(Space::Graph, &[][..]..&[0xff][..], &mut |_, _| began.elapsed() < INSPECTION)
     }
 
     /// Makes every earlier write durable. Writes go on meanwhile.

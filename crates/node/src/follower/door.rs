@@ -25,7 +25,7 @@ impl Door {
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.connections.inc();
-        worker.send(Mail::Client(theirs));
+        worker.send(Mail::Insider(theirs));
         Ok(ours)
     }
 }

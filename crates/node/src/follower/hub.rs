@@ -20,7 +20,6 @@ use crate::pacer::Pacer;
 use crate::plan::Plan;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
-const MAX_CLIENTS: i64 = 20_000;
 /// While turns find this many misses and writes, they are kept this far apart. Hits alone never cause a rest.
 const BUSY_JOBS: usize = 4;
 const BUSY_TURN: Duration = Duration::from_micros(500);
@@ -50,7 +49,7 @@ impl<'a> Hub<'a> {
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         worker.registry().register(&mut listener, CLIENTS, Interest::READABLE)?;
-        let mesh = Mesh::new(plan.topology.clone(), plan.me, worker.registry(), None)?;
+        let mesh = Mesh::new(plan, worker.registry(), None)?;
         let follower = Follower::new(&read(view), rand::random(), clock::now());
         let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
         Ok(Hub {
@@ -94,14 +93,14 @@ impl<'a> Hub<'a> {
     fn accept(&mut self) {
         while let Ok((mut stream, _)) = self.listener.accept() {
             let connections = &self.plan.metrics.connections;
-            if connections.get() >= MAX_CLIENTS {
+            if connections.get() as usize >= self.plan.options.limits.clients {
                 _ = stream.write(b"-OVERLOADED this follower has too many connections\r\n");
                 continue;
             }
             connections.inc();
             self.accepted += 1;
             match self.accepted % self.mailboxes.len() {
-                0 => self.worker.admit(stream),
+                0 => self.worker.admit(stream, true),
                 other => self.mailboxes[other].send(Mail::Client(stream)),
             }
         }

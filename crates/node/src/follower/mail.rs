@@ -13,6 +13,8 @@ pub const MAIL: Token = Token(1 << 29);
 
 pub enum Mail {
     Client(TcpStream),
+    /// A client within the process, which has checked its own callers.
+    Insider(TcpStream),
     Jobs(Vec<Job>),
     Answers(Vec<Answer>),
 }

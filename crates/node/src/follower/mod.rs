@@ -1,6 +1,7 @@
 //! A follower node: several workers that serve clients from one view. The first is the *hub*, which also
 //! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
 
+mod client;
 mod door;
 mod hub;
 mod mail;

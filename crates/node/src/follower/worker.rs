@@ -1,34 +1,27 @@
 //! One thread's clients.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
-use liana_follower::{Answer, ClientId, Desk, Session, TICK, Tally, View};
-use liana_graph::{Millis, Now};
+use liana_follower::{Answer, ClientId, Desk, Session, Sizes, TICK, Tally, Terms, View};
+use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
 
+use super::client::{Budget, Client};
 use super::mail::Mail;
 use crate::clock::{self, Ticker};
-use crate::net::{SCRATCH, Socket};
+use crate::net::{SCRATCH, Socket, Tls};
 use crate::plan::Plan;
 
 /// A client's id is `serial number, worker, place in that worker`.
 const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
-
-struct Client {
-    id: ClientId,
-    socket: Socket,
-    session: Session,
-    stirred: bool,
-    /// Since when its socket has never been emptied, though its session wanted more.
-    behind_since: Option<Millis>,
-}
 
 pub struct Worker<'a> {
     plan: &'a Plan,
@@ -40,6 +33,8 @@ pub struct Worker<'a> {
     ticker: Ticker,
     clients: Slab<Client>,
     admitted: u64,
+    terms: Arc<Terms>,
+    budget: Budget,
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
@@ -66,6 +61,9 @@ impl<'a> Worker<'a> {
     ) -> Self {
         let (events, ticker, scratch) = (Events::with_capacity(1024), Ticker::new(TICK), vec![0; SCRATCH]);
         let (clients, stirred, desk) = Default::default();
+        let (limits, users) =
+            (plan.options.limits, plan.options.identity.as_ref().map(|it| it.users.clone()));
+        let sizes = Sizes { request: limits.request, replies: limits.replies };
         Worker {
             plan,
             number,
@@ -76,6 +74,8 @@ impl<'a> Worker<'a> {
             ticker,
             clients,
             admitted: 0,
+            terms: Arc::new(Terms { users, sizes }),
+            budget: Budget::new(limits.memory),
             stirred,
             scratch,
             latencies: Latencies::default(),
@@ -103,27 +103,37 @@ impl<'a> Worker<'a> {
         for event in self.events.iter().filter(|event| !claims(event, self.desk.now)) {
             if let Some(client) = self.clients.get_mut(event.token().0) {
                 client.socket.note(event);
+                client.active_at = self.desk.now.steady;
                 client.stir(event.token().0, &mut self.stirred);
             }
         }
         self.open_mail();
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
-            self.report();
-            let paused = self.clients.iter_mut().filter(|(_, client)| client.session.is_paused());
-            paused.for_each(|(place, client)| client.stir(place, &mut self.stirred));
+ self.report();
+            for (place, client) in &mut self.clients {
+                if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
+                    client.expel();
+                } else if client.session.is_paused() {
+                    client.stir(place, &mut self.stirred);
+                }
+            }
         }
         Ok(ticking)
     }
 
-    pub fn admit(&mut self, stream: TcpStream) {
+    pub fn admit(&mut self, stream: TcpStream, from_outside: bool) {
         let place = self.clients.vacant_entry();
-        let Ok(socket) = Socket::register(stream, self.poll.registry(), Token(place.key())) else {
+        let tls = self.plan.options.identity.as_deref().filter(|_| from_outside).map(Tls::accept_client);
+        let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
+        let Ok(socket) = tls.transpose().and_then(register) else {
             return self.plan.metrics.connections.dec();
         };
         self.admitted += 1;
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
-        place.insert(Client { id, socket, session: Session::new(id), stirred: false, behind_since: None });
+        let terms =
+            if from_outside { self.terms.clone() } else { Terms { users: None, ..*self.terms }.into() };
+        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
     }
 
     /// Takes commands from the clients that have sent any.
@@ -142,6 +152,7 @@ impl<'a> Worker<'a> {
                     Err(_) => session.end_input(),
                 }
                 *behind_since = socket.is_readable().then_some(since);
+                self.budget.weigh(&mut self.clients, place);
             }
         }
     }
@@ -163,12 +174,13 @@ impl<'a> Worker<'a> {
         self.stirred.retain(|&place| {
             let client = &mut self.clients[place];
             match client.write(self.view, &mut self.desk) {
-                Ok(more) if !client.session.is_finished() => {
+                Ok(more) if !client.is_finished() => {
                     client.stirred = more;
+                    self.budget.weigh(&mut self.clients, place);
                     more
                 }
                 _ => {
-                    self.clients.remove(place);
+                    self.budget.release(&mut self.clients.remove(place));
                     self.plan.metrics.connections.dec();
                     false
                 }
@@ -197,7 +209,8 @@ impl<'a> Worker<'a> {
     fn open_mail(&mut self) {
         while let Ok(mail) = self.inbox.try_recv() {
             match mail {
-                Mail::Client(stream) => self.admit(stream),
+                Mail::Client(stream) => self.admit(stream, true),
+                Mail::Insider(stream) => self.admit(stream, false),
                 Mail::Jobs(jobs) => self.desk.jobs.extend(jobs),
                 Mail::Answers(answers) => answers.into_iter().for_each(|answer| self.deliver(answer)),
             }
@@ -206,12 +219,6 @@ impl<'a> Worker<'a> {
 }
 
 impl Client {
-    fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {
-        if !std::mem::replace(&mut self.stirred, true) {
-            stirred.push(place);
-        }
-    }
-
     /// Returns whether there is more to do without waiting for an event.
     fn write(&mut self, view: &ShardedLock<View>, desk: &mut Desk) -> io::Result<bool> {
         let sendable = self.session.sendable();

@@ -5,6 +5,7 @@ mod crew;
 mod turns;
 
 use std::net::TcpListener;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use liana_graph::cluster::{Role, Survive};
@@ -33,6 +34,11 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
                     plan.options.data.display()
                 );
                 Start::ReadOnly
+            }
+            // A store that could not even be made looks damaged, and a new one would fare no better.
+            Err(Stop::Disk(_)) if start == Start::ReadOnly => {
+                std::thread::sleep(Duration::from_secs(1));
+                if folder.takes_writes() { Start::InDoubt } else { Start::ReadOnly }
             }
             Err(Stop::Disk(error)) if plan.topology.spec().survive == Survive::Nothing => {
                 bail!("{error}. No other node can rebuild this one; restore {}", plan.options.data.display())

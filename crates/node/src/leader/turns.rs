@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use liana_graph::cluster::Role;
+use liana_graph::cluster::{Role, Survive};
 use liana_graph::{Millis, Now};
 use liana_health::Report;
 use liana_leader::{Leader, Settings, Stats};
@@ -65,13 +65,16 @@ struct Turns<'a> {
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
     let (block_cache, read_only) = (plan.options.memory / BLOCK_CACHE_SHARE, start == Start::ReadOnly);
     let rocks = Arc::new(Rocks::open(&folder.store(), block_cache, read_only)?);
+    if plan.topology.spec().survive == Survive::Nothing && !read_only {
+        rocks.inspect()?;
+    }
     let store = liana_store::Settings { start, ..Default::default() };
     let settings =
         Settings { cache_bytes: plan.options.memory - block_cache, replay_bytes: REPLAY_BYTES, store };
     let leader = Leader::open(rocks.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
-    let mesh = Mesh::new(plan.topology.clone(), plan.me, poll.registry(), Some(listener.try_clone()?))?;
+    let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     std::thread::scope(|scope| {
         let crew = Crew::start(scope, &rocks, &waker, plan.options.threads);
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::buffer::discard;
+use liana_keys::Identity;
 use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 use mio::event::Event;
@@ -19,6 +20,8 @@ use slab::Slab;
 
 use super::addresses::Resolver;
 use super::socket::{SCRATCH, Socket};
+use super::tls::Tls;
+use crate::plan::Plan;
 
 /// Connections that have not yet said who they are.
 const MAX_STRANGERS: usize = 4096;
@@ -43,6 +46,7 @@ pub struct Mesh {
     topology: Arc<Topology>,
     me: NodeId,
     hello: Hello,
+    identity: Option<Arc<Identity>>,
     registry: Registry,
     listener: Option<TcpListener>,
     resolver: Resolver,
@@ -59,17 +63,18 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(
-        topology: Arc<Topology>,
-        me: NodeId,
+        plan: &Plan,
         registry: &Registry,
         listener: Option<std::net::TcpListener>,
     ) -> io::Result<Mesh> {
+        let (topology, me) = (plan.topology.clone(), plan.me);
         let mut listener = listener.map(TcpListener::from_std);
         if let Some(listener) = &mut listener {
             registry.register(listener, Token(LISTENER), Interest::READABLE)?;
         }
         Ok(Mesh {
             hello: Hello::new(&topology, me),
+            identity: plan.options.identity.clone(),
             topology,
             me,
             registry: registry.try_clone()?,
@@ -136,11 +141,11 @@ impl Mesh {
 
     pub fn tick(&mut self, links: &mut Links, now: Now) {
         self.accept(now);
-        let mut dead = Vec::new();
+        let (mut dead, trips) = (Vec::new(), if self.identity.is_some() { 3 } else { 2 });
         for (key, connection) in &self.connections {
             let trip = connection.peer.map_or(SILENCE, |peer| self.topology.distance(self.me, peer));
             if now.since(connection.heard_at)
-                > if connection.linked { SILENCE } else { GREET_WITHIN + 2 * trip }
+                > if connection.linked { SILENCE } else { GREET_WITHIN + trips * trip }
             {
                 dead.push(key);
             } else if let Some(peer) =
@@ -176,18 +181,24 @@ impl Mesh {
 
     fn add(&mut self, stream: TcpStream, peer: Option<NodeId>, now: Now) {
         let place = self.connections.vacant_entry();
-        let Ok(socket) = Socket::register(stream, &self.registry, Token(LISTENER + 1 + place.key())) else {
+        let greeting = peer.map_or(String::new(), |peer| self.hello.line(&self.topology, peer));
+        let tls = self.identity.as_ref().map(|identity| match peer {
+            Some(peer) => Tls::dial(identity, &self.topology.node(peer).name, &greeting),
+            None => Tls::accept_peer(identity),
+        });
+        let token = Token(LISTENER + 1 + place.key());
+        let Ok(socket) = tls.transpose().and_then(|tls| Socket::register(stream, tls, &self.registry, token))
+        else {
             return;
         };
         self.by_peer.extend(peer.map(|peer| (peer, place.key())));
-        let greeting = peer.map_or(Vec::new(), |peer| self.hello.line(&self.topology, peer).into_bytes());
         let (dialled, at) = (peer.is_some(), now.steady);
         place.insert(Connection {
             socket,
             peer,
             dialled,
             linked: false,
-            greeting,
+            greeting: greeting.into(),
             input: Vec::new(),
             opened_at: at,
             heard_at: at,
@@ -197,7 +208,12 @@ impl Mesh {
 
     fn read(&mut self, key: usize, now: Now) -> io::Result<()> {
         let connection = &mut self.connections[key];
-        let bytes = connection.socket.read(&mut self.scratch)?;
+        let bytes = match connection.socket.read(&mut self.scratch) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                return Err(self.refuse(error.to_string()));
+            }
+            other => other?,
+        };
         connection.input.extend_from_slice(bytes);
         if connection.linked && !bytes.is_empty() {
             connection.heard_at = now.steady;
@@ -225,10 +241,12 @@ impl Mesh {
         };
         let (line, expected): (Vec<u8>, _) = (connection.input.drain(..=end).collect(), connection.peer);
         let peer = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
+        let name = &self.topology.node(peer).name;
         if expected.is_some_and(|expected| expected != peer) {
-            return Err(
-                self.refuse(format!("{} answered at another node's address", self.topology.node(peer).name))
-            );
+            return Err(self.refuse(format!("{name} answered at another node's address")));
+        }
+        if !self.connections[key].socket.may_be(name) {
+            return Err(self.refuse(format!("it says that it is {name}, and has another node's certificate")));
         }
         if let Some(&other) = self.by_peer.get(&peer).filter(|&&other| other != key) {
             // When both dial at once, both ends must keep the same connection: the lower node's.

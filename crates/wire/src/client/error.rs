@@ -10,6 +10,9 @@ pub enum Code {
     Overloaded,
     Unknown,
     NoProto,
+    NoAuth,
+    WrongPass,
+    NoPerm,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,6 +37,9 @@ impl Code {
             Code::Overloaded => "OVERLOADED",
             Code::Unknown => "UNKNOWN",
             Code::NoProto => "NOPROTO",
+            Code::NoAuth => "NOAUTH",
+            Code::WrongPass => "WRONGPASS",
+            Code::NoPerm => "NOPERM",
         }
     }
 

@@ -1,6 +1,7 @@
 //! The client protocol: bytes become a [`Frame`], a frame becomes a [`Request`], and [`Reply`] writes
 //! the answer.
 
+mod access;
 mod arguments;
 mod decimal;
 mod error;
@@ -11,6 +12,7 @@ mod request;
 mod shard;
 mod write;
 
+pub use access::{Access, Login, User, Users};
 pub use error::{Code, Error, ParseError};
 pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};

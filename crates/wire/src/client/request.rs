@@ -3,7 +3,9 @@
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
 use liana_graph::{Id, ShardId};
+use liana_graph::command::Operation;
 
+use super::access::{Access, Login};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::error::{Code, ParseError, invalid, quoted};
 use super::read::{Form, ReadRequest};
@@ -25,7 +27,8 @@ pub enum Request<'w> {
 pub enum Control<'w> {
     Ping,
     Echo(&'w [u8]),
-    Hello(Option<Protocol>),
+    Hello(Option<Protocol>, Option<Login<'w>>),
+    Auth(Login<'w>),
     /// Something that stock clients send, and that needs no more than `OK`.
     Courtesy,
     Command {
@@ -68,6 +71,23 @@ impl<'w> Request<'w> {
         let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
         arguments.end().map(|()| Request::Control(control))
     }
+
+    /// The least role that may make it. Whatever is not listed here is for admins alone.
+    #[inline]
+    pub fn access(&self) -> Access {
+        use Control::*;
+        use Operation::{Add, Link, Object};
+        match self {
+            Request::Read | Request::Control(LinkTypes | Topology | Locate(_) | Info) => Access::Read,
+            Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
+                Access::Read
+            }
+            Request::Write(write) if matches!(write.operation, Add { .. } | Object { .. } | Link { .. }) => {
+                Access::Write
+            }
+            _ => Access::Admin,
+        }
+    }
 }
 
 fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<Control<'w>>> {
@@ -76,9 +96,8 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"ECHO" => Control::Echo(arguments.word("the message")?),
         b"HELLO" => hello(arguments)?,
         b"AUTH" => {
-            arguments.word("the password")?;
-            arguments.next();
-            Control::Courtesy
+            let user = if arguments.words.len() > 1 { arguments.next() } else { None };
+            Control::Auth(Login { user, password: arguments.word("the password")? })
         }
         b"CLIENT" => client(arguments)?,
         b"SELECT" if arguments.number("the database")? == 0 => Control::Courtesy,
@@ -109,14 +128,20 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
             return Err(ParseError::Invalid(Code::NoProto.because("the protocol version must be 2 or 3")));
         }
     };
+    let mut login = None;
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
-            b"AUTH" => arguments.word("the user").and_then(|_| arguments.word("the password"))?,
-            b"SETNAME" => arguments.word("the name")?,
+            b"AUTH" => {
+                login = Some(Login {
+                    user: Some(arguments.word("the user")?),
+                    password: arguments.word("the password")?,
+                })
+            }
+            b"SETNAME" => _ = arguments.word("the name")?,
             _ => return Err(unexpected(word)),
-        };
+        }
     }
-    Ok(Control::Hello(protocol))
+    Ok(Control::Hello(protocol, login))
 }
 
 fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {

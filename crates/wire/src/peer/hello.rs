@@ -4,6 +4,7 @@ use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 
 const PROTOCOL: &str = "LIANA/1";
+const TLS_FOLLOWS: &str = " tls\n";
 
 /// A node's side of the greeting.
 pub struct Hello {
@@ -23,8 +24,20 @@ impl Hello {
         format!("{PROTOCOL} {} {from} {to} {}\n", topology.spec().id, self.layout)
     }
 
+    /// A dialler with keys sends this form of its line in the clear, and then starts TLS.
+    pub fn announce_tls(line: &str) -> String {
+        line.replace('\n', TLS_FOLLOWS)
+    }
+
+    pub fn announces_tls(line: &[u8]) -> bool {
+        line.ends_with(TLS_FOLLOWS.as_bytes())
+    }
+
     /// Returns who sent the line, or why that node is not welcome.
     pub fn check(&self, topology: &Topology, line: &[u8]) -> Result<NodeId, String> {
+        if Hello::announces_tls(line) {
+            return Err("it uses TLS; start every node with --keys".into());
+        }
         let line = line.trim_ascii_end().escape_ascii().to_string();
         let [PROTOCOL, cluster, from, to, layout] = line.split(' ').collect::<Vec<_>>()[..] else {
             return Err(format!("it does not speak {PROTOCOL}"));

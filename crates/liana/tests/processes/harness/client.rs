@@ -26,7 +26,18 @@ impl Client {
     /// Waits for the follower to listen.
     #[track_caller]
     pub fn connect(address: &str) -> Client {
-        let client = redis::Client::open(format!("redis://{address}")).unwrap();
+        Client::open(redis::Client::open(format!("redis://{address}")).unwrap())
+    }
+
+    /// Over TLS, and without logging in.
+    #[track_caller]
+    pub fn connect_securely(address: &str, authority: &std::path::Path) -> Client {
+        let trust = redis::TlsCertificates { client_tls: None, root_cert: std::fs::read(authority).ok() };
+        Client::open(redis::Client::build_with_tls(format!("rediss://{address}"), trust).unwrap())
+    }
+
+    #[track_caller]
+    fn open(client: redis::Client) -> Client {
         let connection = obtain("a connection", || client.get_connection().ok());
         connection.set_read_timeout(Some(PATIENCE)).unwrap();
         Client(connection)

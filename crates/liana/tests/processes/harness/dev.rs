@@ -1,11 +1,14 @@
 //! A running `liana dev`.
 
 use std::fs;
+use std::net::TcpStream;
+use std::path::PathBuf;
 
 use liana_graph::cluster::{ClusterSpec, NodeSpec};
 use rustix::process::Pid;
 
-use super::{Client, Process, Site};
+use super::metrics::scrape;
+use super::{Client, Process, Site, eventually};
 
 pub struct Dev<'a> {
     pub process: Process,
@@ -54,6 +57,23 @@ impl<'a> Dev<'a> {
     pub fn pid(&self, node: &str) -> Pid {
         let text = fs::read_to_string(self.site.path(Self::DIR).join(node).join("pid")).unwrap();
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()
+    }
+
+    pub fn data(&self, node: &str) -> PathBuf {
+        self.site.path(Self::DIR).join(node).join("data")
+    }
+
+    pub fn log(&self, node: &str) -> String {
+        fs::read_to_string(self.data(node).with_file_name("log")).unwrap()
+    }
+
+    /// Waits until all of a leader's replicas are current.
+    #[track_caller]
+    pub fn await_ready(&self, leader: &str) {
+        let http = &self.node(leader).http;
+        eventually("it is ready", || {
+            TcpStream::connect(http).is_ok() && scrape(http, "liana_ready{tier=\"leader\"}") == 1
+        });
     }
 
     pub fn pids(&self) -> Vec<Pid> {

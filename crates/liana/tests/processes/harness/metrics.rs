@@ -24,7 +24,7 @@ fn settled(http: &str, series: &str, pause: Duration) -> u64 {
     })
 }
 
-fn scrape(http: &str, series: &str) -> u64 {
+pub fn scrape(http: &str, series: &str) -> u64 {
     let mut node = TcpStream::connect(http).unwrap();
     node.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
     let mut page = String::new();

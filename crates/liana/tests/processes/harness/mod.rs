@@ -3,8 +3,10 @@
 mod churn;
 mod client;
 mod dev;
+mod ledger;
 mod metrics;
 mod process;
+mod shim;
 mod site;
 
 use std::time::{Duration, Instant};
@@ -12,8 +14,10 @@ use std::time::{Duration, Instant};
 pub use churn::with_churn;
 pub use client::{Client, Link, List};
 pub use dev::Dev;
+pub use ledger::Ledger;
 pub use metrics::{reads, store_reads};
 pub use process::{Process, exists};
+pub use shim::{break_disk, mend_disk, shift_clock};
 pub use site::Site;
 
 /// For what should take a moment. It is generous because these tests judge outcomes, not speed.

@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tempfile::NamedTempFile;
 
-use super::{eventually, obtain};
+use super::{eventually, obtain, shim};
 
 /// It is killed when dropped, and shows what it said if the test has failed.
 pub struct Process {
@@ -22,6 +22,7 @@ impl Process {
         let share = || output.as_file().try_clone().unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
         command.args(arguments.split_whitespace()).current_dir(folder);
+        command.envs(Some(("LD_PRELOAD", folder.join(shim::LIBRARY))).filter(|(_, path)| path.exists()));
         let child = command.stdin(Stdio::null()).stdout(share()).stderr(share()).spawn().unwrap();
         Process { arguments: arguments.to_owned(), child, output }
     }
@@ -33,6 +34,10 @@ impl Process {
             self.output().lines().any(|line| line.starts_with("ready"))
         });
         self
+    }
+
+    pub fn pid(&self) -> Pid {
+        Pid::from_child(&self.child)
     }
 
     /// Standard output and standard error, so far.
@@ -47,7 +52,7 @@ impl Process {
 
     #[track_caller]
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        kill_process(self.pid(), signal).unwrap();
         self.wait()
     }
 }

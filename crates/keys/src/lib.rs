@@ -1,0 +1,18 @@
+//! A cluster's certificates and passwords. They are kept in one folder:
+//!
+//! ```text
+//! ca.key      signs nodes' certificates. Only `liana keys node` reads it, so keep it off the nodes
+//! ca.pem      for every node and every client
+//! users.toml  for every node: names, roles and the digests of passwords
+//! NODE.node   for that node alone: its certificate and private key
+//! ```
+
+pub mod cli;
+
+mod folder;
+mod identity;
+mod pass;
+
+pub use folder::Folder;
+pub use identity::{Identity, name_of, proves};
+pub use pass::{AsyncStream, Pass, Stream};

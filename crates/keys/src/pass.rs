@@ -1,0 +1,144 @@
+//! How the program's own commands get into a cluster.
+
+use std::io::{self, BufRead, Read, Write};
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use anyhow::Result;
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
+
+use crate::identity::{host_of, roots, trusting};
+
+const MAX_REPLY: u64 = 1024;
+
+/// The default is for a cluster without keys.
+#[derive(Clone, Default)]
+pub struct Pass {
+    pub tls: Option<Arc<ClientConfig>>,
+    pub password: Option<String>,
+}
+
+/// A connection that is encrypted if the cluster's are.
+pub enum Stream<S: Read + Write> {
+    Plain(S),
+    Secure(Box<StreamOwned<ClientConnection, S>>),
+}
+
+pub type AsyncStream = Either<TcpStream, TlsStream<TcpStream>>;
+
+impl Pass {
+    /// `authority` is the cluster's `ca.pem`.
+    pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Pass> {
+        let config = |authority| anyhow::Ok(Arc::new(trusting(roots(authority)?)?.with_no_client_auth()));
+        Ok(Pass { tls: authority.map(config).transpose()?, password })
+    }
+
+    /// From `LIANA_CA` and `LIANA_PASSWORD`. A flag would show the password to everyone on the machine.
+    pub fn from_environment() -> io::Result<&'static Pass> {
+        static PASS: OnceLock<Result<Pass>> = OnceLock::new();
+        let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let read = || Pass::new(variable("LIANA_CA").as_deref().map(Path::new), variable("LIANA_PASSWORD"));
+        PASS.get_or_init(read).as_ref().map_err(|error| io::Error::other(format!("LIANA_CA: {error:#}")))
+    }
+
+    /// `socket` leads to `address`. The handshake takes place with the first read or write.
+    pub fn wrap<S: Read + Write>(&self, address: &str, socket: S) -> io::Result<Stream<S>> {
+        let Some(config) = self.tls.clone() else { return Ok(Stream::Plain(socket)) };
+        let connection = ClientConnection::new(config, server_name(address)?).map_err(io::Error::other)?;
+        Ok(Stream::Secure(Box::new(StreamOwned::new(connection, socket))))
+    }
+
+    /// Wraps a blocking socket that leads to a follower, and logs in.
+    pub fn enter<S: Read + Write>(&self, address: &str, socket: S) -> io::Result<Stream<S>> {
+        let mut stream = self.wrap(address, socket)?;
+        if let Some(login) = self.login() {
+            stream.write_all(&login)?;
+            let mut reply = String::new();
+            io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply)?;
+            check(&reply)?;
+        }
+        Ok(stream)
+    }
+
+    /// Connects to any port of a node.
+    pub async fn dial(&self, address: &str) -> io::Result<AsyncStream> {
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        let Some(config) = self.tls.clone() else { return Ok(Either::Left(socket)) };
+        Ok(Either::Right(TlsConnector::from(config).connect(server_name(address)?, socket).await?))
+    }
+
+    /// Connects to a follower, and logs in.
+    pub async fn connect(&self, address: &str) -> io::Result<AsyncStream> {
+        let mut stream = self.dial(address).await?;
+        if let Some(login) = self.login() {
+            stream.write_all(&login).await?;
+            let mut reply = String::new();
+            tokio::io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply).await?;
+            check(&reply)?;
+        }
+        Ok(stream)
+    }
+
+    /// The `AUTH` command, if there is a password.
+    pub fn login(&self) -> Option<Vec<u8>> {
+        let command =
+            |password: &String| format!("*2\r\n$4\r\nAUTH\r\n${}\r\n{password}\r\n", password.len());
+        self.password.as_ref().map(|password| command(password).into())
+    }
+
+    /// The value of HTTP's `Authorization` header, if there is a password.
+    pub fn bearer(&self) -> Option<String> {
+        self.password.as_ref().map(|password| format!("Bearer {password}"))
+    }
+}
+
+/// What the node at `host:port` must prove.
+fn server_name(address: &str) -> io::Result<ServerName<'static>> {
+    host_of(address).to_owned().try_into().map_err(io::Error::other)
+}
+
+fn check(reply: &str) -> io::Result<()> {
+    let refusal = || io::Error::new(io::ErrorKind::PermissionDenied, reply.trim_matches(['-', '\r', '\n']));
+    if reply == "+OK\r\n" { Ok(()) } else { Err(refusal()) }
+}
+
+impl<S: Read + Write> Stream<S> {
+    pub fn socket(&self) -> &S {
+        match self {
+            Stream::Plain(socket) => socket,
+            Stream::Secure(stream) => &stream.sock,
+        }
+    }
+}
+
+impl<S: Read + Write> Read for Stream<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match self {
+            Stream::Plain(socket) => socket.read(buffer),
+            Stream::Secure(stream) => stream.read(buffer),
+        }
+    }
+}
+
+impl<S: Read + Write> Write for Stream<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Stream::Plain(socket) => socket.write(bytes),
+            Stream::Secure(stream) => stream.write(bytes),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        match self {
+            Stream::Plain(socket) => socket.flush(),
+            Stream::Secure(stream) => stream.flush(),
+        }
+    }
+}

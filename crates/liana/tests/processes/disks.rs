@@ -1,0 +1,219 @@
+//! Disks that fill up, fail to sync, rot or vanish.
+
+use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{Client, Dev, Ledger, Site, break_disk, eventually, mend_disk, obtain};
+
+/// Writes until one is refused with the reason, and then some more. None may be acknowledged.
+#[track_caller]
+fn comes_to_refuse(ledger: &mut Ledger, db: &mut Client) {
+    let mut is_told_why =
+        || ledger.write(db).expect("a false acknowledgment").contains("cannot write to its disk");
+    (0..5).for_each(|_| eventually("a clear refusal", &mut is_told_why));
+}
+
+fn a_lone_server_refuses_writes_until_the_disk_is_mended(fault: &str) {
+    let (site, mut ledger) = (Site::with_shim(), Ledger::default());
+    fs::create_dir(site.path("data")).unwrap();
+    let (mut server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    ledger.add(&mut db, 50);
+
+    break_disk(&site.path("data"), fault);
+    comes_to_refuse(&mut ledger, &mut db);
+    ledger.audit(&mut db).expect("reads go on");
+    assert!(server.output().contains("takes no writes until"));
+
+    mend_disk(&site.path("data"), fault);
+    ledger.add(&mut db, 50);
+    server.stop(Signal::KILL);
+    let _server = site.serve("");
+    ledger.audit(&mut Client::connect(&site.address())).unwrap();
+}
+
+#[test]
+fn a_full_disk_ends_in_clear_refusals() {
+    a_lone_server_refuses_writes_until_the_disk_is_mended("full");
+}
+
+#[test]
+fn a_failed_sync_ends_in_clear_refusals() {
+    a_lone_server_refuses_writes_until_the_disk_is_mended("nosync");
+}
+
+/// A small file system that is unmounted when dropped.
+struct Volume(PathBuf);
+
+impl Volume {
+    fn mount(&self, options: &str) -> bool {
+        let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
+        mount.is_ok_and(|mount| mount.status.success())
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+/// Unlike the shim's, this disk fills in the middle of a write, and takes the node's log with it.
+#[test]
+fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_grown() {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let volume = Volume(site.path(Dev::DIR).join("a-leader-1"));
+    fs::create_dir_all(&volume.0).unwrap();
+    if !volume.mount("size=8m") {
+        return eprintln!("skipped: this user may not mount a tmpfs");
+    }
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
+    let mut db = dev.client("a");
+    // The next line of the log will need a new page.
+    let log = fs::File::options().write(true).open(volume.0.join("log")).unwrap();
+    log.set_len(64 << 10).unwrap();
+    while ledger.write(&mut db).is_none() {}
+    comes_to_refuse(&mut ledger, &mut db);
+
+    dev.fault("kill a");
+    assert!(volume.mount("remount,size=9m"));
+    dev.fault("start a");
+    let mut db = dev.client("a");
+    obtain("reads go on", || ledger.audit(&mut db).ok());
+    assert!(volume.mount("remount,size=400m"));
+    ledger.add(&mut db, 500);
+    ledger.audit(&mut db).unwrap();
+}
+
+#[test]
+fn writes_outlive_one_failed_disk_of_three_and_are_refused_with_two() {
+    let (site, mut ledger) = (Site::with_shim(), Ledger::default());
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1");
+    let (mut db, [one, two]) = (dev.client("a"), ["a-leader-1", "a-leader-2"].map(|node| dev.data(node)));
+    ledger.add(&mut db, 50);
+    break_disk(&one, "nosync");
+    ledger.add(&mut db, 50);
+    break_disk(&two, "full");
+    comes_to_refuse(&mut ledger, &mut db);
+
+    mend_disk(&one, "nosync");
+    mend_disk(&two, "full");
+    ledger.add(&mut db, 50);
+    ledger.audit(&mut db).unwrap();
+}
+
+#[test]
+fn a_new_disk_that_takes_no_writes_is_waited_for() {
+    let site = Site::with_shim();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1");
+    let data = dev.data("a-leader-1");
+    dev.fault("kill a-leader-1");
+    fs::remove_dir_all(data.join("store")).unwrap();
+    break_disk(&data, "full");
+    dev.fault("start a-leader-1");
+    eventually("it says so", || dev.log("a-leader-1").contains("takes no writes until"));
+    Ledger::default().add(&mut dev.client("a"), 50);
+
+    mend_disk(&data, "full");
+    dev.await_ready("a-leader-1");
+    assert!(!dev.log("a-leader-1").contains("damaged"));
+}
+
+/// Zeroes 4 KiB in the middle of each of the store's files of that kind, but for the small ones. Tables of
+/// the Raft log are spared: every start reads those, so damage there would hide whether the graph's is seen.
+fn rot(data: &Path, extension: &str) {
+    let holds_graph =
+        |path: &PathBuf| fs::read(path).unwrap().windows(7).rev().take(4096).any(|name| name == b"default");
+    let files = fs::read_dir(data.join("store")).unwrap().map(|entry| entry.unwrap().path());
+    let files = files.filter(|path| path.extension().is_some_and(|found| found == extension));
+    let files = files.filter(|path| extension == "log" || holds_graph(path));
+    let large = files.map(|path| (path.metadata().unwrap().len(), path)).filter(|file| file.0 > 100_000);
+    let damage = |(length, path): (u64, _)| {
+        fs::File::options().write(true).open(path)?.write_all_at(&[0; 4096], length / 2)
+    };
+    assert!(large.map(|file| damage(file).unwrap()).count() > 0, "there is no {extension} file to damage");
+}
+
+#[test]
+fn a_lone_server_refuses_to_start_with_damage_in_its_write_ahead_log_or_in_a_table() {
+    // Each start turns the write-ahead log that it finds into tables.
+    for (extension, restarts) in [("log", 0), ("sst", 1)] {
+        let site = Site::new();
+        let mut server = site.serve("");
+        Ledger::default().add(&mut Client::connect(&site.address()), 300);
+        server.stop(Signal::KILL);
+        (0..restarts).for_each(|_| _ = site.serve("").stop(Signal::KILL));
+        rot(&site.path("data"), extension);
+
+        let mut server = site.spawn(&format!("serve --data data --port {}", site.port));
+        assert_eq!(server.wait().code(), Some(1));
+        assert!(
+            server.output().contains("error: the data on disk is damaged")
+                && !server.output().contains("ready")
+        );
+    }
+}
+
+/// Harms the disk of one voter of three, after the log has been truncated. In the end that voter alone
+/// must be able to answer for every write, and its log must have the clue.
+fn a_voter_is_rebuilt_by_snapshot(clue: &str, harm: impl Fn(&Dev, &Path)) {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --shards 1");
+    let (mut db, victim) = (dev.client("a"), "a-leader-1");
+    let megabyte = "x".repeat(1 << 20);
+    (0..50).for_each(|_| _ = db.insist(&format!("OBJ.PUT 1000000 filler {megabyte}")));
+    ledger.add(&mut db, 1000);
+
+    dev.fault(&format!("kill {victim}"));
+    harm(&dev, &dev.data(victim));
+    dev.fault(&format!("start {victim}"));
+    ledger.add(&mut db, 50);
+    // Damage in a table is found when it is read, and a follower that starts afresh reads everything.
+    let read_from_victim = || {
+        dev.await_ready(victim);
+        for action in ["pause a-leader-2", "pause a-leader-3", "kill a-follower-1", "start a-follower-1"] {
+            dev.fault(action);
+        }
+        let audit = ledger.audit(&mut dev.client("a"));
+        dev.fault("resume a");
+        audit.is_ok()
+    };
+    eventually("it has every write", read_from_victim);
+    assert!(dev.log(victim).contains("installed a snapshot") && dev.log(victim).contains(clue));
+}
+
+#[test]
+fn an_empty_disk_is_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("", |_, data| fs::remove_dir_all(data).unwrap());
+}
+
+#[test]
+fn damage_in_the_middle_of_the_write_ahead_log_is_noticed_and_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| rot(data, "log"));
+}
+
+#[test]
+fn damage_in_a_table_is_noticed_and_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("the store is damaged", |dev, data| {
+        dev.fault("start a-leader-1");
+        dev.await_ready("a-leader-1");
+        dev.fault("kill a-leader-1");
+        rot(data, "sst");
+    });
+}
+
+#[test]
+fn a_disk_does_not_grow_with_what_was_ever_written() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    let write = format!("OBJ.PUT 1 filler {}", "x".repeat(1 << 20));
+    (0..1500).for_each(|_| _ = db.insist(&write));
+    let megabytes = || {
+        let files = fs::read_dir(site.path("data/store")).unwrap();
+        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks() * 512)).sum::<u64>() >> 20
+    };
+    eventually("1,500 MiB of writes take less than 600", || megabytes() < 600);
+}

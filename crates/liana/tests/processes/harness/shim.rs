@@ -1,0 +1,35 @@
+//! Failing disks and wrong clocks, brought about from outside the program. See `shim.c`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use super::Site;
+
+/// If a site has this file, it is preloaded into every process there.
+pub const LIBRARY: &str = "shim.so";
+
+impl Site {
+    pub fn with_shim() -> Site {
+        let (site, source) =
+            (Site::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c"));
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(site.path(LIBRARY));
+        assert!(compiler.status().unwrap().success());
+        site
+    }
+}
+
+/// `fault` is `full` or `nosync`. The data folder must be there before its node starts.
+pub fn break_disk(data: &Path, fault: &str) {
+    fs::write(data.with_extension(fault), "").unwrap();
+}
+
+pub fn mend_disk(data: &Path, fault: &str) {
+    fs::remove_file(data.with_extension(fault)).unwrap();
+}
+
+pub fn shift_clock(data: &Path, seconds: i64) {
+    fs::write(data.with_extension("draft"), seconds.to_string()).unwrap();
+    fs::rename(data.with_extension("draft"), data.with_extension("clock")).unwrap();
+}

@@ -1,0 +1,134 @@
+//! One client, or one follower, cannot exhaust a node.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use rustix::process::Pid;
+
+use crate::harness::{Client, Dev, Site, eventually};
+
+fn connect(address: &str) -> TcpStream {
+    let socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket
+}
+
+/// All that comes before the server closes the connection.
+#[track_caller]
+pub fn last_words(mut socket: impl Read) -> String {
+    let mut words = Vec::new();
+    let timed_out = socket.read_to_end(&mut words).is_err_and(|error| error.kind() == ErrorKind::WouldBlock);
+    assert!(!timed_out, "the connection is still open");
+    String::from_utf8_lossy(&words).into_owned()
+}
+
+fn peak_mebibytes(pid: Pid) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.unwrap().trim().parse::<u64>().unwrap() >> 10
+}
+
+fn put_a_megabyte(db: &mut Client, id: u64, letter: &str) {
+    db.insist(&format!("OBJ.PUT {id} large {}", letter.repeat(1 << 20)));
+}
+
+#[test]
+fn a_connection_too_many_is_refused_until_another_closes() {
+    let site = Site::new();
+    let _server = site.serve("--max-clients 2");
+    let mut clients = [(); 2].map(|()| Client::connect(&site.address()));
+    clients.iter_mut().for_each(|client| client.call::<()>("PING"));
+    assert!(last_words(connect(&site.address())).starts_with("-OVERLOADED"));
+    drop(clients);
+    eventually("there is room", || Client::connect(&site.address()).attempt::<()>("PING").is_ok());
+}
+
+#[test]
+fn a_command_that_is_too_long_is_refused_before_it_has_come() {
+    let site = Site::new();
+    let _server = site.serve("--max-request 1KiB");
+    let mut socket = connect(&site.address());
+    socket.write_all(b"PING\r\n*2\r\n$4\r\nECHO\r\n$2000\r\n").unwrap();
+    assert_eq!(last_words(socket), "+PONG\r\n-ERR Protocol error: a command may be at most 1024 bytes\r\n");
+}
+
+#[test]
+fn items_beyond_the_limit_on_replies_are_refused_and_the_connection_goes_on() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve("--max-replies 4MiB"), Client::connect(&site.address()));
+    put_a_megabyte(&mut db, 1, "x");
+    for _miss_and_then_hit in 0..2 {
+        assert_eq!(db.refusal(&format!("READ{}", " OBJ 1".repeat(8))), "OVERLOADED");
+    }
+    db.call::<()>("READ OBJ 1 OBJ 1");
+}
+
+#[test]
+fn an_idle_connection_is_closed_on_either_port_and_a_busy_one_is_not() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve("--idle-timeout 2"), Client::connect(&site.address()));
+    let (idle, idle_http) = (connect(&site.address()), connect(&db.http_of("follower")[0]));
+    let waiter = std::thread::spawn(|| [idle, idle_http].map(last_words));
+    eventually("the idle ones are closed", || db.call::<String>("PING") == "PONG" && waiter.is_finished());
+    waiter.join().unwrap();
+    (0..30).for_each(|_| (std::thread::sleep(Duration::from_millis(100)), db.call::<()>("PING")).1);
+}
+
+#[test]
+fn clients_that_do_not_read_or_do_not_finish_cost_bounded_memory_and_others_are_served() {
+    let site = Site::new();
+    let (server, mut db) = (site.serve("--client-memory 128MiB"), Client::connect(&site.address()));
+    put_a_megabyte(&mut db, 1, "x");
+    db.data(1);
+    // Between them they ask for 100 GiB, and send 1.5.
+    let unfinished = [&b"*2\r\n$4\r\nECHO\r\n$16000000\r\n"[..], &vec![0; 15 << 20]].concat();
+    let mut hogs = Vec::new();
+    for (round, bytes) in [b"OBJ.GET 1\r\n".repeat(1000), unfinished].iter().cycle().take(200).enumerate() {
+        hogs.push(connect(&site.address()));
+        _ = hogs[round].write_all(bytes);
+        db.write(&format!("OBJ.PUT 2 small {round}"));
+        assert_eq!(db.data(2).unwrap(), round.to_string());
+    }
+    assert!(peak_mebibytes(server.pid()) < 800, "{} MiB", peak_mebibytes(server.pid()));
+}
+
+#[test]
+fn a_client_that_reads_late_gets_every_answer() {
+    let site = Site::new();
+    let (server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    put_a_megabyte(&mut db, 1, "x");
+    db.data(1);
+    let mut late = connect(&site.address());
+    late.write_all(&[b"OBJ.GET 1\r\n".repeat(1000), b"QUIT\r\n".into()].concat()).unwrap();
+    (0..100).for_each(|_| _ = db.write("OBJ.PUT 2 small x"));
+    assert_eq!(std::io::copy(&mut late, &mut std::io::sink()).unwrap() >> 20, 1000);
+    assert!(peak_mebibytes(server.pid()) < 500, "{} MiB", peak_mebibytes(server.pid()));
+}
+
+#[test]
+fn small_commands_that_each_rewrite_a_megabyte_are_shed_and_take_nothing_down() {
+    let site = Site::new();
+    let (server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    db.write(&format!(r#"OBJ.PUT 1 large {{"text":"{}"}}"#, "x".repeat(1_000_000)));
+    let mut merger = connect(&site.address());
+    merger.write_all(&[b"OBJ.MERGE 1 {\"n\":1}\r\n".repeat(5000), b"QUIT\r\n".into()].concat()).unwrap();
+    assert!(last_words(merger).starts_with("*3\r\n:1\r\n"));
+    assert!(!server.output().contains("malformed"));
+    assert!(peak_mebibytes(server.pid()) < 1000, "{} MiB", peak_mebibytes(server.pid()));
+}
+
+#[test]
+fn a_paused_follower_costs_its_leader_bounded_memory_and_is_right_when_it_wakes() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --leader-memory 64MiB");
+    let (mut db, mut sleeper) = (dev.client("a"), dev.client_of("a-follower-2"));
+    put_a_megabyte(&mut db, 1, "x");
+    sleeper.comes_to_see(1, &"x".repeat(1 << 20));
+    dev.fault("pause a-follower-2");
+    (0..1500).for_each(|_| put_a_megabyte(&mut db, 1, "y"));
+    db.write("OBJ.UPDATE 1 last");
+    assert!(peak_mebibytes(dev.pid("a-leader-1")) < 1000, "{} MiB", peak_mebibytes(dev.pid("a-leader-1")));
+    dev.fault("resume a-follower-2");
+    sleeper.comes_to_see(1, "last");
+}

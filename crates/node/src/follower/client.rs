@@ -1,0 +1,91 @@
+//! One client of a worker, and what all of a worker's clients may hold between them.
+
+use std::time::Duration;
+
+use liana_follower::{ClientId, Session};
+use liana_graph::{Millis, Now};
+use slab::Slab;
+
+use crate::net::Socket;
+
+/// A connection that has not logged in by then is closed, however much it says.
+const LOG_IN_WITHIN: Millis = 10_000;
+/// No client has this id.
+const NOBODY: ClientId = 0;
+
+pub struct Client {
+    pub id: ClientId,
+    pub socket: Socket,
+    pub session: Session,
+    pub stirred: bool,
+    /// Since when its socket has never been emptied, though its session wanted more.
+    pub behind_since: Option<Millis>,
+    opened_at: Millis,
+    /// When its socket was last ready for anything.
+    pub active_at: Millis,
+    /// Its part of [`Budget::held`].
+    held: usize,
+}
+
+impl Client {
+    pub fn new(id: ClientId, socket: Socket, session: Session, now: Now) -> Client {
+        Client { id, socket, session, stirred: false, behind_since: None, opened_at: now.steady, active_at: now.steady, held: 0 }
+    }
+
+    pub fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {
+        if !std::mem::replace(&mut self.stirred, true) {
+            stirred.push(place);
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.session.is_finished() && self.socket.is_flushed()
+    }
+
+    /// One that waits for an answer is not idle.
+    pub fn has_outstayed(&self, idle: Duration, now: Now) -> bool {
+        (u128::from(now.since(self.active_at)) > idle.as_millis() && !self.session.awaits_answers())
+            || (self.session.is_stranger() && now.since(self.opened_at) > LOG_IN_WITHIN)
+    }
+
+    /// Frees its memory at once. The socket then raises an event, on which the worker removes it.
+    pub fn expel(&mut self) {
+        (self.id, self.session) = (NOBODY, Session::new(NOBODY));
+        self.session.end_input();
+        self.socket.shut();
+    }
+}
+
+/// Each session limits itself, but a thousand at their limits would still exhaust the machine.
+pub struct Budget {
+    limit: usize,
+    held: usize,
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Budget {
+        Budget { limit, held: 0 }
+    }
+
+    /// To be called after anything that can make that client grow. Past the limit, the largest go.
+    #[inline]
+    pub fn weigh(&mut self, clients: &mut Slab<Client>, place: usize) {
+        let client = &mut clients[place];
+        self.release(client);
+        client.held = client.session.bytes();
+        self.held += client.held;
+        while self.held > self.limit {
+            let (_, largest) = clients.iter_mut().max_by_key(|(_, client)| client.held).expect("one is held");
+            tracing::warn!(
+                bytes = largest.held,
+                "clients hold more than --client-memory; closed the largest"
+            );
+            self.release(largest);
+            largest.expel();
+        }
+    }
+
+    pub fn release(&mut self, client: &mut Client) {
+        self.held -= std::mem::take(&mut client.held);
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes HTTP connections: within limits, and over TLS if the node has keys.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::plan::Options;
+
+const MAX_CONNECTIONS: usize = 2048;
+/// For a handshake, for the head of the next request, and for the last answer of a connection.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// A connection is then asked to close, so that one which stalls in a body gives its place back.
+const LIFETIME: Duration = Duration::from_secs(300);
+
+pub async fn serve_http(
+    listener: std::net::TcpListener,
+    router: Router,
+    options: &Options,
+) -> io::Result<()> {
+    let listener = TcpListener::from_std(listener)?;
+    let places = Arc::new(Semaphore::new(options.limits.clients.min(MAX_CONNECTIONS)));
+    let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
+    let patience = options.limits.idle.min(PATIENCE);
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            // Out of descriptors, most likely. Some will come free.
+            sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+        let Ok(place) = places.clone().try_acquire_owned() else { continue };
+        let connection = greet(stream, tls.clone(), router.clone(), patience);
+        tokio::spawn(async move { (connection.await, place) });
+    }
+}
+
+async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, patience: Duration) {
+    _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return converse(stream, router, patience).await };
+    let Ok(Ok(stream)) = timeout(patience, tls.accept(stream)).await else { return };
+    let is_node = stream.get_ref().1.peer_certificates().is_some();
+    converse(stream, if is_node { router.layer(Extension(liana_web::FromNode)) } else { router }, patience)
+        .await;
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, patience: Duration) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(patience).max_buf_size(64 << 10);
+    let mut connection =
+        std::pin::pin!(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    if timeout(LIFETIME, connection.as_mut()).await.is_err() {
+        connection.as_mut().graceful_shutdown();
+        _ = timeout(PATIENCE, connection).await;
+    }
+}

@@ -20,6 +20,7 @@ test: build
 	cargo test $(CARGO_FLAGS)
 	target/release/liana sim --seeds 0..2000
 	@scripts/defects.sh --check
+	@scripts/dependencies.sh
 	@scripts/conformance.sh
 	@scripts/web.sh
 	@scripts/test-clients.sh

@@ -10,7 +10,7 @@ use liana_graph::cluster::{ClusterSpec, NodeSpec};
 use liana_wire::client::{Access, User, Users};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 
-use crate::identity::{host_of, name_of};
+use crate::trust::{ANY_NODE, name_of};
 
 const AUTHORITY_KEY: &str = "ca.key";
 const AUTHORITY: &str = "ca.pem";
@@ -41,8 +41,12 @@ impl Folder {
     /// The certificate proves the node's name to its peers, and its hosts to clients.
     pub fn certify(&self, cluster: &ClusterSpec, node: &NodeSpec) -> Result<()> {
         let issuer = Issuer::new(authority(cluster), KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?);
-        let mut names =
-            vec![name_of(&node.name).to_str().into_owned(), "localhost".into(), "127.0.0.1".into()];
+        let mut names = vec![
+            name_of(&node.name).to_str().into_owned(),
+            ANY_NODE.into(),
+            "localhost".into(),
+            "127.0.0.1".into(),
+        ];
         names.extend(node.client.iter().chain([&node.http]).map(|address| host_of(address).to_owned()));
         names.dedup();
         let (mut certificate, key) = (CertificateParams::new(names)?, KeyPair::generate()?);
@@ -93,6 +97,10 @@ impl Folder {
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
 }
 
 fn node_file(name: &str) -> String {

@@ -1,25 +1,24 @@
 //! How a node proves who it is, and checks who others are.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use liana_wire::client::Users;
-use rustls::client::{Resumption, WantsClientCert, verify_server_name};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
-use sha2::{Digest, Sha256};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, ServerConfig};
 
 use crate::folder::Folder;
+use crate::pass::Pass;
+use crate::trust::{proves, provider, roots, trusting};
 
 /// One node's part of the folder, ready for use.
 #[derive(Debug)]
 pub struct Identity {
     pub users: Users,
-    /// For calling another node, which must prove [`name_of`] it.
+    /// For calling another node, which must prove [`name_of`](crate::name_of) it.
     pub dialling: Arc<ClientConfig>,
     /// The caller must be a node of the cluster. [`proves`] says which.
     pub for_peers: Arc<ServerConfig>,
@@ -60,39 +59,9 @@ impl Identity {
             for_clients: serving(WebPkiClientVerifier::no_client_auth())?,
         })
     }
-}
 
-/// What a node is called in its certificate. It is a digest, since not every node's name is fit for DNS.
-pub fn name_of(node: &str) -> ServerName<'static> {
-    let name = format!("{}.node.invalid", hex::encode(&Sha256::digest(node)[..16]));
-    name.try_into().expect("it is a DNS name")
-}
-
-/// Whether a certificate that the handshake has verified is this node's.
-pub fn proves(certificate: &CertificateDer, node: &str) -> bool {
-    ParsedCertificate::try_from(certificate).and_then(|it| verify_server_name(&it, &name_of(node))).is_ok()
-}
-
-/// AES-128 comes first, for being the cheapest.
-fn provider() -> Arc<CryptoProvider> {
-    let mut provider = ring::default_provider();
-    provider.cipher_suites.sort_by_key(|suite| *suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
-    Arc::new(provider)
-}
-
-pub(crate) fn trusting(roots: Arc<RootCertStore>) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
-    Ok(ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots))
-}
-
-pub(crate) fn roots(authority: &Path) -> Result<Arc<RootCertStore>> {
-    let mut roots = RootCertStore::empty();
-    let certificate = CertificateDer::from_pem_file(authority);
-    roots.add(certificate.with_context(|| format!("cannot read {}", authority.display()))?)?;
-    Ok(Arc::new(roots))
-}
-
-pub(crate) fn host_of(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']'])
+    /// For another node's HTTP address, where a certificate does for a reader's password.
+    pub fn pass(&self) -> Pass {
+        Pass { tls: Some(self.dialling.clone()), password: None }
+    }
 }

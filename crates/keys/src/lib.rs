@@ -12,7 +12,9 @@ pub mod cli;
 mod folder;
 mod identity;
 mod pass;
+mod trust;
 
 pub use folder::Folder;
-pub use identity::{Identity, name_of, proves};
+pub use identity::Identity;
 pub use pass::{AsyncStream, Pass, Stream};
+pub use trust::{name_of, proves};

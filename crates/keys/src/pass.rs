@@ -13,9 +13,10 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
-use crate::identity::{host_of, roots, trusting};
+use crate::trust::{ANY_NODE, roots, trusting};
 
 const MAX_REPLY: u64 = 1024;
+const MAX_PAGE: u64 = 64 << 20;
 
 /// The default is for a cluster without keys.
 #[derive(Clone, Default)]
@@ -47,16 +48,16 @@ impl Pass {
         PASS.get_or_init(read).as_ref().map_err(|error| io::Error::other(format!("LIANA_CA: {error:#}")))
     }
 
-    /// `socket` leads to `address`. The handshake takes place with the first read or write.
-    pub fn wrap<S: Read + Write>(&self, address: &str, socket: S) -> io::Result<Stream<S>> {
+    /// The handshake takes place with the first read or write.
+    pub fn wrap<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.tls.clone() else { return Ok(Stream::Plain(socket)) };
-        let connection = ClientConnection::new(config, server_name(address)?).map_err(io::Error::other)?;
+        let connection = ClientConnection::new(config, any_node()).map_err(io::Error::other)?;
         Ok(Stream::Secure(Box::new(StreamOwned::new(connection, socket))))
     }
 
     /// Wraps a blocking socket that leads to a follower, and logs in.
-    pub fn enter<S: Read + Write>(&self, address: &str, socket: S) -> io::Result<Stream<S>> {
-        let mut stream = self.wrap(address, socket)?;
+    pub fn enter<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
+        let mut stream = self.wrap(socket)?;
         if let Some(login) = self.login() {
             stream.write_all(&login)?;
             let mut reply = String::new();
@@ -71,7 +72,7 @@ impl Pass {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
         let Some(config) = self.tls.clone() else { return Ok(Either::Left(socket)) };
-        Ok(Either::Right(TlsConnector::from(config).connect(server_name(address)?, socket).await?))
+        Ok(Either::Right(TlsConnector::from(config).connect(any_node(), socket).await?))
     }
 
     /// Connects to a follower, and logs in.
@@ -93,15 +94,26 @@ impl Pass {
         self.password.as_ref().map(|password| command(password).into())
     }
 
+    /// Fetches a page of a node's HTTP address, over a blocking socket.
+    pub fn get(&self, socket: impl Read + Write, path: &str) -> io::Result<String> {
+        let (mut stream, mut response) = (self.wrap(socket)?, String::new());
+        let authorization = self.bearer().map_or(String::new(), |it| format!("Authorization: {it}\r\n"));
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n{authorization}\r\n").as_bytes())?;
+        stream.take(MAX_PAGE).read_to_string(&mut response)?;
+        match response.split_once("\r\n\r\n") {
+            Some((head, page)) if head.split(' ').nth(1) == Some("200") => Ok(page.into()),
+            _ => Err(io::Error::other(response.lines().next().unwrap_or("there was no answer"))),
+        }
+    }
+
     /// The value of HTTP's `Authorization` header, if there is a password.
     pub fn bearer(&self) -> Option<String> {
         self.password.as_ref().map(|password| format!("Bearer {password}"))
     }
 }
 
-/// What the node at `host:port` must prove.
-fn server_name(address: &str) -> io::Result<ServerName<'static>> {
-    host_of(address).to_owned().try_into().map_err(io::Error::other)
+fn any_node() -> ServerName<'static> {
+    ANY_NODE.try_into().expect("it is a DNS name")
 }
 
 fn check(reply: &str) -> io::Result<()> {
@@ -110,11 +122,8 @@ fn check(reply: &str) -> io::Result<()> {
 }
 
 impl<S: Read + Write> Stream<S> {
-    pub fn socket(&self) -> &S {
-        match self {
-            Stream::Plain(socket) => socket,
-            Stream::Secure(stream) => &stream.sock,
-        }
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Stream::Plain(_))
     }
 }
 

@@ -27,7 +27,8 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
     let connect = door.map(|door| Box::new(move || door.connect()) as Connect);
     let reporter = Reporter::start(plan.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
-    let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect);
+    let pass = plan.options.identity.as_ref().map(|identity| identity.pass()).unwrap_or_default();
+    let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect, pass);
     // These name no item, so any page may ask for them.
     let plain = Router::new()
         .route("/metrics", get(metrics))

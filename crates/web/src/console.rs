@@ -54,11 +54,11 @@ struct Console {
     latest: Mutex<Option<(Instant, Bytes)>>,
 }
 
-pub fn routes(follower: Arc<Gateway>) -> Router {
+pub fn routes(follower: Arc<Gateway>, peers: Peers) -> Router {
     let files = FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)))
     });
-    let console = Console { follower, peers: Peers::default(), latest: Mutex::default() };
+    let console = Console { follower, peers, latest: Mutex::default() };
     files
         .route("/v1/status", get(status))
         .route("/v1/versions/{id}", get(versions))

@@ -13,29 +13,31 @@ mod console;
 mod failure;
 mod gateway;
 mod guard;
-mod survey;
 mod login;
+mod survey;
 
 use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Router, middleware};
+use liana_keys::Pass;
 
 use crate::failure::Failure;
 use crate::gateway::Gateway;
+use crate::survey::Peers;
 
 pub use gateway::Connect;
 pub use guard::Site;
-pub use survey::REPORT_PATH;
 pub use login::{FromNode, protect};
+pub use survey::REPORT_PATH;
 
 /// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process
-/// has a follower to connect to.
-pub fn router(site: Site, own: Router, follower: Option<Connect>) -> Router {
+/// has a follower to connect to. `pass` lets the console ask other nodes.
+pub fn router(site: Site, own: Router, follower: Option<Connect>, pass: Pass) -> Router {
     let routes = match follower.map(|connect| Arc::new(Gateway::new(connect))) {
         Some(gateway) => own
             .merge(api::routes().with_state(gateway.clone()))
-            .merge(console::routes(gateway))
+            .merge(console::routes(gateway, Peers::new(pass)))
             .fallback(async || Failure::not_found("there is no such path; see /openapi.json")),
         None => own.fallback(async || {
             Failure::not_found("this is a leader; followers serve the graph and the console")

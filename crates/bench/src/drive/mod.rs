@@ -90,7 +90,7 @@ impl<T: Target> Bench<'_, T> {
             let spawn = |(number, &region)| scope.spawn(move || drive(number, region));
             let threads: Vec<_> = lanes.iter().enumerate().map(spawn).collect();
             let progress = progress_bar(window.end.as_millis() as u64, trial.pace.to_string());
-            let sample_at = |moment| {
+            let sample_at = |moment: Duration| {
                 while shared.now() < moment && !threads.iter().all(ScopedJoinHandle::is_finished) {
                     progress.set_position(shared.now().as_millis() as u64);
                     thread::sleep(moment.saturating_sub(shared.now()).min(Duration::from_millis(100)));

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use liana_keys::{Pass, Stream};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 
@@ -18,8 +19,10 @@ const READ_SIZE: usize = 32 << 10;
 
 pub struct Pipe<T> {
     address: SocketAddr,
-    stream: Option<TcpStream>,
+    stream: Option<Stream<TcpStream>>,
     connected: bool,
+    /// It has sent its password, and waits for the answer.
+    logging_in: bool,
     /// How many times it has been opened.
     pub openings: u32,
     /// When it was last opened, closed, idle or heard from.
@@ -70,19 +73,31 @@ impl<T> Pipe<T> {
         let mut stream = TcpStream::connect(self.address)?;
         stream.set_nodelay(true)?;
         poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        (self.stream, self.since) = (Some(stream), Instant::now());
+        let pass = Pass::from_environment()?;
+        self.output.extend(pass.login().into_iter().flatten());
+        (self.stream, self.logging_in, self.since) =
+            (Some(pass.wrap(stream)?), pass.password.is_some(), Instant::now());
         self.openings += 1;
         Ok(())
     }
 
     fn send(&mut self) -> io::Result<()> {
-        let Some(stream) = self.stream.as_mut().filter(|_| !self.output.is_empty()) else { return Ok(()) };
-        match stream.write(&self.output) {
-            Ok(written) => drop(self.output.drain(..written)),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => return Err(error),
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        let mut write = || {
+            while !self.output.is_empty() {
+                self.output.drain(..stream.write(&self.output)?);
+            }
+            stream.flush()
+        };
+        write().or_else(|error| if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) })
+    }
+
+    /// Returns whether it is ready for requests.
+    fn log_in(&mut self) -> bool {
+        if self.logging_in && self.send().is_ok() && self.input[self.unread.clone()] == *b"+OK\r\n" {
+            (self.logging_in, self.unread) = (false, 0..0);
         }
-        Ok(())
+        !self.logging_in
     }
 
     fn receive(&mut self) -> io::Result<()> {
@@ -100,7 +115,7 @@ impl<T> Pipe<T> {
                 Err(error) => return Err(error),
             }
             // A short read has emptied the socket, which saves the call that would say so.
-            if self.unread.end < self.input.len() {
+            if self.unread.end < self.input.len() && stream.is_plain() {
                 return Ok(());
             }
         }
@@ -120,6 +135,7 @@ impl<T> Pipes<T> {
             address,
             stream: None,
             connected: false,
+            logging_in: false,
             openings: 0,
             since: Instant::now(),
             output: Vec::new(),
@@ -160,7 +176,7 @@ impl<T> Pipes<T> {
             if event.is_error() || event.is_read_closed() || (event.is_readable() && pipe.receive().is_err())
             {
                 pipe.close();
-            } else if pipe.stream.is_some() {
+            } else if pipe.stream.is_some() && pipe.log_in() {
                 (pipe.connected, pipe.since) = (true, now);
             }
         }

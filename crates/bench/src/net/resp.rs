@@ -168,8 +168,9 @@ pub fn call<T>(
 ) -> anyhow::Result<T> {
     const PATIENCE: Duration = Duration::from_secs(10);
     let asking = || format!("cannot ask {address} for {}", words[0]);
-    let mut stream = TcpStream::connect_timeout(&address, PATIENCE).with_context(asking)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
+    let socket = TcpStream::connect_timeout(&address, PATIENCE).with_context(asking)?;
+    socket.set_read_timeout(Some(PATIENCE))?;
+    let mut stream = liana_keys::Pass::from_environment()?.enter(socket).with_context(asking)?;
     let mut request = Vec::new();
     words.iter().fold(&mut Command::new(&mut request, words.len()), Command::word);
     stream.write_all(&request).with_context(asking)?;

@@ -48,11 +48,7 @@ impl Dialer {
             match self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. }) {
                 true => {
                     // Fails only if the program has chosen its own provider, which will do as well.
-                    #[allow(
-                        deprecated,
-                        reason = "a program that wants post-quantum TLS installs its provider first"
-                    )]
-                    let _ = rustls::crypto::ring::default_provider().install_default();
+                    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
                     ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
                 }
                 false => ConnectionAddr::Tcp(host, port),

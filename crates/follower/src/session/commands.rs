@@ -89,7 +89,11 @@ impl Session {
         loop {
             let length = match Framing::split(&input[taken..], &mut frame) {
                 Ok(length) | Err(Framing::Incomplete(length)) if length > self.sizes.request => {
-                    self.break_off(&format!("a command may be at most {} bytes", self.sizes.request), view, desk);
+                    self.break_off(
+                        &format!("a command may be at most {} bytes", self.sizes.request),
+                        view,
+                        desk,
+                    );
                     return input.len();
                 }
                 Ok(length) => length,
@@ -116,7 +120,7 @@ impl Session {
 
     #[cold]
     fn break_off(&mut self, reason: &str, view: &View, desk: &mut Desk) {
- self.answer_batch(view, desk);
+        self.answer_batch(view, desk);
         self.output.begin();
         self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
         self.ended = true;

@@ -30,10 +30,10 @@ impl Session {
         self.output.begin();
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
         let mut deferred = Deferred::new();
-        while let Some(key) = self.answer_items(request, parked, &mut deferred, view, now) {
+        while !self.answer_items(request, parked, &mut deferred, view, now) {
             self.output.rewind();
-            deferred.iter_mut().for_each(|read| read.parts.clear());
-            deferred.push(self.defer(key, &request.freshness, view, now));
+            deferred =
+                repeated_lists(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
         }
         if deferred.is_empty() {
             return request.items.len();
@@ -49,7 +49,7 @@ impl Session {
     }
 
     /// Writes each item's answer, or a hole for it. Items of one list must be of one version, so if an
-    /// entry answers one of them and then proves too short for another, it stops and returns that key.
+    /// entry answers one of them and then proves too short for another, it stops and returns false.
     #[inline]
     fn answer_items(
         &mut self,
@@ -58,7 +58,7 @@ impl Session {
         deferred: &mut Deferred,
         view: &View,
         now: Now,
-    ) -> Option<Key> {
+    ) -> bool {
         if request.as_array {
             self.reply().array(request.items.len());
         }
@@ -69,13 +69,13 @@ impl Session {
                 self.reply().error(&not_reading());
             } else if parked || !self.answer_item(key, query, &request.freshness, view, now) {
                 if !parked && request.items[..position].iter().any(|item| item.0 == key) {
-                    return Some(key);
+                    return false;
                 }
                 let parts = smallvec![(self.output.hole(), query.clone())];
                 deferred.push(Read { parts, ..self.defer(key, &request.freshness, view, now) });
             }
         }
-        None
+        true
     }
 
     #[inline]
@@ -98,6 +98,13 @@ impl Session {
             deadline,
         }
     }
+}
+
+/// With all of these deferred, a second attempt cannot fail. One at a time, there could be 500 attempts.
+fn repeated_lists(request: &ReadRequest) -> impl Iterator<Item = Key> {
+    let earlier = |position, key| request.items[..position].iter().filter(|item| item.0 == key).count();
+    let keys = request.items.iter().map(|item| item.0).enumerate();
+    keys.filter(move |&(position, key)| !key.is_object() && earlier(position, key) == 1).map(|(_, key)| key)
 }
 
 #[inline]

@@ -12,6 +12,6 @@ mod faults;
 mod harness;
 mod import;
 mod init;
-mod rust_client;
 mod limits;
+mod rust_client;
 mod security;

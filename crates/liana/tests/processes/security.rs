@@ -62,7 +62,7 @@ impl Cluster<'_> {
     /// Sends the bytes over TLS, and gives all that comes back.
     fn exchange(&self, offset: u16, bytes: &str) -> String {
         let pass = Pass::new(Some(&self.site.path("cluster.keys/ca.pem")), None).unwrap();
-        let mut stream = pass.wrap(&self.site.address(), self.socket(offset)).unwrap();
+        let mut stream = pass.wrap(self.socket(offset)).unwrap();
         stream.write_all(bytes.as_bytes()).unwrap();
         last_words(stream)
     }
@@ -166,6 +166,28 @@ fn the_same_roles_guard_http_on_every_node() {
     let basic =
         |user| format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{}", cluster.passwords[0])));
     assert_eq!(["read", "admin"].map(|user| cluster.status(1, "GET /metrics", &basic(user))), [200, 401]);
+}
+
+#[test]
+fn the_programs_own_commands_get_in_with_a_password_and_the_console_asks_nodes_as_a_node() {
+    let site = Site::new();
+    let cluster = Cluster::start(&site);
+    let succeeds = |command: &str, role: usize| {
+        let pass = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &cluster.passwords[role])];
+        site.spawn_with(&command.replace('@', &site.address()), &pass).wait().success()
+    };
+    eventually("all is well", || succeeds("status --connect @", 0));
+    assert!(!succeeds("backup --connect @ refused", 1));
+    for command in [
+        "backup --connect @ copy",
+        "bench load --address @ --users 200",
+        "bench run --address @ --users 200 --rate 200 --warm-up 0 --seconds 1",
+    ] {
+        assert!(succeeds(command, 2), "{command}");
+    }
+    let request =
+        format!("GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", cluster.passwords[0]);
+    eventually("the console hears every node", || cluster.exchange(1, &request).contains(r#""problems":[]"#));
 }
 
 #[test]

@@ -29,7 +29,16 @@ pub struct Client {
 
 impl Client {
     pub fn new(id: ClientId, socket: Socket, session: Session, now: Now) -> Client {
-        Client { id, socket, session, stirred: false, behind_since: None, opened_at: now.steady, active_at: now.steady, held: 0 }
+        Client {
+            id,
+            socket,
+            session,
+            stirred: false,
+            behind_since: None,
+            opened_at: now.steady,
+            active_at: now.steady,
+            held: 0,
+        }
     }
 
     pub fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {

@@ -110,7 +110,7 @@ impl<'a> Worker<'a> {
         self.open_mail();
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
- self.report();
+            self.report();
             for (place, client) in &mut self.clients {
                 if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
                     client.expel();

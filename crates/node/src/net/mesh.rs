@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
-use liana_wire::buffer::discard;
 use liana_keys::Identity;
+use liana_wire::buffer::discard;
 use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 use mio::event::Event;

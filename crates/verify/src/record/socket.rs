@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use liana_keys::{AsyncStream, Pass};
 use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::resp::{self, Value};
@@ -15,7 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(7);
 const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Socket {
-    stream: BufReader<TcpStream>,
+    stream: BufReader<AsyncStream>,
     deadline: Instant,
     /// Once set, it is the reply to everything.
     failure: Option<Failure>,
@@ -23,8 +23,7 @@ pub struct Socket {
 
 impl Socket {
     pub async fn open(address: &str) -> io::Result<Self> {
-        let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await??;
-        stream.set_nodelay(true)?;
+        let stream = timeout(CONNECT_PATIENCE, Pass::from_environment()?.connect(address)).await??;
         Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None })
     }
 
@@ -36,7 +35,11 @@ impl Socket {
         let mut bytes = Vec::new();
         commands.iter().for_each(|words| resp::encode(words, &mut bytes));
         self.deadline = Instant::now() + PATIENCE;
-        let sent = timeout_at(self.deadline, self.stream.write_all(&bytes)).await;
+        let send = async {
+            self.stream.write_all(&bytes).await?;
+            self.stream.flush().await
+        };
+        let sent = timeout_at(self.deadline, send).await;
         self.failure = self.failure.take().or(settle(sent).err());
     }
 

@@ -4,8 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
+use liana_keys::Pass;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::Node;
@@ -16,7 +16,11 @@ const READY: &[u8; 12] = b"HTTP/1.1 200";
 
 /// An error means that nothing listens there.
 pub async fn is_ready(address: &str) -> io::Result<bool> {
-    let mut stream = TcpStream::connect(address).await?;
+    // A paused node takes the connection, and then stalls the handshake.
+    let Ok(stream) = timeout(PATIENCE, Pass::from_environment()?.dial(address)).await else {
+        return Ok(false);
+    };
+    let mut stream = stream?;
     let mut status = [0; READY.len()];
     let exchange = async {
         stream.write_all(b"GET /ready HTTP/1.1\r\nHost: liana\r\nConnection: close\r\n\r\n").await?;

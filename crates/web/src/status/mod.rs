@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use liana_health::{Member, Status};
+use liana_keys::Pass;
 use tokio::io::BufReader;
-use tokio::net::TcpStream;
 
 use crate::gateway::Command;
 use crate::survey::{self, Peers};
@@ -41,10 +41,10 @@ pub fn run(args: Args) -> Result<()> {
 async fn ask(args: &Args) -> Result<Status> {
     let members = tokio::time::timeout(PATIENCE, members(&args.connect)).await.context("no answer").flatten();
     let members = members.with_context(|| format!("cannot ask a follower at {}", args.connect))?;
-    Ok(survey::status(members, &Peers::default()).await)
+    Ok(survey::status(members, &Peers::new(Pass::from_environment()?.clone())).await)
 }
 
 async fn members(address: &str) -> Result<Vec<Member>> {
-    let mut follower = BufReader::new(TcpStream::connect(address).await?);
+    let mut follower = BufReader::new(Pass::from_environment()?.connect(address).await?);
     Ok(survey::members(Command::new("TOPOLOGY").exchange(&mut follower).await?.or_failure()?)?)
 }

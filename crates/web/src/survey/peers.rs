@@ -1,43 +1,64 @@
 //! The only place where one node asks another over HTTP.
 
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
-use axum::http::{Request, StatusCode};
-use hyper_util::client::legacy::Client;
-use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use axum::body::{Body, Bytes, to_bytes};
+use axum::http::{Request, StatusCode, header};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use liana_keys::Pass;
 use serde::de::DeserializeOwned;
 
 /// Enough to connect and ask across the world, and short enough for a live page.
 const PATIENCE: Duration = Duration::from_millis(1500);
 const MAX_ANSWER: usize = 8 << 20;
 
-pub struct Peers(Client<HttpConnector, Body>);
-
-impl Default for Peers {
-    fn default() -> Peers {
-        let mut builder = Client::builder(TokioExecutor::new());
-        builder.pool_timer(TokioTimer::new()).pool_idle_timeout(Duration::from_secs(10));
-        Peers(builder.pool_max_idle_per_host(1).build_http())
-    }
+pub struct Peers {
+    pass: Pass,
+    /// At most one connection to each address. The other end closes it when it has been idle for long.
+    idle: Mutex<HashMap<String, SendRequest<Body>>>,
 }
 
 impl Peers {
+    pub fn new(pass: Pass) -> Peers {
+        Peers { pass, idle: Mutex::default() }
+    }
+
     /// The error is for an operator, and the same for every node that has the same trouble.
     pub async fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T, String> {
-        let request = Request::get(format!("http://{address}{path}")).body(Body::empty());
-        let request = request.map_err(|_| "invalid HTTP address")?;
-        let exchange = async {
-            let response = self.0.request(request).await.ok()?;
-            Some((response.status(), to_bytes(Body::new(response.into_body()), MAX_ANSWER).await.ok()?))
-        };
-        match tokio::time::timeout(PATIENCE, exchange).await {
+        let request = Request::get(path).header(header::HOST, address);
+        let request =
+            self.pass.bearer().into_iter().fold(request, |it, value| it.header(header::AUTHORIZATION, value));
+        let request = request.body(Body::empty()).map_err(|_| "invalid HTTP address")?;
+        match tokio::time::timeout(PATIENCE, self.exchange(address, request)).await {
             Ok(Some((StatusCode::OK, body))) => {
                 serde_json::from_slice(&body).map_err(|_| "answers in another version's form".into())
             }
             Ok(Some((status, _))) => Err(format!("answers {status}")),
             Ok(None) | Err(_) => Err("no answer".into()),
         }
+    }
+
+    async fn exchange(&self, address: &str, request: Request<Body>) -> Option<(StatusCode, Bytes)> {
+        let spare = self.idle().remove(address).filter(SendRequest::is_ready);
+        let mut sender = match spare {
+            Some(sender) => sender,
+            None => {
+                let stream = TokioIo::new(self.pass.dial(address).await.ok()?);
+                let (sender, connection) = http1::handshake(stream).await.ok()?;
+                tokio::spawn(connection);
+                sender
+            }
+        };
+        let response = sender.send_request(request).await.ok()?;
+        let answer = (response.status(), to_bytes(Body::new(response.into_body()), MAX_ANSWER).await.ok()?);
+        self.idle().insert(address.into(), sender);
+        Some(answer)
+    }
+
+    fn idle(&self) -> MutexGuard<'_, HashMap<String, SendRequest<Body>>> {
+        self.idle.lock().expect("a panic ends the process")
     }
 }

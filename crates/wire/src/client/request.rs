@@ -2,8 +2,8 @@
 
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
-use liana_graph::{Id, ShardId};
 use liana_graph::command::Operation;
+use liana_graph::{Id, ShardId};
 
 use super::access::{Access, Login};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};

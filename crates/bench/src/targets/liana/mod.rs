@@ -5,12 +5,13 @@ mod gathering;
 pub mod protocol;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpStream};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::ensure;
 use liana_client::routing::Routes;
+use liana_keys::Pass;
 
 use super::{Process, Target};
 use crate::check::CONVERGENCE;
@@ -109,9 +110,10 @@ fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {
 }
 
 fn scrape(node: &Node) -> Option<Process> {
-    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(Duration::from_secs(2)));
-    let response = config.build().new_agent().get(format!("http://{}/metrics", node.http)).call();
-    let text = response.ok()?.body_mut().read_to_string().ok()?;
+    const PATIENCE: Duration = Duration::from_secs(2);
+    let socket = TcpStream::connect_timeout(&resolve(&node.http).ok()?, PATIENCE).ok()?;
+    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+    let text = Pass::from_environment().ok()?.get(socket, "/metrics").ok()?;
     let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
     Some(Process {
         region: node.region.clone(),

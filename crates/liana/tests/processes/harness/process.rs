@@ -17,11 +17,11 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn spawn(folder: &Path, arguments: &str) -> Process {
+    pub fn spawn(folder: &Path, arguments: &str, environment: &[(&str, &str)]) -> Process {
         let output = NamedTempFile::new().unwrap();
         let share = || output.as_file().try_clone().unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
-        command.args(arguments.split_whitespace()).current_dir(folder);
+        command.args(arguments.split_whitespace()).current_dir(folder).envs(environment.iter().copied());
         command.envs(Some(("LD_PRELOAD", folder.join(shim::LIBRARY))).filter(|(_, path)| path.exists()));
         let child = command.stdin(Stdio::null()).stdout(share()).stderr(share()).spawn().unwrap();
         Process { arguments: arguments.to_owned(), child, output }

@@ -47,7 +47,11 @@ impl Site {
 
     /// Starts `liana ARGUMENTS` in the site's folder.
     pub fn spawn(&self, arguments: &str) -> Process {
-        Process::spawn(self.folder.path(), arguments)
+        self.spawn_with(arguments, &[])
+    }
+
+    pub fn spawn_with(&self, arguments: &str, environment: &[(&str, &str)]) -> Process {
+        Process::spawn(self.folder.path(), arguments, environment)
     }
 
     /// Runs a command that must succeed, and gives what it printed.

@@ -21,22 +21,9 @@ use liana_wire::peer::raft::{Kind, RaftMessage};
 pub struct Ballot {
     round: Option<(Kind, u64)>,
     grants: BTreeMap<NodeId, RaftMessage>,
-    /// For how many more ticks a better candidate is given the chance to win.
-    giving_way: usize,
 }
 
 impl Ballot {
-    /// For this long, the candidate does not go on to a vote that needs every voter.
-    pub fn give_way(&mut self, ticks: usize) {
-        self.giving_way = ticks;
-    }
-
-    /// A candidate that `stands` again counts afresh, though the term may be the same.
-    pub fn tick(&mut self, stands: bool) {
-        self.giving_way = self.giving_way.saturating_sub(1);
-        self.round.take_if(|_| stands);
-    }
-
     /// Takes a grant from one of the other `voters - 1`, and returns those that Raft may now count.
     pub fn cast(
         &mut self,
@@ -49,7 +36,7 @@ impl Ballot {
             self.grants.clear();
         }
         self.grants.insert(from, grant.clone());
-        if self.grants.len() + 1 == voters && !(self.giving_way > 0 && grant.kind == Kind::PreVoteResponse) {
+        if self.grants.len() + 1 == voters {
             return self.grants.clone().into_iter().collect();
         }
         // Raft always counts the candidate's own vote, so one in doubt may be shown no other.

@@ -9,6 +9,7 @@ use liana_graph::NodeId;
 use liana_wire::peer::raft::RaftMessage;
 use raft::StateRole;
 
+use super::doubt::Ballot;
 use super::state::{LEASE_TICKS, Replica};
 
 /// Each rank waits this much longer to stand, which is time enough for the one before it to win.
@@ -42,32 +43,52 @@ impl Hearing {
     }
 }
 
+/// What a voter has seen of the other candidates, since it last had a leader.
+#[derive(Default)]
+pub struct Rivalry {
+    /// Some voter is in doubt, so a winner may need every other vote, and two candidates at once both lose.
+    doubt: bool,
+    /// For how many more ticks a better candidate is given the chance to win.
+    giving_way: usize,
+}
+
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
         self.raft.raft.set_randomized_election_timeout(self.election_timeout());
         if self.group().voters == [self.host.me] && !self.leads() {
             _ = self.raft.campaign();
         }
-        let stands = self.raft.tick();
-        self.ballot.tick(stands);
+        if self.raft.tick() {
+            // It stands again, and counts afresh though the term may be the same.
+            self.ballot = Ballot::default();
+        }
+        self.rivalry.giving_way = self.rivalry.giving_way.saturating_sub(1);
+        self.rivalry.doubt &= self.lead().is_none();
         self.note_role();
         if let Some(office) = &mut self.office {
             office.hearing.tick(&self.host.topology.group(self.shard).voters);
         }
     }
 
-    /// When voters are in doubt a winner needs every vote, so two candidates at once both lose, and fixed
-    /// timeouts can bring them together again and again. So the worse one gives way. And a voter with a
-    /// longer log than the rival's stands soon, because the rival cannot win.
+    /// Fixed timeouts can bring two candidates together again and again, so the worse one gives way. And a
+    /// voter with a longer log than a candidate's stands soon, since that candidate cannot win.
     pub(super) fn meet_rival(&mut self, rival: NodeId, request: &RaftMessage) {
+        self.rivalry.doubt |= self.in_doubt || request.doubt.is_some();
         let log = &self.raft.raft.raft_log;
         let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
         let outranked = self.group().rank(rival) < self.group().rank(self.host.me);
         if theirs > mine || (theirs == mine && outranked) {
-            self.ballot.give_way(TICKS_PER_RANK);
-        } else if theirs < mine && (self.in_doubt || request.doubt.is_some()) {
+            self.rivalry.giving_way = TICKS_PER_RANK;
+        } else if theirs < mine && self.rivalry.doubt {
             self.stand_soon();
         }
+    }
+
+    /// Whether to pass over a pre-vote that was granted. With no voter in doubt nobody gives way, because the
+    /// better candidate may be the deaf leader that has to be replaced.
+    pub(super) fn gives_way(&mut self, grant: &RaftMessage) -> bool {
+        self.rivalry.doubt |= self.in_doubt || grant.doubt.is_some();
+        self.rivalry.doubt && self.rivalry.giving_way > 0
     }
 
     /// A voter that could not be asked for its vote can be now.

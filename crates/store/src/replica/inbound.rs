@@ -109,6 +109,7 @@ impl Replica {
     fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
         let (term, granted) = (self.raft.raft.term, message.reject.is_none());
         match message.kind {
+            Kind::PreVoteResponse if granted && self.gives_way(&message) => return,
             Kind::PreVoteResponse | Kind::VoteResponse if granted => {
                 if message.term == term + u64::from(message.kind == Kind::PreVoteResponse) {
                     let voters = self.group().voters.len();

@@ -12,7 +12,7 @@ use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
 use super::doubt::{Ballot, Doubted};
-use super::elections::Hearing;
+use super::elections::{Hearing, Rivalry};
 use super::envelope::{node_id, raft_id};
 use super::log::Log;
 use super::proposals::Proposals;
@@ -76,6 +76,7 @@ pub struct Replica {
     pub(super) backlog: VecDeque<Entry>,
     pub(super) in_doubt: bool,
     pub(super) ballot: Ballot,
+    pub(super) rivalry: Rivalry,
     pub(super) office: Option<Office>,
     pub(super) proposals: Proposals,
     pub(super) unsynced: VecDeque<Unsynced>,
@@ -115,6 +116,7 @@ impl Replica {
             machine,
             backlog: VecDeque::new(),
             ballot: Ballot::default(),
+            rivalry: Rivalry::default(),
             office: None,
             proposals: Proposals::default(),
             unsynced: VecDeque::new(),

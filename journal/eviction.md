@@ -29,5 +29,10 @@ It was not taken.
 **On real nodes**, five regions, 14 s after a cold start, followers' hits rose from 84.4% to 88.2%, and leaders'
 from 19% to 27%. To see any workload's hit rates: `make bench WORKLOAD=crawler`.
 
+**The leader's cache** sees only what followers lack. Once clients route, it hit 8% of the time: it kept each fill for
+less long than the one follower that would ask again. Keeping one fill in four, and the rest only briefly, raised that
+to 17% (one in eight: 16%), and from 26% to 31% without routing. That is a tenth fewer reads of the store; the gain in
+CPU was too small to measure.
+
 **The memory** is segments that are appended to, and freed whole. An allocation for each entry was never built:
 the allocator would round a 250-byte object up to 320 bytes, which with its slot is more than Redis's 347.

@@ -1,8 +1,11 @@
 # Sourced after graph.sh, with $port set. It starts the main job's cluster, and gives the flags that drive it as $load.
+#
+#   STOCK_CLIENTS   if set, send each read to any follower, instead of routing it as our clients do
 
 # One generator thread offers about 100,000 renders/s. Either way, a follower gets two connections for reads.
 generators=(--threads 1 --connections 2)
 [ "$cores" -lt 16 ] || generators=(--threads 2 --connections 1)
+[ -n "${STOCK_CLIENTS:-}" ] || generators+=(--route)
 load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
 
 start_cluster() {

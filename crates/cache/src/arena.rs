@@ -15,7 +15,17 @@ const PREFETCH_BYTES: usize = 320;
 
 /// For entries under 32 bytes, under 64, and so on. The last takes all of 2 KiB and more: from there on,
 /// the cost of a miss grows with its size too.
-const QUEUES: usize = 8;
+const SIZES: usize = 8;
+/// One more, for brief stays.
+const QUEUES: usize = SIZES + 1;
+
+/// How long an entry that nobody reads is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stay {
+    Full,
+    /// An eighth as long as the largest entries.
+    Brief,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Location {
@@ -104,9 +114,12 @@ impl Arena {
         self.segments.len() - self.unused.len() + 1024 > 1 << SEGMENT_BITS
     }
 
-    pub fn append(&mut self, entry: Entry) -> Location {
+    pub fn append(&mut self, entry: Entry, stay: Stay) -> Location {
         let size = entry.size();
-        let queue = ((size / HEADER).ilog2() as usize).min(QUEUES - 1);
+        let queue = match stay {
+            Stay::Full => ((size / HEADER).ilog2() as usize).min(SIZES - 1),
+            Stay::Brief => SIZES,
+        };
         self.clock += size as u64;
         let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
         let segment = match self.queues[queue].open.filter(fits) {
@@ -130,7 +143,7 @@ impl Arena {
     /// their segment is evicted.
     pub fn replace(&mut self, at: Location, entry: Entry) -> Location {
         if self.entry(at).size() != entry.size() {
-            return self.append(entry);
+            return self.append(entry, Stay::Full);
         }
         let (header, rest) = self.segments[at.segment as usize][at.offset as usize..].split_at_mut(HEADER);
         header.copy_from_slice(&entry.header());
@@ -153,8 +166,10 @@ impl Arena {
 
     /// The oldest segment of the queue where age times size of entry is greatest.
     pub fn take_victim(&mut self) -> Option<Taken> {
-        let burden =
-            |queue: usize| Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << queue);
+        let weight = |queue: usize| if queue == SIZES { queue + 2 } else { queue };
+        let burden = |queue: usize| {
+            Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << weight(queue))
+        };
         let heaviest = (0..QUEUES).max_by_key(|&queue| burden(queue))?;
         let queue = &mut self.queues[heaviest];
         let (number, _) = queue.segments.pop_front()?;

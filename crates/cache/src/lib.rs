@@ -17,6 +17,7 @@ use liana_graph::change::Change;
 use liana_graph::list::Capacity;
 use liana_graph::{Key, ShardId};
 
+pub use crate::arena::Stay;
 use crate::arena::{Arena, Entry};
 use crate::index::Index;
 
@@ -68,6 +69,11 @@ impl Cache {
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
+        self.insert_for(Stay::Full, shard, key, state);
+    }
+
+    /// `stay` matters only if the key is new.
+    pub fn insert_for(&mut self, stay: Stay, shard: ShardId, key: Key, state: &[u8]) {
         if state.len() > self.limit / LARGEST_SHARE {
             return self.remove(key);
         }
@@ -77,7 +83,7 @@ impl Cache {
                 let at = self.arena.replace(slot.location(), entry);
                 slot.move_to(at);
             }
-            None => self.index.insert(key, self.arena.append(entry)),
+            None => self.index.insert(key, self.arena.append(entry, stay)),
         }
         self.make_room();
     }
@@ -145,7 +151,7 @@ impl Cache {
             match self.index.at(entry.key, at) {
                 Some(slot) if sparing && slot.reads() > 0 => {
                     slot.set_reads(slot.reads() - 1);
-                    slot.move_to(self.arena.append(entry));
+                    slot.move_to(self.arena.append(entry, Stay::Full));
                 }
                 Some(_) => self.index.remove(entry.key, at),
                 None => {}

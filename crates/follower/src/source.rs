@@ -18,6 +18,8 @@ const OPEN_WITHIN: Millis = 1500;
 /// After an election every replica wakes within a moment. A far one must be well for this long before
 /// it takes the place of a near one, whose stream would keep the cache warm and the misses local.
 const PATIENCE: Millis = 600;
+/// The same, while the near one is visibly catching up.
+const PATIENCE_WITH_PROGRESS: Millis = 1600;
 /// How long to look for a sound replica before taking one whose disk may be old.
 const LAST_RESORT: Millis = 1500;
 
@@ -188,7 +190,9 @@ impl Source {
             Stream::Open { .. } if distance < self.distance() => current || (level && !self.is_flowing(now)),
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
             Stream::Open { .. } => {
-                distance == self.distance() || (current && now.since(offer.since) >= PATIENCE)
+                let patience =
+                    if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
+                distance == self.distance() || (current && now.since(offer.since) >= patience)
             }
         }
     }

@@ -4,16 +4,16 @@
 //! *floor* for each home region, which stands for every shard homed there. As text, it is
 //! `base64url(checksum, entries)`, and the checksum is salted with the cluster's id.
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use base64_simd::{AsOut, URL_SAFE_NO_PAD};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::Topology;
 use crate::{RegionId, ShardId, Version};
 
+const MAX_TEXT: usize = 1024;
 const MAX_JOINED: usize = 16 << 10;
-/// With a floor for each of 32 regions as well, a token stays under 1,024 characters.
+/// With a floor for each of 32 regions as well, a token stays within [`MAX_TEXT`].
 const MAX_EXACT: usize = 24;
 /// A write this much older than the token's newest has long reached every healthy copy.
 const FOLD_AFTER_US: u64 = 60_000_000;
@@ -42,6 +42,10 @@ impl Token {
             return Err(InvalidToken::TooLong);
         }
         let mut token = Token::default();
+        // Nearly every token is a single one, and searching it for dots would cost as much as decoding it.
+        if token.absorb(text, topology).is_some() {
+            return Ok(token);
+        }
         for part in text.split(|&byte| byte == b'.').filter(|part| !part.is_empty()) {
             token.absorb(part, topology).ok_or(InvalidToken::Garbled)?;
         }
@@ -49,9 +53,9 @@ impl Token {
     }
 
     fn absorb(&mut self, part: &[u8], topology: &Topology) -> Option<()> {
-        let mut buffer = [0; 768];
-        let length = URL_SAFE_NO_PAD.decode_slice(part, &mut buffer).ok()?;
-        let (sum, body) = buffer[..length].split_first_chunk()?;
+        let mut buffer = [0; MAX_TEXT / 4 * 3];
+        let part = Some(part).filter(|part| part.len() <= MAX_TEXT)?;
+        let (sum, body) = URL_SAFE_NO_PAD.decode(part, buffer[..].as_out()).ok()?.split_first_chunk()?;
         let (entries, []) = body.as_chunks::<ENTRY>() else { return None };
         if *sum != checksum(body, topology) {
             return None;
@@ -87,7 +91,7 @@ impl Token {
         }
         let sum = checksum(&bytes[CHECKSUM..], topology);
         bytes[..CHECKSUM].copy_from_slice(&sum);
-        URL_SAFE_NO_PAD.encode(bytes)
+        URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
 
     fn fold(&mut self, topology: &Topology) {

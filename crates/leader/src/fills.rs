@@ -7,7 +7,7 @@
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
-use liana_cache::Cache;
+use liana_cache::{Cache, Stay};
 use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
@@ -24,6 +24,9 @@ const MAX_READS: usize = 16_384;
 const MAX_SLOW_READS: usize = 256;
 /// A fill that falls this many changes behind is given up.
 const MAX_MISSED: usize = 8192;
+/// The follower keeps a fill for longer than the leader could, so a leader that kept them all would hold only
+/// what nobody will ask for. It keeps a few for long, and the rest just long enough for other followers.
+const KEEP_ONE_IN: u64 = 4;
 const BATCH: usize = 128;
 
 /// A fill that is being read from the store.
@@ -176,7 +179,8 @@ impl Fills {
         };
         let state = state.and_then(|state| catch_up(state, &missed));
         if let Some(state) = &state {
-            self.cache.insert(shard, key, state);
+            let stay = if number.is_multiple_of(KEEP_ONE_IN) { Stay::Full } else { Stay::Brief };
+            self.cache.insert_for(stay, shard, key, state);
         }
         for (follower, depth) in waiters.into_iter().filter(|waiter| streams.has(shard, waiter.0)) {
             match &state {

@@ -15,6 +15,9 @@ use crate::reader::Reader;
 use crate::replica::{Context, Host, Replica, TICK};
 use crate::settings::{Settings, Start};
 
+/// Once a turn has written this much, the other replicas wait for the next. Misses are answered between
+/// turns, so catching up with a long log must not make one turn long.
+const ROWS_PER_TURN: usize = 1000;
 const TICKS_PER_BEAT: u64 = 3;
 
 pub struct Store {
@@ -27,6 +30,8 @@ pub struct Store {
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
     touched: BTreeSet<ShardId>,
+    /// Where it starts, so that none is put off for ever.
+    resume_at: ShardId,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,
     /// The number of the last flush that needs a sync.
@@ -60,6 +65,7 @@ impl Store {
             draft: Draft::new(engine),
             events: Vec::new(),
             touched: BTreeSet::new(),
+            resume_at: 0,
             awaiting_sync: BTreeSet::new(),
             transferring: BTreeSet::new(),
             sync: 0,
@@ -165,7 +171,13 @@ impl Store {
     pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         let next_sync = self.sync + 1;
-        for shard in std::mem::take(&mut self.touched) {
+        let mut touched = std::mem::take(&mut self.touched);
+        for shard in touched.split_off(&self.resume_at).into_iter().chain(touched) {
+            if context.draft.len() > ROWS_PER_TURN {
+                self.touched.insert(shard);
+                continue;
+            }
+            self.resume_at = shard + 1;
             let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
             if replica.flush(next_sync, &mut context)? {
                 self.sync = next_sync;

@@ -52,6 +52,11 @@ impl Draft {
         self.batch.cleared.push((space, range));
     }
 
+    /// How many keys it sets or deletes.
+    pub fn len(&self) -> usize {
+        self.batch.values.len()
+    }
+
     pub fn write(&mut self) -> Result<()> {
         let batch = std::mem::take(&mut self.batch);
         if batch.is_empty() { Ok(()) } else { self.engine.write(&batch) }

@@ -7,7 +7,7 @@ use liana_graph::command::Command;
 use crate::event::Ticket;
 
 /// Commands join one entry until it is this large.
-const ENTRY_BYTES: usize = 512 << 10;
+const ENTRY_BYTES: usize = 128 << 10;
 /// With this much undecided, more is refused.
 const BACKLOG_BYTES: usize = 8 << 20;
 

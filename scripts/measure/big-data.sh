@@ -6,10 +6,12 @@
 export USERS=${USERS:-330000} CACHE_SHARE=${CACHE_SHARE:-40} DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:-}"
 . "$(dirname "$0")/common.sh"
 
-group=/sys/fs/cgroup/liana-$$
+group=/sys/fs/cgroup/liana-$$ limit=memory.max
+[ -f /sys/fs/cgroup/cgroup.controllers ] || group=/sys/fs/cgroup/memory/liana-$$ limit=memory.limit_in_bytes
 mkdir "$group"
 trap 'trap "" INT TERM; stop_server; rmdir "$group"; rm -rf "$scratch"' EXIT
-echo "${LIMIT_MIB:-768}M" >"$group/memory.max"
+[ -f "$group/$limit" ] || { echo "error: this machine cannot limit the memory of a control group" >&2; exit 1; }
+echo "${LIMIT_MIB:-768}M" >"$group/$limit"
 
 # The nodes must be in the group before they touch their files, or the page cache would be charged elsewhere.
 printf '#!/bin/sh\necho $$ >%s/cgroup.procs && exec %s "$@"\n' "$group" "$(realpath "$liana")" >"$scratch/confined"

@@ -13,6 +13,9 @@ pub struct Activity {
     pub writes: Latencies,
     pub read_errors: BTreeMap<&'static str, u64>,
     pub write_errors: BTreeMap<&'static str, u64>,
+    /// Changes that came on streams, and the watermarks that they came with.
+    pub changes: u64,
+    pub watermarks: u64,
     pub audits: u64,
     pub mismatches: u64,
 }

@@ -11,6 +11,7 @@ use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
+use crate::interest::{Awake, Interest};
 use crate::job::{Answer, Job, Read, Tally, Work};
 use crate::reads::{Admission, Gate, Misses};
 use crate::report;
@@ -41,12 +42,14 @@ pub struct Follower {
 
 impl Follower {
     /// `nonce` must be random, and new at every start.
-    pub fn new(view: &View, nonce: u64, now: Now) -> Follower {
+    pub fn new(view: &View, interest: Interest, nonce: u64, now: Now) -> Follower {
         let (me, topology) = (view.me, &view.topology);
+        let sparing = interest != Interest::Everything;
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
-            sources: topology.shards().map(|shard| Source::new(topology, shard, me, now)).collect(),
+            sources: topology.shards().map(|shard| Source::new(topology, shard, me, sparing, now)).collect(),
+            awake: Awake::new(interest, topology, now),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
@@ -84,11 +87,11 @@ impl Follower {
     }
 
     pub fn report(&self, view: &View, now: Now) -> FollowerReport {
-        let shards = report::of_shards(&self.uplink.sources, view, now);
+        let shards = report::of_shards(&self.uplink, view, now);
         FollowerReport { audit_mismatches: self.auditor.mismatches, ..shards }
     }
 
-    /// Whether every shard streams from the nearest replica, and is led from its home.
+    /// Whether every shard that is awake streams from the nearest replica, and is led from its home.
     pub fn is_ready(&self, view: &View, now: Now) -> bool {
         let topology = &view.topology;
         let well = |shard| {
@@ -96,10 +99,16 @@ impl Follower {
             source.is_ideal(now)
                 && source.lead().is_some_and(|lead| topology.region_of(lead.node) == topology.home(shard))
         };
-        self.has_catalog && topology.shards().all(well)
+        self.has_catalog && self.uplink.awake.shards().all(well)
     }
 
     pub fn submit(&mut self, job: Job, view: &View, now: Now) {
+        self.uplink.now = now;
+        match &job.0 {
+            Work::Read(read) => self.uplink.want(read.shard),
+            Work::Scan(scan) => self.uplink.want(scan.request.scan.shard),
+            Work::Write(_) => {}
+        }
         match job.0 {
             Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
             Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
@@ -115,18 +124,17 @@ impl Follower {
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
         self.uplink.now = now;
         match event {
-            LinkEvent::Up => self.uplink.links.set_up(peer, true),
+            LinkEvent::Up => {
+                self.uplink.links.set_up(peer, true);
+                self.uplink.each_source(|_, source, links| source.meet(peer, links));
+            }
             LinkEvent::Down => {
                 self.uplink.links.set_up(peer, false);
-                self.uplink
-                    .sources
-                    .iter_mut()
-                    .for_each(|source| source.lose(peer, &mut self.uplink.links, now));
+                self.uplink.each_source(|shard, source, links| {
+                    source.lose(peer, links, now);
+                    view.leads[usize::from(shard)] = source.lead();
+                });
                 self.writes.link_down(peer, &mut self.uplink);
-                view.leads
-                    .iter_mut()
-                    .zip(&self.uplink.sources)
-                    .for_each(|(lead, source)| *lead = source.lead());
             }
             LinkEvent::Message(message) => self.receive(peer, message, view, now),
         }
@@ -136,22 +144,18 @@ impl Follower {
     pub fn tick(&mut self, view: &View, now: Now) {
         self.uplink.now = now;
         self.auditor.tick(view, &mut self.uplink, now);
-        for shard in view.topology.shards() {
-            self.uplink.sources[usize::from(shard)].tick(&mut self.uplink.links, now);
-            self.gates[usize::from(shard)].expire(&mut self.uplink, now);
+        let mut farthest = 0;
+        self.uplink.each_source(|shard, source, links| {
+            source.tick(links, now);
+            farthest = source.peer().map_or(0, |peer| view.topology.distance(view.me, peer)).max(farthest);
             self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
-        }
+        });
+        self.stirred.iter().for_each(|&shard| self.gates[usize::from(shard)].expire(&mut self.uplink, now));
         if !self.has_catalog {
             self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
         }
         self.misses.tick(view, &mut self.uplink, now);
-        let trips = self
-            .uplink
-            .sources
-            .iter()
-            .filter_map(Source::peer)
-            .map(|peer| view.topology.distance(view.me, peer));
-        self.admission.tick(self.misses.len(), trips.max().unwrap_or(0), now);
+        self.admission.tick(self.misses.len(), farthest, now);
         self.writes.tick(view, &mut self.uplink, now);
         self.scans.tick(&mut self.uplink, now);
     }
@@ -191,7 +195,7 @@ impl Follower {
             Message::Stream { shard, event } if shards.contains(&shard) => {
                 self.hear(shard, from, event, view, now)
             }
-            Message::Offer { shard, watermark, health } if shards.contains(&shard) => {
+            Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
                 let source = &mut self.uplink.sources[usize::from(shard)];
                 source.offered(from, watermark, health, now);
                 source.choose(view.watermark(shard).version, &mut self.uplink.links, now);
@@ -240,8 +244,15 @@ impl Follower {
                 if follows == have && watermark.version > have =>
             {
                 source.advanced(health, now);
+                let sleepy = source.is_ideal(now) && self.uplink.awake.doze(shard, now);
+                self.uplink.activity.changes += changes.len() as u64;
+                self.uplink.activity.watermarks += 1;
                 changes.last().inspect(|change| self.auditor.saw_change(change.key));
                 view.advance(shard, watermark, &changes, now);
+                if sleepy {
+                    source.sleep(&mut self.uplink.links, now);
+                    view.forget(shard);
+                }
                 self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
             }
             StreamEvent::Advance { .. } | StreamEvent::Closed => {
@@ -250,10 +261,12 @@ impl Follower {
             StreamEvent::Lead(lead) => {
                 source.set_lead(lead.filter(|lead| usize::from(lead.node) < view.topology.nodes().len()));
                 view.leads[usize::from(shard)] = source.lead();
+                self.writes.stir();
             }
             StreamEvent::Fill { key, depth, state } => {
                 self.auditor.check(shard, key, &state, view, &mut self.uplink);
                 view.fill(shard, key, &state);
+                self.uplink.awake.filled(shard);
                 self.has_catalog |= key == Key::CATALOG;
                 self.misses.filled(key, depth, &state, &mut self.uplink);
             }

@@ -10,6 +10,7 @@
 mod activity;
 mod auditor;
 mod follower;
+mod interest;
 mod job;
 mod lot;
 mod overload;
@@ -24,6 +25,7 @@ mod writes;
 
 pub use activity::Activity;
 pub use follower::{Follower, TICK};
+pub use interest::Interest;
 pub use job::{Answer, ClientId, Job, Tally};
 pub use session::{Desk, Session, Sizes, Terms};
 pub use view::View;

@@ -22,6 +22,10 @@ const PATIENCE: Millis = 600;
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
 /// How long to look for a sound replica before taking one whose disk may be old.
 const LAST_RESORT: Millis = 1500;
+/// In a large cluster, hundreds of followers would dial every far leader at once. So there, near replicas
+/// are given this long to offer a stream, and this long to get over an election.
+const NEAR_OFFER: Millis = 500;
+const NEAR_ELECTION: Millis = STALLED + 800;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -60,10 +64,12 @@ pub struct Source {
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
     probed_at: Option<Millis>,
+    /// Whether far replicas are left alone at first.
+    sparing: bool,
 }
 
 impl Source {
-    pub fn new(topology: &Topology, shard: ShardId, me: NodeId, now: Now) -> Source {
+    pub fn new(topology: &Topology, shard: ShardId, me: NodeId, sparing: bool, now: Now) -> Source {
         let replicas =
             topology.replicas_near(shard, me).into_iter().map(|node| (node, topology.distance(me, node)));
         Source {
@@ -77,6 +83,7 @@ impl Source {
             routed_at: now.steady,
             offers: BTreeMap::new(),
             probed_at: None,
+            sparing,
         }
     }
 
@@ -125,6 +132,24 @@ impl Source {
 
     pub fn set_lead(&mut self, lead: Option<Lead>) {
         self.lead = lead;
+    }
+
+    /// Starts to look for a stream, after a time in which none was wanted.
+    pub fn wake(&mut self, links: &mut Links, now: Now) {
+        (self.moved_at, self.routed_at) = (now.steady, now.steady);
+        self.probe(links, now);
+    }
+
+    pub fn sleep(&mut self, links: &mut Links, now: Now) {
+        self.close(links, now);
+        self.offers.clear();
+    }
+
+    /// A probe that waited for the link need not wait for the next round.
+    pub fn meet(&mut self, peer: NodeId, links: &mut Links) {
+        if self.stream == Stream::Absent && self.replicas[0].0 == peer {
+            links.send(peer, &Message::Probe { shard: self.shard });
+        }
     }
 
     /// Leaves the stream, if it comes from that peer, and looks for another at once.
@@ -198,7 +223,15 @@ impl Source {
     }
 
     fn probe(&mut self, links: &mut Links, now: Now) {
-        let nearer_than = if self.is_flowing(now) { self.distance() } else { u64::MAX };
+        let grace = if self.peer().is_some() { NEAR_ELECTION } else { NEAR_OFFER };
+        let hopeful = self.stream == Stream::Absent || self.distance() == 0 && self.health == Health::Current;
+        let nearer_than = if self.is_flowing(now) {
+            self.distance()
+        } else if self.sparing && hopeful && now.since(self.moved_at) < grace {
+            1
+        } else {
+            u64::MAX
+        };
         for &(node, _) in self.replicas.iter().filter(|replica| replica.1 < nearer_than) {
             links.send(node, &Message::Probe { shard: self.shard });
             self.probed_at = Some(now.steady);

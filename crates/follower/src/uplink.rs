@@ -5,6 +5,7 @@ use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::{Links, Message, Proposal};
 
 use crate::activity::Activity;
+use crate::interest::Awake;
 use crate::job::{Answer, ClientId, Content, Tally};
 use crate::source::Source;
 
@@ -15,6 +16,7 @@ pub struct Uplink {
     pub me: NodeId,
     pub links: Links,
     pub sources: Vec<Source>,
+    pub awake: Awake,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
@@ -29,6 +31,21 @@ pub struct Uplink {
 impl Uplink {
     pub fn source(&self, shard: ShardId) -> &Source {
         &self.sources[usize::from(shard)]
+    }
+
+    /// A job needs the shard's stream.
+    #[inline]
+    pub fn want(&mut self, shard: ShardId) {
+        if self.awake.want(shard, self.now) {
+            self.sources[usize::from(shard)].wake(&mut self.links, self.now);
+        }
+    }
+
+    /// Visits the source of each shard that is awake.
+    pub fn each_source(&mut self, mut visit: impl FnMut(ShardId, &mut Source, &mut Links)) {
+        for shard in self.awake.shards() {
+            visit(shard, &mut self.sources[usize::from(shard)], &mut self.links);
+        }
     }
 
     pub fn next_request(&mut self) -> u64 {

@@ -66,6 +66,12 @@ impl View {
         self.note_catalog(key, state);
     }
 
+    /// The shard's stream is closed, so nothing keeps its entries true. Its watermark stays.
+    pub(crate) fn forget(&mut self, shard: ShardId) {
+        self.cache.distrust(shard);
+        self.leads[usize::from(shard)] = None;
+    }
+
     fn note_catalog(&mut self, key: Key, state: &[u8]) {
         if key == Key::CATALOG {
             self.catalog = Catalog::decode(state);

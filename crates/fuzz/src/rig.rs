@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_follower::{ClientId, Desk, Follower, Session, View};
+use liana_follower::{ClientId, Desk, Follower, Interest, Session, View};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::{NodeId, Now};
 use liana_leader::{Leader, Settings};
@@ -43,7 +43,7 @@ impl Rig {
         let mut rig = Rig {
             leaders: (0..last).map(|me| open(&topology, me, me.into())).collect(),
             topology,
-            follower: Follower::new(&view, 0, now),
+            follower: Follower::new(&view, Interest::Everything, 0, now),
             view,
             desk: Desk::default(),
             client: 0,

@@ -13,6 +13,10 @@ pub struct Process {
     pub misses: f64,
     pub fills: f64,
     pub store_reads: f64,
+    pub changes: f64,
+    pub watermarks: f64,
+    pub sent_bytes: f64,
+    pub links: f64,
     pub resident_bytes: f64,
     pub cache_bytes: f64,
     pub cache_entries: f64,
@@ -26,6 +30,9 @@ impl Process {
             self.hits -= before.hits;
             self.misses -= before.misses;
             self.fills -= before.fills;
+            self.changes -= before.changes;
+            self.watermarks -= before.watermarks;
+            self.sent_bytes -= before.sent_bytes;
             self.store_reads -= before.store_reads;
         }
         self

@@ -27,7 +27,8 @@ impl Stage {
     fn holding(key: Key, state: &[u8]) -> Stage {
         let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
         let (view, now) = (View::new(Arc::new(topology), 1, 1 << 20, 1), Now::default());
-        let mut stage = Stage { follower: Follower::new(&view, 1, now), view, now };
+        let mut stage =
+            Stage { follower: Follower::new(&view, crate::Interest::Everything, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);
         stage.hear(LinkEvent::Message(Message::Offer { shard: 0, watermark: 100, health }));

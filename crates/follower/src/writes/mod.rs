@@ -25,6 +25,8 @@ const MAX_WRITES: usize = 200_000;
 
 pub struct Writes {
     lanes: Vec<Lane>,
+    /// The lanes that may hold a write.
+    busy: BTreeSet<ShardId>,
     /// The lanes that may have something to send.
     due: BTreeSet<ShardId>,
     committed: Vec<(Pending, Receipt)>,
@@ -37,7 +39,14 @@ pub struct Writes {
 impl Writes {
     pub fn new(view: &View, seed: u64) -> Writes {
         let lanes = view.topology.shards().map(Lane::new).collect();
-        Writes { lanes, due: BTreeSet::new(), committed: Vec::new(), added: seed, load: (0, 0) }
+        Writes {
+            lanes,
+            busy: BTreeSet::new(),
+            due: BTreeSet::new(),
+            committed: Vec::new(),
+            added: seed,
+            load: (0, 0),
+        }
     }
 
     pub fn submit(&mut self, write: Write, view: &View, uplink: &mut Uplink) {
@@ -51,7 +60,9 @@ impl Writes {
             );
         }
         self.load = (self.load.0 + 1, self.load.1 + write.size());
+        std::iter::once(shard).chain(far).for_each(|shard| uplink.want(shard));
         self.lanes[usize::from(shard)].push(write);
+        self.busy.insert(shard);
         self.due.insert(shard);
     }
 
@@ -60,13 +71,20 @@ impl Writes {
         self.due.insert(shard);
     }
 
+    /// Some shard has a new route.
+    pub fn stir(&mut self) {
+        self.due.extend(&self.busy);
+    }
+
     pub fn link_down(&mut self, peer: NodeId, uplink: &mut Uplink) {
-        self.lanes.iter_mut().for_each(|lane| lane.link_down(peer, uplink));
+        self.busy.iter().for_each(|&shard| self.lanes[usize::from(shard)].link_down(peer, uplink));
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         self.load = (self.committed.len(), 0);
-        for (shard, lane) in (0..).zip(&mut self.lanes).filter(|(_, lane)| !lane.is_empty()) {
+        self.busy.retain(|&shard| !self.lanes[usize::from(shard)].is_empty());
+        for &shard in &self.busy {
+            let lane = &mut self.lanes[usize::from(shard)];
             lane.tick(view, uplink, now);
             self.load =
                 lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));

@@ -4,12 +4,12 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use crossbeam_utils::sync::ShardedLock;
-use liana_follower::{Answer, Follower, View};
+use liana_follower::{Answer, Follower, Interest, View};
 use liana_graph::Now;
 use liana_graph::cluster::Role;
 use liana_health::Report;
+use mio::Token;
 use mio::net::TcpListener;
-use mio::{Interest, Token};
 
 use super::mail::{MAIL, Mail, Mailbox};
 use super::worker::{Worker, read, worker_of};
@@ -48,9 +48,10 @@ impl<'a> Hub<'a> {
         listener: std::net::TcpListener,
     ) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
-        worker.registry().register(&mut listener, CLIENTS, Interest::READABLE)?;
+        worker.registry().register(&mut listener, CLIENTS, mio::Interest::READABLE)?;
         let mesh = Mesh::new(plan, worker.registry(), None)?;
-        let follower = Follower::new(&read(view), rand::random(), clock::now());
+        let follower =
+            Follower::new(&read(view), Interest::fitting(&plan.topology), rand::random(), clock::now());
         let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
         Ok(Hub {
             plan,

@@ -20,6 +20,8 @@ pub struct Requests {
     pub writes: Histogram,
     written: IntCounter,
     errors: IntCounterVec,
+    changes: IntCounter,
+    watermarks: IntCounter,
     audits: IntCounter,
     mismatches: IntCounter,
     pub heat: Mutex<Heat>,
@@ -37,6 +39,8 @@ impl Requests {
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
             written: counter("liana_writes_total", "Writes answered, with an error or without"),
             errors: add(registry, IntCounterVec::new(errors, &["operation", "code"])),
+            changes: counter("liana_changes_total", "Changes that this follower was sent"),
+            watermarks: counter("liana_watermarks_total", "Watermarks that this follower was sent"),
             audits: counter("liana_audits_total", "Cached entries compared with the leader's"),
             mismatches: counter("liana_audit_mismatches_total", "Those that differed, and were replaced"),
             heat: Mutex::default(),
@@ -57,6 +61,8 @@ impl Requests {
                 self.errors.with_label_values(&[operation, code]).inc_by(count);
             }
         }
+        self.changes.inc_by(activity.changes);
+        self.watermarks.inc_by(activity.watermarks);
         self.audits.inc_by(activity.audits);
         self.mismatches.inc_by(activity.mismatches);
     }

@@ -25,6 +25,10 @@ use crate::plan::Plan;
 
 /// Connections that have not yet said who they are.
 const MAX_STRANGERS: usize = 4096;
+/// A follower keeps this many links however idle, since a failover is quicker with no need to dial.
+/// Beyond that, it closes those to other regions that have carried only pings for this long.
+const SPARE_LINKS: usize = 16;
+const IDLE: Millis = 10_000;
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -39,6 +43,8 @@ struct Connection {
     input: Vec<u8>,
     opened_at: Millis,
     heard_at: Millis,
+    /// When it last brought more than a ping.
+    used_at: Millis,
     sent_at: Millis,
 }
 
@@ -155,6 +161,20 @@ impl Mesh {
             }
         }
         dead.into_iter().for_each(|key| self.close(key, "it fell silent"));
+        if self.listener.is_none() && self.connections.len() > SPARE_LINKS {
+            self.close_idle(now);
+        }
+    }
+
+    fn close_idle(&mut self, now: Now) {
+        let is_far = |peer| self.topology.distance(self.me, peer) > 0;
+        let idle = self
+            .by_peer
+            .iter()
+            .find(|&(&peer, &key)| is_far(peer) && now.since(self.connections[key].used_at) > IDLE);
+        if let Some((_, &key)) = idle {
+            self.close(key, "it was idle");
+        }
     }
 
     fn accept(&mut self, now: Now) {
@@ -202,6 +222,7 @@ impl Mesh {
             input: Vec::new(),
             opened_at: at,
             heard_at: at,
+            used_at: at,
             sent_at: at,
         });
     }
@@ -220,11 +241,15 @@ impl Mesh {
         } else if !connection.linked {
             self.greet(key, now)?;
         }
-        let Connection { input, linked: true, peer: Some(peer), .. } = &mut self.connections[key] else {
+        let Connection { input, used_at, linked: true, peer: Some(peer), .. } = &mut self.connections[key]
+        else {
             return Ok(());
         };
         let mut rest = &input[..];
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
+            if !matches!(message, Message::Ping) {
+                *used_at = now.steady;
+            }
             self.events.push((*peer, LinkEvent::Message(message)));
         }
         let taken = input.len() - rest.len();

@@ -1,5 +1,6 @@
 //! Draws a cluster. Limits are tiny, so that a few seconds reach what takes a real node hours.
 
+use liana_follower::Interest;
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::MS;
@@ -20,6 +21,9 @@ pub fn draw(dice: &mut Dice) -> Plan {
         sync: dice.pick(&[200, 5 * MS, 30 * MS]),
         read: dice.pick(&[100, 5 * MS, 60 * MS]),
     };
+    if dice.one_in(3) {
+        plan.interest = Interest::OnDemand { linger: 5000 };
+    }
     plan
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_follower::{Answer, ClientId, Desk, Follower, Job, Session, View};
+use liana_follower::{Answer, ClientId, Desk, Follower, Interest, Job, Session, View};
 use liana_graph::Now;
 
 use super::mesh::Mesh;
@@ -21,9 +21,9 @@ pub struct FollowerProcess {
 }
 
 impl FollowerProcess {
-    pub fn new(view: View, nonce: u64, now: Now) -> FollowerProcess {
+    pub fn new(view: View, interest: Interest, nonce: u64, now: Now) -> FollowerProcess {
         let (sessions, desks, crossing, input, output) = Default::default();
-        let follower = Follower::new(&view, nonce, now);
+        let follower = Follower::new(&view, interest, nonce, now);
         FollowerProcess { view, follower, sessions, desks, crossing, input, output }
     }
 

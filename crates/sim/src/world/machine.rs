@@ -76,7 +76,12 @@ impl Machine {
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
                 let view = View::new(topology, self.me, plan.follower_cache_bytes, nonce);
-                Process::Follower(Box::new(FollowerProcess::new(view, nonce, self.clocks(outside.now()))))
+                Process::Follower(Box::new(FollowerProcess::new(
+                    view,
+                    plan.interest,
+                    nonce,
+                    self.clocks(outside.now()),
+                )))
             }
             Role::Leader => {
                 let mut settings = plan.leader;

@@ -1,5 +1,6 @@
 //! What a world is built from.
 
+use liana_follower::Interest;
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::{MS, Micros};
@@ -9,6 +10,7 @@ pub struct Plan {
     pub spec: ClusterSpec,
     pub leader: liana_leader::Settings,
     pub follower_cache_bytes: usize,
+    pub interest: Interest,
     /// That of a machine with nothing wrong.
     pub pace: Pace,
 }
@@ -33,6 +35,7 @@ impl Plan {
                 store: Default::default(),
             },
             follower_cache_bytes: 1 << 20,
+            interest: Interest::Everything,
             pace: Pace { turn: 0, sync: 2 * MS, read: MS },
         }
     }

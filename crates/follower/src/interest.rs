@@ -1,0 +1,86 @@
+//! Which shards a follower keeps streams for.
+//!
+//! Every stream costs a few watermarks a second. With thousands of shards that is too much for each
+//! follower, so a stream is opened when a job needs it, and closed when jobs have stopped coming. Clients
+//! that route then leave each follower with little more than its own slice of the shards.
+
+use std::collections::BTreeMap;
+
+use liana_graph::cluster::Topology;
+use liana_graph::{Millis, Now, ShardId};
+
+/// With no more shards than this, all their streams cost less than it would to wait for one to open.
+const FEW_SHARDS: usize = 256;
+const LINGER: Millis = 300_000;
+/// Closing a stream forgets its fills, and hits are not jobs. So each fill keeps it open this much longer.
+const LINGER_PER_FILL: Millis = 100;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interest {
+    Everything,
+    /// `linger` must be longer than any job may take.
+    OnDemand {
+        linger: Millis,
+    },
+}
+
+impl Interest {
+    pub fn fitting(topology: &Topology) -> Interest {
+        match topology.shards().len() - 1 {
+            ..=FEW_SHARDS => Interest::Everything,
+            _ => Interest::OnDemand { linger: LINGER },
+        }
+    }
+}
+
+/// The shards whose streams are wanted. The cache holds nothing of any other.
+pub struct Awake {
+    interest: Interest,
+    catalog: ShardId,
+    /// When each last had a job, and how many fills it has had.
+    shards: BTreeMap<ShardId, (Millis, u64)>,
+}
+
+impl Awake {
+    pub fn new(interest: Interest, topology: &Topology, now: Now) -> Awake {
+        let catalog = topology.catalog_shard();
+        let standing =
+            topology.shards().filter(|&shard| interest == Interest::Everything || shard == catalog);
+        Awake { interest, catalog, shards: standing.map(|shard| (shard, (now.steady, 0))).collect() }
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + '_ {
+        self.shards.keys().copied()
+    }
+
+    pub fn contains(&self, shard: ShardId) -> bool {
+        self.shards.contains_key(&shard)
+    }
+
+    /// Notes a job. Returns whether the shard was asleep.
+    #[inline]
+    pub fn want(&mut self, shard: ShardId, now: Now) -> bool {
+        if self.interest == Interest::Everything {
+            return false;
+        }
+        let before = self.shards.len();
+        self.shards.entry(shard).or_default().0 = now.steady;
+        self.shards.len() > before
+    }
+
+    #[inline]
+    pub fn filled(&mut self, shard: ShardId) {
+        if self.interest != Interest::Everything {
+            self.shards.entry(shard).and_modify(|(_, fills)| *fills += 1);
+        }
+    }
+
+    /// Puts the shard to sleep if it is no longer worth a stream, and returns whether it did.
+    pub fn doze(&mut self, shard: ShardId, now: Now) -> bool {
+        let Interest::OnDemand { linger } = self.interest else { return false };
+        let idle = |&(at, fills): &(Millis, u64)| now.since(at) > linger + fills * LINGER_PER_FILL;
+        shard != self.catalog
+            && self.shards.get(&shard).is_some_and(idle)
+            && self.shards.remove(&shard).is_some()
+    }
+}

@@ -4,27 +4,12 @@ use liana_graph::catalog::LinkType;
 use liana_graph::command::LinkEdit;
 use liana_graph::{Id, Key, ShardId, Version};
 
+use super::duties::Half;
 use super::items::Link;
 use super::ledger::{Effect, WriteId};
 use super::model::Model;
 use crate::violation::demand;
 use crate::{Checked, Promise};
-
-/// What a write does to one list.
-#[derive(Clone, Copy)]
-struct Half {
-    list: Key,
-    id2: Id,
-    link: Option<Link>,
-    changes: bool,
-}
-
-#[derive(Default)]
-pub struct Duties {
-    /// Each with its write, and the list that the write named. A retry leaves a duty with neither.
-    issued: Vec<Option<(WriteId, Key, Vec<Half>)>>,
-    done: usize,
-}
 
 impl Model {
     /// Whether every link with an inverse is in both of its lists, or in neither.

@@ -8,9 +8,9 @@ use liana_graph::command::{Command, ObjectEdit, Operation, Write};
 use liana_graph::{Id, Key, Map, Millis, ShardId, TypeId, Version};
 use liana_store::Entry;
 
+use super::duties::Duties;
 use super::items::{Items, Link, Value};
 use super::ledger::{Effect, Ledger, WriteId};
-use super::links::Duties;
 use crate::{Checked, Micros};
 
 const FIRST_ID: Id = 1 << 50;

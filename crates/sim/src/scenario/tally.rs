@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use super::faults::Fault;
 use crate::{Cluster, Micros, SECOND};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,7 +37,7 @@ impl Tally {
         }
     }
 
-    pub(super) fn count(&mut self, fault: Fault) {
+    pub(super) fn count(&mut self, fault: impl fmt::Debug) {
         *self.faults.entry(format!("{fault:?}")).or_default() += 1;
     }
 

@@ -3,8 +3,6 @@
 //! Raft would draw each timeout at random, and among many shards some vote would always split. Here voters
 //! wait their turn by rank instead.
 
-use std::collections::BTreeSet;
-
 use liana_graph::NodeId;
 use liana_wire::peer::raft::RaftMessage;
 use raft::StateRole;
@@ -14,43 +12,6 @@ use super::state::{LEASE_TICKS, Replica};
 
 /// Each rank waits this much longer to stand, which is time enough for the one before it to win.
 const TICKS_PER_RANK: usize = 5;
-/// A healthy majority answers every third tick.
-const DEAF_AFTER_TICKS: usize = 7;
-
-/// Whether a leader still hears from a majority.
-#[derive(Default)]
-pub struct Hearing {
-    answered: BTreeSet<NodeId>,
-    silent_ticks: usize,
-}
-
-impl Hearing {
-    pub fn hear(&mut self, from: NodeId) {
-        self.answered.insert(from);
-    }
-
-    /// Raft takes up to two leases to step down, and all that while each message would put off the
-    /// election of a leader that can hear. So a deaf one says nothing.
-    pub fn is_deaf(&self) -> bool {
-        self.silent_ticks >= DEAF_AFTER_TICKS
-    }
-
-    fn tick(&mut self, voters: &[NodeId]) {
-        self.silent_ticks += 1;
-        if 2 * (1 + voters.iter().filter(|voter| self.answered.contains(voter)).count()) > voters.len() {
-            *self = Hearing::default();
-        }
-    }
-}
-
-/// What a voter has seen of the other candidates, since it last had a leader.
-#[derive(Default)]
-pub struct Rivalry {
-    /// Some voter is in doubt, so a winner may need every other vote, and two candidates at once both lose.
-    doubt: bool,
-    /// For how many more ticks a better candidate is given the chance to win.
-    giving_way: usize,
-}
 
 impl Replica {
     pub(super) fn tick_raft(&mut self) {

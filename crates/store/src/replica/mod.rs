@@ -5,6 +5,7 @@ mod doubt;
 mod elections;
 mod envelope;
 mod flush;
+mod hearing;
 mod inbound;
 mod inspect;
 mod log;

@@ -12,8 +12,8 @@ use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
 use super::doubt::{Ballot, Doubted};
-use super::elections::{Hearing, Rivalry};
 use super::envelope::{node_id, raft_id};
+use super::hearing::Hearing;
 use super::log::Log;
 use super::proposals::Proposals;
 use super::transfer::{Incoming, Outgoing};
@@ -58,6 +58,15 @@ pub struct Office {
     pub transfers: BTreeMap<NodeId, Outgoing>,
     /// A peer is catching up from a snapshot, and will need the log after it.
     pub keep_log_until: Millis,
+}
+
+/// What a voter has seen of the other candidates, since it last had a leader.
+#[derive(Default)]
+pub struct Rivalry {
+    /// Some voter is in doubt, so a winner may need every other vote, and two candidates at once both lose.
+    pub doubt: bool,
+    /// For how many more ticks a better candidate is given the chance to win.
+    pub giving_way: usize,
 }
 
 /// Raft's work that is done once a sync of the engine has covered it.

@@ -1,0 +1,33 @@
+//! Whether a leader still hears from a majority.
+
+use std::collections::BTreeSet;
+
+use liana_graph::NodeId;
+
+/// A healthy majority answers every third tick.
+const DEAF_AFTER_TICKS: usize = 7;
+
+#[derive(Default)]
+pub struct Hearing {
+    answered: BTreeSet<NodeId>,
+    silent_ticks: usize,
+}
+
+impl Hearing {
+    pub fn hear(&mut self, from: NodeId) {
+        self.answered.insert(from);
+    }
+
+    /// Raft takes up to two leases to step down, and all that while each message would put off the
+    /// election of a leader that can hear. So a deaf one says nothing.
+    pub fn is_deaf(&self) -> bool {
+        self.silent_ticks >= DEAF_AFTER_TICKS
+    }
+
+    pub fn tick(&mut self, voters: &[NodeId]) {
+        self.silent_ticks += 1;
+        if 2 * (1 + voters.iter().filter(|voter| self.answered.contains(voter)).count()) > voters.len() {
+            *self = Hearing::default();
+        }
+    }
+}

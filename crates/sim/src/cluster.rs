@@ -87,6 +87,13 @@ impl Cluster {
         Some(self.world.store(node)?.replica(shard)?.health(self.world.clocks(node)))
     }
 
+    /// A replica's own word is not enough: after a pause, it takes the old news in its sockets for new.
+    fn is_caught_up(&self, node: NodeId, shard: ShardId) -> bool {
+        let replica = self.world.store(node).and_then(|store| store.replica(shard));
+        self.health(node, shard) == Some(Health::Current)
+            && replica.is_some_and(|it| self.witness.has_reached(it, self.world.now().saturating_sub(SECOND)))
+    }
+
     /// The ids that fall on a shard.
     pub fn ids_on(&self, shard: ShardId) -> impl Iterator<Item = Id> + use<> {
         let topology = self.world.topology().clone();
@@ -151,7 +158,7 @@ impl Cluster {
         for shard in topology.shards() {
             let group = topology.group(shard);
             if let Some(node) =
-                group.replicas().find(|&node| self.health(node, shard) != Some(Health::Current))
+                group.replicas().find(|&node| !self.is_caught_up(node, shard))
             {
                 return Some(Ailment::ReplicaLags(shard, node));
             }

@@ -12,19 +12,25 @@ use crate::violation::{broken, demand};
 use crate::{Checked, Micros, Promise};
 
 pub struct Witness {
-    /// For each shard and index: the entry's term, and the shard's version after it.
-    logs: Vec<Vec<(u64, Version)>>,
+    /// For each shard and index: the entry's term, the shard's version after it, and when it was committed.
+    logs: Vec<Vec<(u64, Version, Micros)>>,
     /// By shard and term.
     leaders: Map<(ShardId, u64), NodeId>,
 }
 
 impl Witness {
     pub fn new(shards: usize) -> Witness {
-        Witness { logs: vec![vec![(0, 0)]; shards], leaders: Map::default() }
+        Witness { logs: vec![vec![(0, 0, 0)]; shards], leaders: Map::default() }
     }
 
     pub fn elections(&self) -> usize {
         self.leaders.len()
+    }
+
+    /// Whether the replica has applied all that was committed before that time.
+    pub fn has_reached(&self, replica: &Replica, time: Micros) -> bool {
+        let next = self.logs[usize::from(replica.shard())].get(replica.applied().0 as usize + 1);
+        next.is_none_or(|&(_, _, committed_at)| committed_at >= time)
     }
 
     /// To be called after each of a leader's turns.
@@ -55,7 +61,7 @@ impl Witness {
                 );
             };
             entry.map_or(Ok(()), |entry| model.apply(shard, entry, now))?;
-            log.push((term, model.shards[usize::from(shard)].version));
+            log.push((term, model.shards[usize::from(shard)].version, now));
         }
         let (truth, version) = (log[applied as usize], replica.watermark().version);
         demand!(

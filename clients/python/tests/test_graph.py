@@ -102,6 +102,8 @@ def test_bad_input_is_refused_and_the_client_goes_on(connect, graph, id):
         graph.session().put_object(id, "post", {"not": "bytes"})
     with pytest.raises(liana.InvalidCommand, match="1000"):
         graph.session().read(*[query.obj(id)] * 1001)
+    with pytest.raises(liana.InvalidCommand, match="an id must be an int"):
+        graph.session().get(query.obj("7"))
     with pytest.raises(liana.InvalidToken):
         graph.session("a-forged-cookie").get(query.obj(id))
     with pytest.raises(liana.InvalidCommand, match="atlantis"):

@@ -26,6 +26,8 @@ class Region:
 
     def choose(self, ids: Sequence[int], attempts: Attempts) -> Plan[list[str]]:
         """A follower for each id."""
+        if wrong := [id for id in ids if not isinstance(id, int)]:
+            raise InvalidCommand(f"an id must be an int, not {wrong[0]!r}")
         router = yield from self._current_router(attempts)
         usable = self._health.usable(router.addresses, attempts.tried)
         chosen = {id: router.choose(id, usable) for id in set(ids)}

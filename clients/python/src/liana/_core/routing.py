@@ -16,8 +16,8 @@ class Router:
         self.addresses = random.sample(list(names), len(names))
         self._hashes = {address: _fnv(name) for address, name in names.items()}
         self._rankings: dict[int, list[str]] = {}
-        self._counts: Counter[int] = Counter()
-        self._asked = 0
+        # A list, because other threads may still add to it while it is counted.
+        self._asked: list[int] = []
         self._hot: set[int] = set()
 
     def choose(self, id: int, usable: Collection[str]) -> str:
@@ -31,11 +31,10 @@ class Router:
         return self._rankings[slot]
 
     def _is_hot(self, id: int) -> bool:
-        self._counts[id] += 1
-        self._asked += 1
-        if self._asked >= _WINDOW * len(self.addresses):
-            counts, self._counts, self._asked = self._counts, Counter(), 0
-            self._hot = {id for id, count in counts.items() if count >= _HOT}
+        self._asked.append(id)
+        if len(self._asked) >= _WINDOW * len(self.addresses):
+            asked, self._asked = self._asked, []
+            self._hot = {id for id, count in Counter(asked).items() if count >= _HOT}
         return id in self._hot
 
 

@@ -1,0 +1,41 @@
+// Against a cluster of its own, made by `liana init`, which has TLS and passwords.
+
+import { equal, rejects } from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { after, test } from "node:test";
+import { type ClientOptions, NoAuth, NoPermission, WrongPassword, query } from "../src/index.js";
+import { LIANA_ADDR, LIANA_BIN, connect } from "./cluster.js";
+
+const port = Number(LIANA_ADDR.split(":")[1]) + 1000;
+const cwd = mkdtempSync(`${tmpdir()}/liana-`);
+const init = `init --survive nothing --follower a=127.0.0.1:${port} --leader a=127.0.0.1:${port + 2}`;
+const advice = execFileSync(LIANA_BIN, init.split(" "), { cwd, encoding: "utf8" });
+const nodes = [...advice.matchAll(/^liana (serve .*?) +#/gm)].map(([, flags = ""]) =>
+  spawn(LIANA_BIN, flags.split(" "), { cwd, stdio: "ignore" }),
+);
+const ended = nodes.map((node) => once(node, "exit"));
+after(async () => {
+  nodes.forEach((node) => node.kill());
+  await Promise.all(ended);
+  rmSync(cwd, { recursive: true });
+});
+
+const passwordOf = (user: string) => new RegExp(`^  ${user} +(\\w+)$`, "m").exec(advice)?.[1];
+const tls = { ca: readFileSync(`${cwd}/cluster.keys/ca.pem`) };
+const session = (options: ClientOptions) => connect({ tls, ...options }, `127.0.0.1:${port}`).session();
+
+test("passwords, roles and certificates are all checked", async () => {
+  const writer = session({ username: "write", password: passwordOf("write"), retryForMs: 60_000 });
+  await writer.putObject(1, "post", "secret");
+  const reader = session({ password: passwordOf("read") });
+  equal(String((await reader.get(query.obj(1), { fresh: true }))?.data), "secret");
+
+  await rejects(reader.deleteObject(1), NoPermission);
+  await rejects(session({}).get(query.obj(1)), NoAuth);
+  await rejects(session({ username: "write", password: "guess" }).deleteObject(1), WrongPassword);
+  const distrustful = session({ tls: {}, password: passwordOf("read"), retryForMs: 0 });
+  await rejects(distrustful.get(query.obj(1)), { code: "UNAVAILABLE", message: /certificate/ });
+});

@@ -33,8 +33,14 @@ dozen lines.
 - Hand-made histories, at least one for each verdict: a late fill, a lost write, a refused write that appears, an
   ignored token, a torn count, a dropped change, a lost mirror, `ONCE` twice, two orders, a slow failover and so on.
 - A model store that keeps the contract as awkwardly as it can, with a fifth of its answers lost, trailing mirrors and
-  stale reads. 500 seeds raise no alarm. With one count in such a history off by one, 196 of 200 are caught; the
-  checker does not try to combine doubts across cells, so an unknown write can explain the rest.
+  stale reads. 500 seeds raise no alarm. With one count in such a history off by one, 196 of 200 are caught. It cannot
+  be all: while a write's fate is unknown, two counts may both be right.
+
+The server passed its first run, which said little until the checker had failed on real histories too:
+
+- With all three leaders rolled back by 12 seconds, which is more than the contract covers, 13 of the 23 verdicts were
+  violated, among them 1,314 reads that missed a saved write and 54 ids handed out twice.
+- With the faults deleted from a good history, the cut-off regions showed as 30,080 stale reads.
 
 ## Timing a failover
 
@@ -45,6 +51,27 @@ when the fault struck.
 
 The recorder has its own small RESP client for a similar reason. A history depends on the order of sending, the moment
 of each pipelined reply and the certainty that nothing was sent twice, which stock clients hide.
+
+## What it found
+
+No violation, in nine runs of one to five minutes with 256 KiB caches: both `survive` modes, two to five regions, 239
+faults, 11.7 million reads and 0.6 million acknowledged writes. They shared a busy machine. To repeat one:
+`liana dev --dir D --follower-memory 256KiB --leader-memory 256KiB`, and `liana verify --dir D --seconds 330 --seed 4`.
+
+| Measured | Longest |
+|---|---|
+| Pause in writes, after a kill | 2.9 s |
+| After a pause or an isolation, or when the target cannot send | 3.2 s |
+| When the target can send but not hear | 4.5 s |
+| Staleness after a heal | 2.0 s; 3.3 s after overlapping faults; 4.5 s after everything restarted at once |
+| Staleness without faults, p99 | 0.16 s |
+
+The two figures of 4.5 s are close to the limit of 5.
+
+The runs also showed two weaknesses in our own faults. Corruption always hit the small file that names a data folder's
+owner, so the node rebuilt itself without ever meeting a bad checksum; now it mostly spares small files. And losing one
+disk at a time cannot expose a voter that votes with what it has forgotten, because the other two agree. The `amnesia`
+scenario leaves it alone with a voter that lags.
 
 ## What it does not check
 

@@ -13,5 +13,6 @@ mod harness;
 mod import;
 mod init;
 mod limits;
+mod promises;
 mod rust_client;
 mod security;

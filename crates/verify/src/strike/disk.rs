@@ -28,18 +28,23 @@ pub fn empty(dir: &Path) -> io::Result<()> {
     fs::create_dir_all(dir)
 }
 
-/// Overwrites a few bytes here and there in every file. Early bytes are hit more often, because
-/// the end of a file may be space that is not in use.
+/// Damages every file, or more often only the large ones: a node that trips over a small file at
+/// its start never gets to show whether it notices damage deep inside its data.
 pub fn corrupt(dir: &Path, rng: &mut impl Rng) -> io::Result<()> {
+    scratch(dir, if rng.random_ratio(1, 4) { 8 } else { 64 << 10 }, rng)
+}
+
+/// Early bytes are hit more often, because the end of a file may be space that is not in use.
+fn scratch(dir: &Path, smallest: u64, rng: &mut impl Rng) -> io::Result<()> {
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
-            corrupt(&entry.path(), rng)?;
+            scratch(&entry.path(), smallest, rng)?;
             continue;
         }
         let (file, length) = (File::options().write(true).open(entry.path())?, entry.metadata()?.len());
-        for scratch in (0..SCRATCHES_IN_A_FILE).filter(|_| length >= 8) {
-            let offset = rng.random_range(0..=(length - 8) >> (3 * scratch));
+        for count in (0..SCRATCHES_IN_A_FILE).filter(|_| length >= smallest) {
+            let offset = rng.random_range(0..=(length - 8) >> (3 * count));
             file.write_all_at(&rng.random::<[u8; 8]>(), offset)?;
         }
     }

@@ -4,6 +4,7 @@ mod disk;
 mod health;
 mod plan;
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -49,26 +50,37 @@ impl<'a> Striker<'a> {
             if Instant::now() >= end {
                 break;
             }
-            for blow in scenario.blows(self.setup, &mut self.rng) {
-                if blow.kind == FaultKind::OldDisk {
-                    self.back_up(&blow.targets[0]).await?;
-                }
-                self.deal(&blow).await?;
+            let blows = scenario.blows(self.setup, &mut self.rng);
+            for blow in blows.iter().filter(|blow| blow.kind == FaultKind::OldDisk) {
+                self.back_up(&blow.targets[0]).await?;
             }
+            self.deal(&blows).await?;
         }
         Ok(())
     }
 
-    async fn deal(&mut self, blow: &Blow) -> anyhow::Result<()> {
-        let begun = self.clock.now();
-        eprintln!("{:>10}  {:?} of {}", seconds(begun), blow.kind, blow.targets.join(", "));
-        let inflicted = self.inflict(blow).await;
-        let in_force = self.clock.now();
-        sleep(Duration::from_micros(blow.hold)).await;
-        let healing = self.clock.now();
-        let healed = self.heal(blow).await;
-        self.note(blow.kind, &blow.targets, [begun, in_force, healing]);
-        inflicted.and(healed)
+    /// Inflicts and heals each blow at its time. After an error it goes on, so as to heal them all.
+    async fn deal(&mut self, blows: &[Blow]) -> anyhow::Result<()> {
+        let mut moments: Vec<(Micros, usize)> = Vec::new();
+        for (index, blow) in blows.iter().enumerate() {
+            moments.extend([(blow.during.start, index), (blow.during.end, index)]);
+        }
+        moments.sort_unstable();
+        let (mut last, mut dealt, mut outcome) = (0, HashMap::new(), Ok(()));
+        for (moment, index) in moments {
+            sleep(Duration::from_micros(moment - last)).await;
+            last = moment;
+            let (blow, now) = (&blows[index], self.clock.now());
+            if let Some((begun, in_force)) = dealt.remove(&index) {
+                outcome = outcome.and(self.heal(blow).await);
+                self.note(blow.kind, &blow.targets, [begun, in_force, now]);
+            } else {
+                eprintln!("{:>10}  {:?} of {}", seconds(now), blow.kind, blow.targets.join(", "));
+                outcome = outcome.and(self.inflict(blow).await);
+                dealt.insert(index, (now, self.clock.now()));
+            }
+        }
+        outcome
     }
 
     async fn inflict(&mut self, Blow { kind, targets, .. }: &Blow) -> anyhow::Result<()> {

@@ -1,10 +1,12 @@
 //! Chooses the faults, from a seed.
 
+use std::ops::Range;
+
 use clap::ValueEnum;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use crate::history::{FaultKind, MILLISECOND, Micros, SECOND, Setup, Survive};
+use crate::history::{FaultKind, MILLISECOND, Micros, Node, SECOND, Setup, Survive};
 
 /// Long enough to see whether writes resume within five seconds.
 const HOLD: Micros = 7 * SECOND;
@@ -29,6 +31,9 @@ pub enum Scenario {
     EmptyDisk,
     OldDisk,
     CorruptDisk,
+    /// One voter lags, a second dies, and the third loses its disk: what is left looks like a
+    /// majority, but lacks acknowledged writes.
+    Amnesia,
     /// Short faults, each before the cluster has got over the last.
     Flurry,
     /// A region is cut off for 40 seconds.
@@ -39,7 +44,8 @@ pub enum Scenario {
 pub struct Blow {
     pub kind: FaultKind,
     pub targets: Vec<String>,
-    pub hold: Micros,
+    /// When it is in force, counted from the start of the scenario.
+    pub during: Range<Micros>,
 }
 
 impl Scenario {
@@ -82,17 +88,40 @@ impl Scenario {
             Self::EmptyDisk => (EmptyDisk, leader, SECOND),
             Self::OldDisk => (OldDisk, leader, SECOND),
             Self::CorruptDisk => (CorruptDisk, leader, SECOND),
+            Self::Amnesia => return amnesia(setup, rng),
             Self::Flurry => return flurry(&[leaders, regions].concat(), rng),
         };
-        targets.map(|targets| Blow { kind, targets: targets.to_vec(), hold }).into_iter().collect()
+        targets.map(|targets| Blow { kind, targets: targets.to_vec(), during: 0..hold }).into_iter().collect()
     }
+}
+
+/// The three leaders are picked so that they are likely to vote on the same shards.
+fn amnesia(setup: &Setup, rng: &mut impl Rng) -> Vec<Blow> {
+    let mut leaders: Vec<&Node> = setup.leaders().collect();
+    leaders.shuffle(rng);
+    match (setup.survive, leaders.first().map(|node| &node.region)) {
+        (Survive::Region, _) => {}
+        (Survive::Node, Some(home)) => leaders.retain(|node| node.region == *home),
+        _ => return Vec::new(),
+    }
+    let forgets = if rng.random() { FaultKind::EmptyDisk } else { FaultKind::OldDisk };
+    let parts = [(FaultKind::Isolate, 0, 6), (FaultKind::Kill, 5, 12), (forgets, 5, 6)];
+    let blow = |((kind, from, to), node): ((FaultKind, u64, u64), &Node)| Blow {
+        kind,
+        targets: vec![node.name.clone()],
+        during: from * SECOND..to * SECOND,
+    };
+    parts.into_iter().zip(leaders).map(blow).collect()
 }
 
 fn flurry(targets: &[String], rng: &mut impl Rng) -> Vec<Blow> {
     let kinds = [FaultKind::Kill, FaultKind::Pause, FaultKind::Isolate, FaultKind::Mute, FaultKind::Deafen];
+    let mut end = 0;
     let blow = |_| {
         let (kind, target) = (*kinds.choose(rng)?, targets.choose(rng)?.clone());
-        Some(Blow { kind, targets: vec![target], hold: rng.random_range(200..3000) * MILLISECOND })
+        let start = end;
+        end += rng.random_range(200..3000) * MILLISECOND;
+        Some(Blow { kind, targets: vec![target], during: start..end })
     };
     (0..6).filter_map(blow).collect()
 }

@@ -25,8 +25,13 @@ const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Tries until the attempt gives something.
 #[track_caller]
-pub fn obtain<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+pub fn obtain<T>(what: &str, attempt: impl FnMut() -> Option<T>) -> T {
+    obtain_within(PATIENCE, what, attempt)
+}
+
+#[track_caller]
+fn obtain_within<T>(patience: Duration, what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + patience;
     loop {
         match attempt() {
             Some(value) => return value,

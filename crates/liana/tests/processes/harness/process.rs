@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tempfile::NamedTempFile;
 
-use super::{eventually, obtain, shim};
+use super::{PATIENCE, eventually, obtain_within, shim};
 
 /// It is killed when dropped, and shows what it said if the test has failed.
 pub struct Process {
@@ -47,7 +48,12 @@ impl Process {
 
     #[track_caller]
     pub fn wait(&mut self) -> ExitStatus {
-        obtain("the process ends", || self.child.try_wait().unwrap())
+        self.wait_up_to(PATIENCE)
+    }
+
+    #[track_caller]
+    pub fn wait_up_to(&mut self, patience: Duration) -> ExitStatus {
+        obtain_within(patience, "the process ends", || self.child.try_wait().unwrap())
     }
 
     #[track_caller]

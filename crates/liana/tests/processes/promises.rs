@@ -1,0 +1,30 @@
+//! `liana verify` tests every promise, and finds each one kept, while the cluster is struck under load.
+
+use std::time::Duration;
+
+use crate::harness::{Dev, Site};
+
+/// Caches this small miss and evict all the time.
+const CLUSTER: &str = "--followers 2 --threads 1 --follower-memory 256KiB --leader-memory 256KiB";
+/// Light enough for two cores, and long enough for each of the scenarios to come once.
+const LOAD: &str = "--seconds 65 --seed 1 --clients 1 --probed-shards 6";
+const SCENARIOS: &str = "kill-leader,isolate-region,kill-all,amnesia";
+
+fn keeps_every_promise(regions: &[&str], survive: &str) {
+    let site = Site::new();
+    let _dev = Dev::start(&site, regions, 40, &format!("--survive {survive} {CLUSTER}"));
+    let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
+    let mut verify = site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all"));
+    assert!(verify.wait_up_to(Duration::from_secs(240)).success());
+    println!("{}", verify.output());
+}
+
+#[test]
+fn a_cluster_that_survives_a_region_keeps_every_promise() {
+    keeps_every_promise(&["a", "b", "c"], "region");
+}
+
+#[test]
+fn a_cluster_that_survives_a_node_keeps_every_promise() {
+    keeps_every_promise(&["a", "b"], "node");
+}

@@ -198,7 +198,12 @@ impl Follower {
             Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
                 let source = &mut self.uplink.sources[usize::from(shard)];
                 source.offered(from, watermark, health, now);
-                source.choose(view.watermark(shard).version, &mut self.uplink.links, now);
+                source.choose(
+                    view.watermark(shard).version,
+                    view.holdings(shard),
+                    &mut self.uplink.links,
+                    now,
+                );
             }
             Message::Outcome { shard, request, outcome, .. }
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
@@ -232,7 +237,7 @@ impl Follower {
                     "opened a stream"
                 );
                 if missed.is_none() {
-                    view.cache.distrust(shard);
+                    view.distrust(shard);
                     self.has_catalog &= shard != view.topology.catalog_shard();
                 }
                 view.advance(shard, watermark, &missed.unwrap_or_default(), now);

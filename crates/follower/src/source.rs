@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use liana_graph::cluster::Topology;
+use liana_graph::filter::Filter;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
@@ -56,6 +57,8 @@ pub struct Source {
     replicas: Vec<(NodeId, u64)>,
     stream: Stream,
     streams_opened: u64,
+    /// The highest version that this stream was asked to hurry for.
+    awaited: Version,
     /// When the stream last changed state, or advanced.
     moved_at: Millis,
     health: Health,
@@ -77,6 +80,7 @@ impl Source {
             replicas: replicas.collect(),
             stream: Stream::Absent,
             streams_opened: 0,
+            awaited: 0,
             moved_at: now.steady,
             health: Health::Behind,
             lead: None,
@@ -120,7 +124,7 @@ impl Source {
     pub fn opened(&mut self, from: NodeId, number: u64, health: Health, now: Now) -> bool {
         let awaited = self.stream == Stream::Opening { from, number };
         if awaited {
-            self.stream = Stream::Open { from };
+            (self.stream, self.awaited) = (Stream::Open { from }, 0);
             self.advanced(health, now);
         }
         awaited
@@ -128,6 +132,14 @@ impl Source {
 
     pub fn advanced(&mut self, health: Health, now: Now) {
         (self.health, self.moved_at) = (health, now.steady);
+    }
+
+    /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
+    pub fn hurry(&mut self, version: Version, links: &mut Links) {
+        if let Some(peer) = self.peer().filter(|_| version > self.awaited) {
+            self.awaited = version;
+            links.send(peer, &Message::Await { shard: self.shard, version });
+        }
     }
 
     pub fn set_lead(&mut self, lead: Option<Lead>) {
@@ -185,8 +197,8 @@ impl Source {
         }
     }
 
-    /// Moves to the nearest replica whose offer is worth it. `watermark` is the follower's own.
-    pub fn choose(&mut self, watermark: Version, links: &mut Links, now: Now) {
+    /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
+    pub fn choose(&mut self, watermark: Version, holdings: &Filter, links: &mut Links, now: Now) {
         let worthy = |&&(node, distance): &&(NodeId, u64)| {
             let offer = self.offers.get(&node).filter(|_| Some(node) != self.peer());
             offer.is_some_and(|offer| self.is_worth_taking(offer, distance, watermark, now))
@@ -200,7 +212,12 @@ impl Source {
         self.stream = Stream::Opening { from, number: self.streams_opened };
         links.send(
             from,
-            &Message::Subscribe { shard: self.shard, stream: self.streams_opened, from: watermark },
+            &Message::Subscribe {
+                shard: self.shard,
+                stream: self.streams_opened,
+                from: watermark,
+                holdings: holdings.clone(),
+            },
         );
     }
 

@@ -1,7 +1,7 @@
 //! What the follower's parts share: the way to the leaders, and the way back to the sessions.
 
 use liana_graph::command::Command;
-use liana_graph::{NodeId, Now, ShardId};
+use liana_graph::{NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Links, Message, Proposal};
 
 use crate::activity::Activity;
@@ -39,6 +39,10 @@ impl Uplink {
         if self.awake.want(shard, self.now) {
             self.sources[usize::from(shard)].wake(&mut self.links, self.now);
         }
+    }
+
+    pub fn hurry(&mut self, shard: ShardId, version: Version) {
+        self.sources[usize::from(shard)].hurry(version, &mut self.links);
     }
 
     /// Visits the source of each shard that is awake.

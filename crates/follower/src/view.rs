@@ -6,8 +6,15 @@ use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::Topology;
+use liana_graph::filter::{Filter, Mark};
 use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::Lead;
+
+/// The filters of holdings take about a byte for each entry, within what a leader can keep for every
+/// follower, and what is quickly sent to it.
+const HOLDINGS_SHARE: usize = 256;
+const MAX_HOLDINGS: usize = 2 << 20;
+const MAX_HOLDINGS_EACH: usize = 32 << 10;
 
 /// Every entry that the cache returns is its item's state at the shard's watermark. Watermarks never
 /// fall, so no reader goes back.
@@ -18,6 +25,9 @@ pub struct View {
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
     watermarks: Vec<Watermark>,
+    /// For each shard, every item filled since it was last distrusted. The shard's source keeps the same
+    /// filter, and a new source is handed this one.
+    holdings: Vec<Filter>,
     pub(crate) leads: Vec<Option<Lead>>,
 }
 
@@ -25,12 +35,15 @@ impl View {
     pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, seed: u64) -> View {
         let shards = topology.shards().len();
         let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
+        let holdings_bytes =
+            ((cache_bytes / HOLDINGS_SHARE).min(MAX_HOLDINGS) / shards).min(MAX_HOLDINGS_EACH);
         View {
             me,
             topology,
             cache,
             catalog,
             watermarks: vec![Watermark::default(); shards],
+            holdings: vec![Filter::new(holdings_bytes); shards],
             leads: vec![None; shards],
         }
     }
@@ -52,7 +65,7 @@ impl View {
     pub(crate) fn advance(&mut self, shard: ShardId, watermark: Watermark, changes: &[Change], now: Now) {
         for change in changes {
             self.cache.apply(shard, change);
-            if let Effect::Object(state) = &change.effect {
+            if let Effect::State(state) = &change.effect {
                 self.note_catalog(change.key, state);
             }
         }
@@ -63,13 +76,23 @@ impl View {
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         self.cache.insert(shard, key, state);
+        self.holdings[usize::from(shard)].insert(Mark::of_item(key, &self.topology));
         self.note_catalog(key, state);
     }
 
     /// The shard's stream is closed, so nothing keeps its entries true. Its watermark stays.
     pub(crate) fn forget(&mut self, shard: ShardId) {
-        self.cache.distrust(shard);
+        self.distrust(shard);
         self.leads[usize::from(shard)] = None;
+    }
+
+    pub(crate) fn distrust(&mut self, shard: ShardId) {
+        self.cache.distrust(shard);
+        self.holdings[usize::from(shard)].clear();
+    }
+
+    pub(crate) fn holdings(&self, shard: ShardId) -> &Filter {
+        &self.holdings[usize::from(shard)]
     }
 
     fn note_catalog(&mut self, key: Key, state: &[u8]) {

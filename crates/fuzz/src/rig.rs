@@ -158,7 +158,7 @@ impl Rig {
 
 fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> (Leader, Arc<MemoryEngine>) {
     let store = liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, ..Default::default() };
-    let settings = Settings { cache_bytes: CACHE_BYTES, replay_bytes: 16 << 10, store };
+    let settings = Settings { cache_bytes: CACHE_BYTES, replay_bytes: 16 << 10, heat: 2, store };
     let disk = Arc::new(MemoryEngine::default());
     (Leader::open(disk.clone(), topology.clone(), me, nonce, settings).unwrap(), disk)
 }

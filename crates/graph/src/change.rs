@@ -15,8 +15,8 @@ pub struct Change {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
-    /// The object's whole new state.
-    Object(Bytes),
+    /// The item's new state: an object's, or a list's after many changes that were merged.
+    State(Bytes),
     /// Replacing a link both removes and adds.
     List { follows: Version, removed: Option<Position>, added: Option<(Position, Bytes)> },
 }
@@ -25,7 +25,7 @@ impl Change {
     /// The state after this change, or `None` if `state` is not the one that the change follows.
     pub fn patch(&self, state: &[u8], capacity: Capacity) -> Option<Bytes> {
         match &self.effect {
-            Effect::Object(state) => Some(state.clone()),
+            Effect::State(state) => Some(state.clone()),
             Effect::List { follows, removed, added } => {
                 let list = List::decode(state);
                 let added = added.as_ref().map(|(position, data)| Link { position: *position, data });
@@ -39,7 +39,7 @@ impl Change {
     pub fn size(&self) -> usize {
         size_of::<Change>()
             + match &self.effect {
-                Effect::Object(data) | Effect::List { added: Some((_, data)), .. } => data.len(),
+                Effect::State(data) | Effect::List { added: Some((_, data)), .. } => data.len(),
                 Effect::List { .. } => 0,
             }
     }

@@ -8,6 +8,7 @@ pub mod catalog;
 pub mod change;
 pub mod cluster;
 pub mod command;
+pub mod filter;
 pub mod json;
 pub mod list;
 pub mod name;

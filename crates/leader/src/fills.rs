@@ -17,7 +17,8 @@ use liana_wire::peer::{Links, Message, StreamEvent};
 use smallvec::SmallVec;
 
 use crate::reads::{ItemReads, ItemsFound, Job, Task};
-use crate::streams::Streams;
+use crate::rosters::Rosters;
+use crate::streams::{Outlet, Streams};
 
 /// With this many reads of the store unfinished, further misses are shed.
 const MAX_READS: usize = 16_384;
@@ -40,8 +41,16 @@ struct Pending {
     missed: Vec<Change>,
 }
 
+/// The way back to the followers of one shard.
+pub struct Replies<'a> {
+    pub shard: ShardId,
+    pub streams: &'a mut Streams,
+    pub links: &'a mut Links,
+}
+
 pub struct Fills {
     pub cache: Cache,
+    pub rosters: Rosters,
     pending: Map<Key, Pending>,
     queued: Vec<Job>,
     /// How many quick and slow reads are unfinished.
@@ -51,10 +60,11 @@ pub struct Fills {
 }
 
 impl Fills {
-    pub fn new(cache_bytes: usize, shards: usize, seed: u64) -> Fills {
+    pub fn new(cache_bytes: usize, shards: usize, heat: u64, seed: u64) -> Fills {
         let cache = Cache::new(cache_bytes, shards, seed);
         Fills {
             cache,
+            rosters: Rosters::new(heat),
             pending: Map::default(),
             queued: Vec::new(),
             reading: [0; 2],
@@ -63,33 +73,48 @@ impl Fills {
         }
     }
 
-    pub fn fetch(&mut self, shard: ShardId, follower: NodeId, key: Key, depth: u64, links: &mut Links) {
+    pub fn fetch(&mut self, follower: NodeId, key: Key, depth: u64, replies: &mut Replies) {
         self.asked += 1;
-        match self.cache.get(shard, key) {
+        match self.cache.get(replies.shard, key) {
             Some(state) if is_deep_enough(key, state, depth) => {
-                send_fill(shard, follower, key, depth, state, links)
+                replies.fill(follower, (key, depth, state), &self.cache)
             }
-            _ => self.await_store(shard, follower, key, depth, links),
+            _ => self.await_store(follower, key, depth, replies),
         }
     }
 
     pub fn ask(
         &mut self,
-        shard: ShardId,
         follower: NodeId,
         request: u64,
         key: Key,
         queries: Vec<Query>,
-        links: &mut Links,
+        replies: &mut Replies,
     ) {
         self.asked += 1;
+        let shard = replies.shard;
+        let list = self.cache.get(shard, key).map(List::decode);
+        if let states @ Some(_) = list.and_then(|list| self.rosters.answer(key, &list, &queries)) {
+            return replies.answer(follower, (key, request), states, &self.cache);
+        }
+        if self.rosters.deserves(key, &queries) || (list.is_none() && self.rosters.has(key)) {
+            self.begin_roster(shard, key);
+        }
         if !self.enqueue(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
-            send(shard, follower, StreamEvent::Busy { key, request: Some(request) }, links);
+            replies.shed(follower, key, Some(request));
+        }
+    }
+
+    /// Merged changes and rosters need the item's state, though no follower may be missing it.
+    pub fn keep_cached(&mut self, shard: ShardId, key: Key) {
+        if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
+            self.begin_fill(shard, key, 2 * FIRST_PAGE);
         }
     }
 
     pub fn apply(&mut self, shard: ShardId, change: &Change) {
         self.cache.apply(shard, change);
+        self.rosters.apply(change);
         let Some(pending) = self.pending.get_mut(&change.key) else { return };
         if change.key.is_object() {
             pending.missed.clear();
@@ -102,6 +127,7 @@ impl Fills {
     /// The shard's state was replaced. Its followers will ask again on their new streams.
     pub fn distrust(&mut self, shard: ShardId) {
         self.cache.distrust(shard);
+        self.rosters.distrust(shard);
         self.pending.retain(|_, pending| pending.shard != shard);
     }
 
@@ -120,37 +146,49 @@ impl Fills {
         batches
     }
 
-    pub fn finish(&mut self, results: ItemsFound, streams: &Streams, links: &mut Links) {
+    pub fn finish(&mut self, results: ItemsFound, streams: &mut Streams, links: &mut Links) {
         for (job, states) in results.0 {
             self.reading[usize::from(job.is_slow())] -= 1;
             let Job { shard, key, task } = job;
+            let replies = &mut Replies { shard, streams, links };
             match task {
                 Task::Fill { number, .. } => {
-                    self.finish_fill(key, number, states.and_then(|mut s| s.pop()), streams, links)
+                    self.finish_fill(key, number, states.and_then(|mut s| s.pop()), replies)
                 }
-                Task::Answer { follower, request, .. } if streams.has(shard, follower) => {
-                    let event = match states.filter(|_| !links.is_congested(follower)) {
-                        Some(states) => StreamEvent::Answer { request, states },
-                        None => StreamEvent::Busy { key, request: Some(request) },
-                    };
-                    send(shard, follower, event, links);
+                Task::Answer { follower, request, .. } if replies.streams.has(shard, follower) => {
+                    replies.answer(follower, (key, request), states, &self.cache)
                 }
                 Task::Answer { .. } => {}
+                Task::Roster { number, .. } => {
+                    self.rosters.walked(key, number, states.as_ref().and_then(|s| s.first()))
+                }
             }
         }
     }
 
-    fn await_store(&mut self, shard: ShardId, follower: NodeId, key: Key, depth: u64, links: &mut Links) {
-        if let Some(pending) = self.pending.get_mut(&key) {
-            pending.waiters.retain(|waiter| waiter.0 != follower || waiter.1 != depth);
-            return pending.waiters.push((follower, depth));
-        }
+    fn await_store(&mut self, follower: NodeId, key: Key, depth: u64, replies: &mut Replies) {
+        let pending = match self.pending.get_mut(&key) {
+            Some(pending) => Some(pending),
+            None => self.begin_fill(replies.shard, key, depth),
+        };
+        let Some(pending) = pending else { return replies.shed(follower, key, None) };
+        pending.waiters.retain(|waiter| *waiter != (follower, depth));
+        pending.waiters.push((follower, depth));
+    }
+
+    fn begin_fill(&mut self, shard: ShardId, key: Key, depth: u64) -> Option<&mut Pending> {
         let number = self.store_reads;
-        if self.enqueue(Job { shard, key, task: Task::Fill { number, depth } }) {
-            let waiters = smallvec::smallvec![(follower, depth)];
-            self.pending.insert(key, Pending { shard, number, depth, waiters, missed: Vec::new() });
-        } else {
-            send(shard, follower, StreamEvent::Busy { key, request: None }, links);
+        let pending = Pending { shard, number, depth, waiters: SmallVec::new(), missed: Vec::new() };
+        self.enqueue(Job { shard, key, task: Task::Fill { number, depth } })
+            .then(|| self.pending.entry(key).or_insert(pending))
+    }
+
+    fn begin_roster(&mut self, shard: ShardId, key: Key) {
+        let Some(state) = self.cache.peek(shard, key) else { return self.keep_cached(shard, key) };
+        let number = self.store_reads;
+        let Some(bytes) = self.rosters.begin(shard, key, &List::decode(state), number) else { return };
+        if !self.enqueue(Job { shard, key, task: Task::Roster { number, bytes } }) {
+            self.rosters.walked(key, number, None);
         }
     }
 
@@ -165,14 +203,7 @@ impl Fills {
         true
     }
 
-    fn finish_fill(
-        &mut self,
-        key: Key,
-        number: u64,
-        state: Option<Bytes>,
-        streams: &Streams,
-        links: &mut Links,
-    ) {
+    fn finish_fill(&mut self, key: Key, number: u64, state: Option<Bytes>, replies: &mut Replies) {
         let Pending { shard, depth: read, waiters, missed, .. } = match self.pending.entry(key) {
             Entry::Occupied(pending) if pending.get().number == number => pending.remove(),
             _ => return,
@@ -182,13 +213,14 @@ impl Fills {
             let stay = if number.is_multiple_of(KEEP_ONE_IN) { Stay::Full } else { Stay::Brief };
             self.cache.insert_for(stay, shard, key, state);
         }
-        for (follower, depth) in waiters.into_iter().filter(|waiter| streams.has(shard, waiter.0)) {
+        for (follower, depth) in waiters {
             match &state {
+                _ if !replies.streams.has(shard, follower) => {}
                 Some(state) if depth <= read || is_deep_enough(key, state, depth) => {
-                    send_fill(shard, follower, key, depth, state, links);
+                    replies.fill(follower, (key, depth, state), &self.cache)
                 }
-                Some(_) => self.await_store(shard, follower, key, depth, links),
-                None => send(shard, follower, StreamEvent::Busy { key, request: None }, links),
+                Some(_) => self.await_store(follower, key, depth, replies),
+                None => replies.shed(follower, key, None),
             }
         }
     }
@@ -207,22 +239,32 @@ fn is_deep_enough(key: Key, state: &[u8], depth: u64) -> bool {
     key.is_object() || list.held >= depth.min(list.count)
 }
 
-fn send_fill(shard: ShardId, follower: NodeId, key: Key, depth: u64, state: &[u8], links: &mut Links) {
-    let (list, links_wanted) = (List::decode(state), depth.max(2 * FIRST_PAGE));
-    let event = if links.is_congested(follower) {
-        StreamEvent::Busy { key, request: None }
-    } else if key.is_object() || list.held <= links_wanted {
-        StreamEvent::Fill { key, depth, state: Bytes::copy_from_slice(state) }
-    } else {
-        StreamEvent::Fill {
-            key,
-            depth,
-            state: list.trimmed(Capacity { links: links_wanted, ..Capacity::CACHE }).encode().into(),
+impl Replies<'_> {
+    fn fill(&mut self, follower: NodeId, fill: (Key, u64, &[u8]), cache: &Cache) {
+        if self.links.is_congested(follower) {
+            return self.shed(follower, fill.0, None);
         }
-    };
-    send(shard, follower, event, links);
-}
+        self.streams.fill(self.shard, follower, fill, &mut Outlet { links: self.links, cache });
+    }
 
-fn send(shard: ShardId, follower: NodeId, event: StreamEvent, links: &mut Links) {
-    links.send(follower, &Message::Stream { shard, event });
+    fn answer(
+        &mut self,
+        follower: NodeId,
+        (key, request): (Key, u64),
+        states: Option<Vec<Bytes>>,
+        cache: &Cache,
+    ) {
+        let Some(states) = states.filter(|_| !self.links.is_congested(follower)) else {
+            return self.shed(follower, key, Some(request));
+        };
+        let answer = StreamEvent::Answer { request, states };
+        self.streams.answer(self.shard, follower, answer, &mut Outlet { links: self.links, cache });
+    }
+
+    fn shed(&mut self, follower: NodeId, key: Key, request: Option<u64>) {
+        self.links.send(
+            follower,
+            &Message::Stream { shard: self.shard, event: StreamEvent::Busy { key, request } },
+        );
+    }
 }

@@ -9,20 +9,27 @@ use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
-use crate::fills::Fills;
+use crate::fills::{Fills, Replies};
 use crate::mirrors::Mirrors;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::report;
 use crate::routing::Router;
 use crate::scans::Scans;
-use crate::streams::Streams;
+use crate::streams::{Applicant, Outlet, Streams};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub cache_bytes: usize,
     /// For recent changes, from which a follower that was away for a moment can resume.
     pub replay_bytes: usize,
+    /// An item is hot with more changes than this in a tick, or more searches for a link in a second.
+    pub heat: u64,
     pub store: liana_store::Settings,
+}
+
+impl Settings {
+    /// As many as a merged change has links.
+    pub const HEAT: u64 = 64;
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,8 +67,8 @@ impl Leader {
         let store = Store::open(engine, topology.clone(), me, nonce, settings.store)?;
         Ok(Leader {
             snapshots_installed: 0,
-            streams: Streams::new(&store, settings.replay_bytes),
-            fills: Fills::new(settings.cache_bytes, topology.shards().len(), nonce),
+            streams: Streams::new(topology.clone(), &store, &settings),
+            fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             mirrors: Mirrors::default(),
             scans: Scans::default(),
             router: Router::new(me, topology.clone(), store),
@@ -91,6 +98,16 @@ impl Leader {
         let beat = self.router.store.tick(&mut self.router.links, now);
         self.mirrors.tick(beat, &mut self.router, now);
         self.scans.tick(now);
+        self.fills.rosters.tick();
+        let (streams, mut out) = self.streams();
+        for key in streams.tick(beat, &mut out) {
+            self.fills.keep_cached(self.topology.shard_of(key.id), key);
+        }
+    }
+
+    /// Whether a hot shard's followers are waiting for a later turn, which should come within milliseconds.
+    pub fn is_pausing(&self) -> bool {
+        self.streams.is_pausing()
     }
 
     /// See [`Store::sync_wanted`].
@@ -100,7 +117,9 @@ impl Leader {
 
     pub fn read_done(&mut self, results: ReadResults) {
         match results {
-            ReadResults::Items(results) => self.fills.finish(results, &self.streams, &mut self.router.links),
+            ReadResults::Items(results) => {
+                self.fills.finish(results, &mut self.streams, &mut self.router.links)
+            }
             ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
         }
     }
@@ -111,6 +130,8 @@ impl Leader {
         for event in self.router.store.flush(&mut self.router.links, now)? {
             self.publish(event, now);
         }
+        let (streams, mut out) = self.streams();
+        streams.flush(&mut out, now);
         self.mirrors.deliver(&mut self.router, now)?;
         let items = self.fills.start_reads(&self.router.store).into_iter().map(ReadBatch::Items);
         Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
@@ -154,21 +175,35 @@ impl Leader {
                     links.send(from, &Message::Offer { shard, watermark, health });
                 }
             }
-            Message::Subscribe { shard, stream, from: version } => {
-                self.streams.subscribe(shard, from, stream, version);
+            Message::Subscribe { shard, stream, from: version, holdings } => {
+                self.streams.subscribe(shard, from, Applicant { number: stream, from: version, holdings });
                 self.admit_subscribers(shard, now);
+            }
+            Message::Await { shard, version } => {
+                self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
             }
             Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
             Message::Fetch { key, depth } => {
                 let shard = self.topology.shard_of(key.id);
                 if self.streams.has(shard, from) {
-                    self.fills.fetch(shard, from, key, depth, links);
+                    self.fills.fetch(
+                        from,
+                        key,
+                        depth,
+                        &mut Replies { shard, streams: &mut self.streams, links },
+                    );
                 }
             }
             Message::Ask { request, key, queries } => {
                 let shard = self.topology.shard_of(key.id);
                 if self.streams.has(shard, from) {
-                    self.fills.ask(shard, from, request, key, queries, links);
+                    self.fills.ask(
+                        from,
+                        request,
+                        key,
+                        queries,
+                        &mut Replies { shard, streams: &mut self.streams, links },
+                    );
                 }
             }
             Message::Propose(proposal) => self.router.propose(from, proposal),
@@ -185,10 +220,11 @@ impl Leader {
     /// true at the point of the stream where it is sent.
     fn publish(&mut self, event: Event, now: Now) {
         match event {
-            Event::Advanced { shard, follows, changes } => {
+            Event::Advanced { shard, changes } => {
                 changes.iter().for_each(|change| self.fills.apply(shard, change));
                 let replica = self.router.store.replica(shard).expect("it advanced");
-                self.streams.advance(replica, follows, changes, &mut self.router.links, now);
+                let out = &mut Outlet { links: &mut self.router.links, cache: &self.fills.cache };
+                self.streams.advance(replica, changes, out, now);
                 self.admit_subscribers(shard, now);
             }
             Event::Replaced { shard } => {
@@ -212,8 +248,13 @@ impl Leader {
     fn admit_subscribers(&mut self, shard: ShardId, now: Now) {
         let lead = self.router.reachable_lead(shard);
         if let Some(replica) = self.router.store.replica(shard) {
-            self.streams.admit(replica, lead, &mut self.router.links, now);
+            let out = &mut Outlet { links: &mut self.router.links, cache: &self.fills.cache };
+            self.streams.admit(replica, lead, out, now);
         }
+    }
+
+    fn streams(&mut self) -> (&mut Streams, Outlet<'_>) {
+        (&mut self.streams, Outlet { links: &mut self.router.links, cache: &self.fills.cache })
     }
 
     fn announce_lead(&mut self, shard: ShardId) {

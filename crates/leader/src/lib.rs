@@ -1,7 +1,8 @@
 //! The leader tier, free of I/O: a node's replicas, and all that it does for followers.
 //!
-//! - `streams`: tells each follower of a shard's changes and watermarks, in order.
+//! - `streams`: tells each follower of watermarks, and of the changes to what it holds, in order.
 //! - `fills`: answers misses from the leader cache or the store, on those same streams.
+//! - `rosters`: spares the store when a hot list is asked for links that it does not have.
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
 //! - `mirrors`: delivers the other half of each write that has an inverse.
 //! - `scans`: reads whole shards for export, backup and check.
@@ -13,6 +14,7 @@ mod leader;
 mod mirrors;
 mod reads;
 mod report;
+mod rosters;
 mod routing;
 mod scans;
 mod streams;

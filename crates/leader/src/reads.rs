@@ -32,6 +32,7 @@ pub(crate) struct Job {
 pub(crate) enum Task {
     Fill { number: u64, depth: u64 },
     Answer { follower: NodeId, request: u64, queries: Vec<Query> },
+    Roster { number: u64, bytes: usize },
 }
 
 pub struct ItemReads {
@@ -50,7 +51,8 @@ impl Job {
             Query::Pick(ref ids) => 10 * ids.len() as u64,
             Query::Object | Query::Count => 0,
         };
-        matches!(&self.task, Task::Answer { queries, .. } if queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK)
+        matches!(self.task, Task::Roster { .. })
+            || matches!(&self.task, Task::Answer { queries, .. } if queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK)
     }
 }
 
@@ -77,6 +79,9 @@ impl ItemReads {
             let states = match &job.task {
                 _ if bytes > BATCH_BYTES => None,
                 Task::Fill { depth, .. } => Some(vec![self.reader.fill(area, job.key, *depth)?]),
+                Task::Roster { bytes, .. } => {
+                    Some(vec![self.reader.ids(area, job.key, *bytes)?.encode().into()])
+                }
                 Task::Answer { queries, .. } => Some(self.reader.answer(area, job.key, queries)?),
             };
             bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();

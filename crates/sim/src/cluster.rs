@@ -157,9 +157,7 @@ impl Cluster {
         let topology = self.world.topology();
         for shard in topology.shards() {
             let group = topology.group(shard);
-            if let Some(node) =
-                group.replicas().find(|&node| !self.is_caught_up(node, shard))
-            {
+            if let Some(node) = group.replicas().find(|&node| !self.is_caught_up(node, shard)) {
                 return Some(Ailment::ReplicaLags(shard, node));
             }
         }

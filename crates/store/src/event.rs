@@ -2,7 +2,7 @@
 
 use liana_graph::change::Change;
 use liana_graph::scan::Pin;
-use liana_graph::{NodeId, ShardId, Version};
+use liana_graph::{NodeId, ShardId};
 
 use crate::machine::Verdict;
 use crate::scan::Pinned;
@@ -18,10 +18,9 @@ pub struct Ticket {
 
 #[derive(Debug)]
 pub enum Event {
-    /// The replica's watermark has moved on from `follows`, with these changes.
+    /// The replica's watermark has moved on, with these changes.
     Advanced {
         shard: ShardId,
-        follows: Version,
         changes: Vec<Change>,
     },
     /// The replica's state was replaced by a snapshot, so there is no telling what changed.

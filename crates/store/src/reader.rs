@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_graph::filter::{Filter, Mark};
 use liana_graph::list::{Capacity, Link, Links, List, Position};
 use liana_graph::query::{MAX_ANSWER, Query};
 use liana_graph::{Id, Key};
@@ -63,6 +64,18 @@ impl Reader {
             states.push(found.as_part_of(&list));
         }
         Ok(states)
+    }
+
+    /// A filter of that size, with every id that the list links to.
+    pub fn ids(&self, area: Area, key: Key, bytes: usize) -> Result<Filter> {
+        let mut ids = Filter::new(bytes);
+        let head = self.head(area, key)?;
+        List::decode(&head).links.for_each(|link| ids.insert(Mark::of_id(link.position.id2)));
+        self.rows(area, key, Position::TOP, |link| {
+            ids.insert(Mark::of_id(link.position.id2));
+            true
+        })?;
+        Ok(ids)
     }
 
     /// Stops early once `found` is larger than `room`.

@@ -100,7 +100,7 @@ fn a_write_that_lands_during_an_audit_is_no_mismatch() {
     stage.stream(StreamEvent::Advance {
         follows: 100,
         watermark: Watermark { version: 101, ..Watermark::default() },
-        changes: vec![Change { key: POST, version: 101, effect: Effect::Object(edited.clone().into()) }],
+        changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
         health: Health::Current,
     });
     assert_eq!(stage.fill(POST, &edited), (1, 0));

@@ -53,6 +53,9 @@ impl Gate {
             .extract_if(.., |(_, read)| read.need.is_met(watermark))
             .map(|(_, read)| read)
             .collect();
+        if let Some(version) = self.waiting.iter().map(|(_, read)| read.need.version).max() {
+            uplink.hurry(shard, version.max(watermark.version + 1));
+        }
         let newest = self.waiting.iter().rfind(|(_, read)| read.need.wants_barrier(watermark));
         let covered = |after| {
             self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < RESEND_AFTER)

@@ -105,6 +105,11 @@ impl Writes {
         for (write, receipt) in self.committed.extract_if(.., |entry| visible(entry, entry.1)) {
             write.acknowledge(&receipt, &view.topology, uplink);
         }
+        // Newest first, so that one message for each shard covers the rest.
+        let marks = self.committed.iter().rev().flat_map(|(write, receipt)| write.marks(receipt));
+        for (shard, version) in marks.filter(|&(shard, version)| view.watermark(shard).version < version) {
+            uplink.hurry(shard, version);
+        }
     }
 
     /// A retry must meet its first attempt, so with `ONCE` the key picks the shard.

@@ -7,3 +7,4 @@ mod topology;
 pub use placement::Group;
 pub use spec::{ClusterSpec, InvalidCluster, NodeSpec, Role, Survive};
 pub use topology::Topology;
+pub(crate) use topology::scramble;

@@ -152,7 +152,7 @@ impl Topology {
 
 /// SplitMix64's finalizer. Data on disk is placed by it, so it must never change.
 #[inline]
-fn scramble(value: u64) -> u64 {
+pub(crate) fn scramble(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)

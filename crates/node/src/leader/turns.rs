@@ -28,6 +28,7 @@ const REPLAY_BYTES: usize = 32 << 20;
 const BUSY_MESSAGES: usize = 8;
 const BUSY_TURN: Duration = Duration::from_millis(1);
 const BUSY_SYNC: Millis = 3;
+const PAUSED_TURN: Duration = Duration::from_millis(5);
 const TRY_DISK_EVERY: Millis = 3000;
 
 pub enum Stop {
@@ -69,8 +70,12 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         rocks.inspect()?;
     }
     let store = liana_store::Settings { start, ..Default::default() };
-    let settings =
-        Settings { cache_bytes: plan.options.memory - block_cache, replay_bytes: REPLAY_BYTES, store };
+    let settings = Settings {
+        cache_bytes: plan.options.memory - block_cache,
+        replay_bytes: REPLAY_BYTES,
+        heat: Settings::HEAT,
+        store,
+    };
     let leader = Leader::open(rocks.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
@@ -108,6 +113,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
         let timeout = self.ticker.timeout(self.is_busy() || self.owes_sync());
+        let timeout = if self.leader.is_pausing() { timeout.min(PAUSED_TURN) } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,

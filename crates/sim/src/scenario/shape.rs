@@ -21,6 +21,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
         sync: dice.pick(&[200, 5 * MS, 30 * MS]),
         read: dice.pick(&[100, 5 * MS, 60 * MS]),
     };
+    plan.leader.heat = dice.pick(&[1, 1, 2, 64]);
     if dice.one_in(3) {
         plan.interest = Interest::OnDemand { linger: 5000 };
     }

@@ -32,6 +32,7 @@ impl Plan {
             leader: liana_leader::Settings {
                 cache_bytes: 1 << 20,
                 replay_bytes: 1 << 20,
+                heat: liana_leader::Settings::HEAT,
                 store: Default::default(),
             },
             follower_cache_bytes: 1 << 20,

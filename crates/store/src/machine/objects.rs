@@ -73,7 +73,7 @@ impl Writer<'_> {
             Some(_) => self.draft.put(Space::Graph, self.area.item(key), state.clone()),
             None => self.draft.delete(Space::Graph, self.area.item(key)),
         }
-        self.changes.push(Change { key, version, effect: Effect::Object(state) });
+        self.changes.push(Change { key, version, effect: Effect::State(state) });
         version
     }
 }

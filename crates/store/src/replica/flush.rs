@@ -174,7 +174,7 @@ impl Replica {
         self.raft.mut_store().set_applied(self.machine.applied());
         self.tell_raft_applied();
         if self.watermark().version != follows {
-            context.events.push(Event::Advanced { shard, follows, changes });
+            context.events.push(Event::Advanced { shard, changes });
         }
         context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {
             shard,

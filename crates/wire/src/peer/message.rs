@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::command::{Command, Outcome};
+use liana_graph::filter::Filter;
 use liana_graph::query::Query;
 use liana_graph::scan::{NoPage, Page, Scan};
 use liana_graph::{Key, NodeId, ShardId, Version, Watermark};
@@ -25,11 +26,18 @@ pub enum Message {
         health: Health,
     },
 
-    /// Asks for the shard's stream, continuing after the version `from` if it can.
+    /// Asks for the shard's stream, continuing after the version `from` if it can. `holdings` has
+    /// every item of the shard that the follower may hold, and it is sent only their changes.
     Subscribe {
         shard: ShardId,
         stream: u64,
         from: Version,
+        holdings: Filter,
+    },
+    /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
+    Await {
+        shard: ShardId,
+        version: Version,
     },
     Unsubscribe {
         shard: ShardId,
@@ -87,7 +95,7 @@ pub enum StreamEvent {
         missed: Option<Vec<Change>>,
         health: Health,
     },
-    /// Every change after the version `follows`, up to `watermark`.
+    /// Every change after the version `follows`, up to `watermark`, to the items that the follower holds.
     Advance {
         follows: Version,
         watermark: Watermark,

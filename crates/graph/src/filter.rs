@@ -1,0 +1,96 @@
+//! A Bloom filter: it may claim to have what it was never given, but never denies what it was.
+//!
+//! Each member sets four bits of one word, so a look-up reads memory once. Members that are near in
+//! `place` share words, and so a crowded part of the filter does not blur the rest.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{Topology, scramble};
+use crate::{Id, Key};
+
+/// A filter with no words has everything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter(Vec<u64>);
+
+/// A member, hashed.
+#[derive(Clone, Copy, Debug)]
+pub struct Mark {
+    place: u32,
+    bits: u64,
+}
+
+impl Mark {
+    pub fn of_id(id: Id) -> Mark {
+        let hash = scramble(id);
+        Mark { place: (hash >> 32) as u32, bits: bits(hash) }
+    }
+
+    /// For a filter of one shard's items. Clients route by the hash that chooses the shard, so the items
+    /// of one slot lie together. Every filter has the catalog.
+    #[inline]
+    pub fn of_item(key: Key, topology: &Topology) -> Mark {
+        let hash = scramble(key.id);
+        let place = ((hash >> 32) as u32).wrapping_mul(topology.spec().shards.into());
+        Mark { place, bits: if key == Key::CATALOG { 0 } else { bits(scramble(hash ^ u64::from(key.kind))) } }
+    }
+}
+
+fn bits(hash: u64) -> u64 {
+    (0..4).fold(0, |bits, part| bits | 1 << (hash >> (6 * part) & 63))
+}
+
+impl Filter {
+    pub fn new(bytes: usize) -> Filter {
+        Filter(vec![0; bytes.div_ceil(8).max(1)])
+    }
+
+    pub fn bytes(&self) -> usize {
+        8 * self.0.len()
+    }
+
+    #[inline]
+    pub fn insert(&mut self, mark: Mark) {
+        let at = self.word_of(mark);
+        self.0.get_mut(at).into_iter().for_each(|word| *word |= mark.bits);
+    }
+
+    #[inline]
+    pub fn may_have(&self, mark: Mark) -> bool {
+        self.0.get(self.word_of(mark)).is_none_or(|word| word & mark.bits == mark.bits)
+    }
+
+    pub fn clear(&mut self) {
+        self.0.fill(0);
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        self.0.iter().flat_map(|word| word.to_le_bytes()).collect()
+    }
+
+    /// Adds the members of an encoded filter of the same size.
+    pub fn absorb(&mut self, other: &[u8]) {
+        self.0
+            .iter_mut()
+            .zip(other.as_chunks().0)
+            .for_each(|(word, more)| *word |= u64::from_le_bytes(*more));
+    }
+
+    #[inline]
+    fn word_of(&self, mark: Mark) -> usize {
+        ((u64::from(mark.place) * self.0.len() as u64) >> 32) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_two_bytes_for_each_member_it_has_them_all_and_few_others() {
+        let mut filter = Filter::new(20_000);
+        (0..10_000).for_each(|id| filter.insert(Mark::of_id(id)));
+        let found = |ids: std::ops::Range<Id>| ids.filter(|&id| filter.may_have(Mark::of_id(id))).count();
+        assert_eq!(found(0..10_000), 10_000);
+        assert!(found(10_000..20_000) < 100);
+    }
+}

@@ -1,0 +1,117 @@
+//! Each shard's stream: who hears it, and when.
+//!
+//! A follower is *told* of the changes to items that it may hold, and with them of the watermark. That
+//! happens at once if there is such a change, or if the follower awaits the watermark; before any fill or
+//! answer, which must not be ahead of its watermark; and otherwise on the next beat. While an item is hot,
+//! tellings are kept a little apart, so that its changes [merge](past).
+
+mod past;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use liana_cache::Cache;
+use liana_graph::change::Change;
+use liana_graph::cluster::Topology;
+use liana_graph::filter::Mark;
+use liana_graph::{Key, NodeId, Now, ShardId, Version};
+use liana_store::{Replica, Store};
+use liana_wire::peer::{Lead, Links, StreamEvent};
+
+pub use self::stream::Applicant;
+use self::stream::Stream;
+use crate::leader::Settings;
+
+/// What telling takes: the way to the followers, and the states that merged changes come to.
+pub struct Outlet<'a> {
+    pub links: &'a mut Links,
+    pub cache: &'a Cache,
+}
+
+pub struct Streams {
+    topology: Arc<Topology>,
+    streams: BTreeMap<ShardId, Stream>,
+    /// Those with something to tell as soon as their pause is over.
+    pausing: BTreeSet<ShardId>,
+}
+
+impl Streams {
+    pub fn new(topology: Arc<Topology>, store: &Store, settings: &Settings) -> Streams {
+        let replay_bytes = settings.replay_bytes / store.replicas().count().max(1);
+        let stream = |replica: &Replica| (replica.shard(), Stream::new(replica, replay_bytes, settings.heat));
+        Streams { topology, streams: store.replicas().map(stream).collect(), pausing: BTreeSet::new() }
+    }
+
+    pub fn has(&self, shard: ShardId, follower: NodeId) -> bool {
+        self.streams.get(&shard).is_some_and(|stream| stream.has(follower))
+    }
+
+    pub fn is_pausing(&self) -> bool {
+        !self.pausing.is_empty()
+    }
+
+    pub fn subscribe(&mut self, shard: ShardId, follower: NodeId, applicant: Applicant) {
+        self.with(shard, |stream| stream.apply(follower, applicant));
+    }
+
+    pub fn unsubscribe(&mut self, shard: ShardId, follower: NodeId) {
+        self.with(shard, |stream| stream.remove(follower));
+    }
+
+    pub fn forget(&mut self, follower: NodeId) {
+        self.streams.values_mut().for_each(|stream| stream.remove(follower));
+    }
+
+    /// Opens the stream to each applicant that the replica has caught up with.
+    pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
+        self.with(replica.shard(), |stream| stream.admit(replica.health(now), lead, out));
+    }
+
+    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
+        let Some(stream) = self.streams.get_mut(&replica.shard()) else { return };
+        let marked = changes.into_iter().map(|change| (Mark::of_item(change.key, &self.topology), change));
+        stream.advance(replica, marked, out, now);
+        self.pausing.extend(stream.is_pausing().then_some(replica.shard()));
+    }
+
+    /// The follower has something waiting for that version.
+    pub fn awaits(&mut self, shard: ShardId, follower: NodeId, version: Version, out: &mut Outlet) {
+        self.with(shard, |stream| stream.awaits(follower, version, out));
+    }
+
+    /// `state` must be true at the shard's watermark.
+    pub fn fill(&mut self, shard: ShardId, follower: NodeId, fill: (Key, u64, &[u8]), out: &mut Outlet) {
+        let mark = Mark::of_item(fill.0, &self.topology);
+        self.streams.get_mut(&shard).into_iter().for_each(|stream| stream.fill(follower, mark, fill, out));
+    }
+
+    pub fn answer(&mut self, shard: ShardId, follower: NodeId, answer: StreamEvent, out: &mut Outlet) {
+        self.with(shard, |stream| stream.answer(follower, answer, out));
+    }
+
+    /// The replica has jumped ahead, so its stream cannot go on.
+    pub fn restart(&mut self, replica: &Replica, links: &mut Links) {
+        self.with(replica.shard(), |stream| stream.restart(replica, links));
+    }
+
+    pub fn announce(&mut self, shard: ShardId, lead: Option<Lead>, links: &mut Links) {
+        self.with(shard, |stream| stream.announce(lead, links));
+    }
+
+    /// Returns the items that were hot in the last tick.
+    pub fn tick(&mut self, beat: bool, out: &mut Outlet) -> Vec<Key> {
+        self.streams.values_mut().flat_map(|stream| stream.tick(beat, out)).collect()
+    }
+
+    pub fn flush(&mut self, out: &mut Outlet, now: Now) {
+        self.pausing
+            .retain(|shard| self.streams.get_mut(shard).is_some_and(|stream| stream.resume(out, now)));
+    }
+
+    fn with(&mut self, shard: ShardId, act: impl FnOnce(&mut Stream)) {
+        let Some(stream) = self.streams.get_mut(&shard) else { return };
+        act(stream);
+        self.pausing.extend(stream.is_pausing().then_some(shard));
+    }
+}

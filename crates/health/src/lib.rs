@@ -3,17 +3,21 @@
 //!
 //! Placement is taken from what the leaders say that they hold, never from a file.
 
+mod figures;
 mod hot;
 mod latencies;
 mod problems;
 mod report;
+mod shards;
 mod status;
 mod traffic;
 
+pub use figures::Figures;
 pub use hot::{Heat, HotItem};
 pub use latencies::Latencies;
 pub use report::{Condition, FollowerReport, Member, ReplicaReport, Report};
-pub use status::{Figures, NodeStatus, RegionStatus, ShardState, ShardStatus, Status};
+pub use shards::{ShardState, ShardStatus};
+pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};
 
 #[cfg(test)]

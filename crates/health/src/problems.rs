@@ -2,7 +2,8 @@
 
 use liana_graph::Millis;
 
-use crate::{Condition, NodeStatus, Report, ShardState, ShardStatus};
+use crate::report::{Condition, Report};
+use crate::shards::{ShardState, ShardStatus};
 
 /// With no fault, writes are seen everywhere within a second. Followers look elsewhere after two.
 const TOO_FAR_BEHIND: Millis = 2000;
@@ -26,8 +27,11 @@ pub fn of_node(report: &Report) -> Option<String> {
     problems.into_iter().find(|problem| problem.0).map(|problem| problem.1.into())
 }
 
-/// A few lines, however many nodes there are.
-pub fn of_cluster(nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<String> {
+/// A few lines, however many nodes there are. `troubled` names nodes, each with its problem.
+pub fn of_cluster<'a>(
+    shards: &[ShardStatus],
+    troubled: impl Iterator<Item = (&'a str, &'a str)>,
+) -> Vec<String> {
     let mut lines = Vec::new();
     for (state, problem) in
         [(ShardState::Leaderless, "no leader"), (ShardState::UnderReplicated, "under-replicated")]
@@ -36,12 +40,10 @@ pub fn of_cluster(nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<String> {
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }
     let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
-    let (silent, answering): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.figures.is_none());
-    for node in silent.into_iter().chain(answering) {
-        let (Some(problem), name) = (&node.problem, node.member.name.clone()) else { continue };
+    for (name, problem) in troubled {
         match groups.iter_mut().find(|group| group.0 == problem) {
-            Some(group) => group.1.push(name),
-            None => groups.push((problem, vec![name])),
+            Some(group) => group.1.push(name.into()),
+            None => groups.push((problem, vec![name.into()])),
         }
     }
     lines.extend(groups.iter().filter_map(|(problem, names)| line(problem, "node", names)));

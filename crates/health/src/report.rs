@@ -6,7 +6,8 @@ use liana_graph::cluster::Role;
 use liana_graph::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{HotItem, Traffic};
+use crate::hot::HotItem;
+use crate::traffic::Traffic;
 
 const STUCK: Millis = 3000;
 

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use liana_graph::{Millis, ShardId};
+use liana_graph::Millis;
 use serde::Serialize;
 
-use crate::{Condition, HotItem, Member, Report, Traffic, problems};
+use crate::figures::Figures;
+use crate::hot::HotItem;
+use crate::problems;
+use crate::report::{Member, Report};
+use crate::shards::{self, ShardStatus};
 
 const HOTTEST: usize = 10;
 
@@ -18,23 +22,6 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
     pub hot: Vec<HotItem>,
-}
-
-/// Of one node or of many. Rates are for a second.
-#[derive(Debug, Serialize)]
-pub struct Figures {
-    pub reads: f64,
-    pub writes: f64,
-    pub failures: f64,
-    pub hit_rate: Option<f64>,
-    pub read_p50_ms: Option<f64>,
-    pub read_p99_ms: Option<f64>,
-    pub write_p50_ms: Option<f64>,
-    pub write_p99_ms: Option<f64>,
-    pub lag_ms: Option<Millis>,
-    pub cores: f64,
-    pub memory_bytes: u64,
-    pub cache_bytes: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -56,30 +43,6 @@ pub struct NodeStatus {
     pub problem: Option<String>,
 }
 
-#[derive(Debug, Default, Serialize)]
-pub struct ShardStatus {
-    pub shard: ShardId,
-    pub state: ShardState,
-    /// `None` if no replica answered.
-    pub home: Option<String>,
-    pub leader: Option<String>,
-    pub led_from: Option<String>,
-    pub replicas: usize,
-    pub current: usize,
-}
-
-/// From worst to best.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ShardState {
-    #[default]
-    Leaderless,
-    UnderReplicated,
-    /// Led from outside its home. Its writes are slower, and no less safe.
-    Away,
-    Well,
-}
-
 impl Status {
     /// Each member comes with its report, or with why there is none.
     pub fn new(answers: &[(Member, Result<Report, String>)]) -> Status {
@@ -90,35 +53,17 @@ impl Status {
             names.extend((!names.contains(&&*member.region)).then_some(&*member.region));
         }
         let nodes: Vec<_> = answers.iter().map(|(member, report)| node(member, report)).collect();
-        let shards = shards(&reports);
+        let shards = shards::of(&reports);
+        let (silent, answering): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.figures.is_none());
+        let troubled = silent.into_iter().chain(answering);
+        let troubled = troubled.filter_map(|node| Some((&*node.member.name, node.problem.as_deref()?)));
         Status {
-            problems: problems::of_cluster(&nodes, &shards),
+            problems: problems::of_cluster(&shards, troubled),
             total: Figures::of(reports.iter().map(|(_, report)| *report)),
             regions: names.iter().map(|name| region(name, &reports)).collect(),
             nodes,
             shards,
             hot: hottest(&reports),
-        }
-    }
-}
-
-impl Figures {
-    fn of<'a>(reports: impl Iterator<Item = &'a Report> + Clone) -> Figures {
-        let traffic = reports.clone().fold(Traffic::default(), |sum, report| sum.plus(&report.traffic));
-        let reads = traffic.hits + traffic.misses;
-        Figures {
-            reads,
-            writes: traffic.writes,
-            failures: traffic.failures,
-            hit_rate: (reads > 0.0).then(|| traffic.hits / reads),
-            read_p50_ms: traffic.read_latencies.quantile_ms(0.5),
-            read_p99_ms: traffic.read_latencies.quantile_ms(0.99),
-            write_p50_ms: traffic.write_latencies.quantile_ms(0.5),
-            write_p99_ms: traffic.write_latencies.quantile_ms(0.99),
-            lag_ms: reports.clone().filter_map(Report::lag_ms).max(),
-            cores: traffic.cores,
-            memory_bytes: reports.clone().map(|report| report.memory_bytes).sum(),
-            cache_bytes: reports.map(|report| report.cache_bytes).sum(),
         }
     }
 }
@@ -141,38 +86,6 @@ fn region(name: &str, reports: &[(&Member, &Report)]) -> RegionStatus {
         lag_ms.entry(home.clone()).and_modify(|worst| *worst = lag.max(*worst)).or_insert(lag);
     }
     RegionStatus { name: name.into(), figures: Figures::of(reports), lag_ms }
-}
-
-/// A leader that was cut off may not know yet that it is deposed, so the latest term is believed.
-fn shards(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
-    let count = reports.iter().map(|(_, report)| report.shards).max().unwrap_or(0);
-    let blank = |shard| (ShardStatus { shard, ..ShardStatus::default() }, None);
-    let mut shards: Vec<_> = (0..=ShardId::MAX).take(count).map(blank).collect();
-    for (member, report) in reports {
-        for replica in &report.replicas {
-            let Some((shard, term)) = shards.get_mut(usize::from(replica.shard)) else { continue };
-            let current = replica.condition == Condition::Current && !report.is_stuck();
-            shard.current += usize::from(current);
-            let leads = current && replica.leads > *term;
-            if leads || shard.home.is_none() {
-                (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
-            }
-            if leads {
-                *term = replica.leads;
-                (shard.leader, shard.led_from) = (Some(member.name.clone()), Some(member.region.clone()));
-            }
-        }
-    }
-    shards.into_iter().map(|(shard, _)| ShardStatus { state: state(&shard), ..shard }).collect()
-}
-
-fn state(shard: &ShardStatus) -> ShardState {
-    match &shard.led_from {
-        None => ShardState::Leaderless,
-        _ if shard.current < shard.replicas => ShardState::UnderReplicated,
-        region if *region != shard.home => ShardState::Away,
-        _ => ShardState::Well,
-    }
 }
 
 fn hottest(reports: &[(&Member, &Report)]) -> Vec<HotItem> {

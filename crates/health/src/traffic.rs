@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Latencies;
+use crate::latencies::Latencies;
 
 /// Since the process started.
 #[derive(Clone, Copy, Debug, Default)]

@@ -172,9 +172,9 @@ impl Turns<'_> {
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
         tier.links.set(self.mesh.links() as i64);
-        let was_ready = tier.ready.get();
         tier.ready.set((stats.replicas_current == stats.replicas).into());
-        if self.posting.fires(now) || tier.ready.get() != was_ready {
+        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_leading);
+        if self.posting.fires(now) || standing(stats) != standing(before) {
             let (replicas, cache_bytes) = (self.leader.report(now), stats.cache_bytes as u64);
             let report = Report { replicas, cache_bytes, ..Report::default() };
             metrics.board.post(&self.plan.topology, self.plan.me, report, self.leader.links());

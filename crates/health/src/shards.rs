@@ -1,0 +1,62 @@
+//! Each shard, pieced together from its replicas.
+
+use liana_graph::ShardId;
+use serde::Serialize;
+
+use crate::report::{Condition, Member, Report};
+
+#[derive(Debug, Default, Serialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub state: ShardState,
+    /// `None` if no replica answered.
+    pub home: Option<String>,
+    pub leader: Option<String>,
+    pub led_from: Option<String>,
+    pub replicas: usize,
+    pub current: usize,
+}
+
+/// From worst to best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardState {
+    #[default]
+    Leaderless,
+    UnderReplicated,
+    /// Led from outside its home. Its writes are slower, and no less safe.
+    Away,
+    Well,
+}
+
+/// A leader that was cut off may not know yet that it is deposed, so the latest term is believed.
+pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
+    let count = reports.iter().map(|(_, report)| report.shards).max().unwrap_or(0);
+    let blank = |shard| (ShardStatus { shard, ..ShardStatus::default() }, None);
+    let mut shards: Vec<_> = (0..=ShardId::MAX).take(count).map(blank).collect();
+    for (member, report) in reports {
+        for replica in &report.replicas {
+            let Some((shard, term)) = shards.get_mut(usize::from(replica.shard)) else { continue };
+            let current = replica.condition == Condition::Current && !report.is_stuck();
+            shard.current += usize::from(current);
+            let leads = current && replica.leads > *term;
+            if leads || shard.home.is_none() {
+                (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
+            }
+            if leads {
+                *term = replica.leads;
+                (shard.leader, shard.led_from) = (Some(member.name.clone()), Some(member.region.clone()));
+            }
+        }
+    }
+    shards.into_iter().map(|(shard, _)| ShardStatus { state: state(&shard), ..shard }).collect()
+}
+
+fn state(shard: &ShardStatus) -> ShardState {
+    match &shard.led_from {
+        None => ShardState::Leaderless,
+        _ if shard.current < shard.replicas => ShardState::UnderReplicated,
+        region if *region != shard.home => ShardState::Away,
+        _ => ShardState::Well,
+    }
+}

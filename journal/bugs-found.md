@@ -1,0 +1,51 @@
+# Bugs that the simulator found
+
+A seed stands for a different run whenever the server or the simulator changes, so each seed here is only a record. The
+stories in `crates/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
+
+None of them gave a wrong answer or lost a write. All were about time.
+
+## A command could wait longer than five seconds
+
+- **Seed** 60, and 7 more of the first 500.
+- **Symptom.** A follower restarts and cannot reach the catalog. Commands pipelined on one connection are answered late.
+- **Cause.** A session that met an unknown link type stopped reading its socket while it checked the catalog, for up to
+  4.6 s. The commands behind it started their own 4.6 s only when they were read.
+- **Fix.** While it waits for the catalog, a session reads up to 1 MiB ahead, and remembers when that came.
+
+## A deaf leader put off its own replacement
+
+- **Seed** 3665. With single losses only, 7 of 6,000 seeds; after the fix, none of 6,000.
+- **Symptom.** The home region can send but not hear. Writes do not resume within 5 s.
+- **Cause.** raft-rs checks for a majority once a lease, so it may go on sending for two, and each message restarts the
+  voters' timers. Two seconds, a rank's 2.2 s and four round trips of 250 ms are too many.
+- **Fix.** A leader that has heard no majority for 0.7 s says nothing until it does. Stepping down that early would have
+  been simpler, but would turn every short stall of the disks into an election.
+
+## Voters in doubt split the vote again and again
+
+- **Seeds** 4546 and 5164.
+- **Symptom.** After most voters restart, a shard has no leader 5 s later, and followers serve what an old disk holds.
+- **Cause.** With voters in doubt a winner needs every vote, so two candidates at once both lose. Timeouts are fixed by
+  rank, and a lost round took just the half second between two ranks, so the same two met every time.
+- **Fix.** While any voter is in doubt, a candidate gives way for half a second to one with a longer log or a better
+  rank. A voter with a longer log than a candidate's stands soon, and does not wait for its rank's turn.
+
+The fix took three tries. The first gave way only within one round, and the story that sweeps the voters' starting times
+found the gap at once: a voter that grants first, and stands a moment later. The second is the next bug.
+
+## That fix could keep a shard leaderless
+
+- **Seed** 398, once the simulator had learnt to wake deposed leaders among forgetful voters. With restarts and
+  partitions only, 4 of 5,000 seeds; after the fix, none of 5,000.
+- **Symptom.** No leader 20 s after the last fault, at term 17.
+- **Cause.** Two of five voters had old disks. Their requests made the sound voters stand together, and those gave way
+  only in a vote that needed all five. But this one needed just the three of them, and they split it each time.
+- **Fix.** Candidates give way whenever they have seen any doubt since they last had a leader.
+
+## One that was the simulator's
+
+With single losses only, seeds 2457 and 8203 failed promise 7. A leader woke from a pause, and its region was cut off
+0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. Promise 8 demands
+just that. The simulator had struck too early, because it took the replica's word that it was current: after a pause, a
+replica takes the old messages in its sockets for news, for up to 1.5 s. It now also asks the true history.

@@ -1,0 +1,58 @@
+# The simulator
+
+**Problem.** The worst bugs here need a crash, a cut and a slow disk within the same few milliseconds. A real cluster
+gives a few dozen faults in five minutes, and never the same run twice.
+
+`liana sim` runs the production `Leader`, `Follower`, `View` and `Session` on one thread, in virtual time. Clients send
+real RESP, and links carry the real bytes, cut at any point. A seed draws a cluster, its traffic and its faults.
+
+```sh
+liana sim --seeds 0..2000          # what make test runs
+liana sim --seeds 398 --trace      # every message, command and fault of one seed
+make defects                       # shows that it can fail
+```
+
+## Where the truth comes from
+
+| Option | Verdict |
+|---|---|
+| Infer it from the clients' replies | That is `liana verify`. Here everything can be seen, so there is no need to guess. |
+| Take the changes that leaders publish | Not tried: the store would be its own judge. |
+| Run the committed log through a naive model | Chosen. |
+
+The first replica to apply an entry fixes it, and every other must agree after each of its turns. So a lost write is
+caught when the logs part, whether or not anybody reads it. The model keeps every state of every item, in plain sorted
+vectors, with mirror duties of its own and `ONCE` keys that it never forgets. No two writes of a run are alike, which is
+how it knows whose write a log holds. The price is that it must number versions as the store does.
+
+Each read must be exactly the state at the version that it reports, and no older than what its token, its connection,
+`FRESH`, `MAXAGE` or convergence demands.
+
+## What a seed does
+
+One or two trials, each followed by a heal. Five seconds later every follower must answer for every item, with nothing
+more than a second old; then leadership must go home, and no command may fail. At the end every disk is read back.
+
+- **A single loss**, of a node or a region: killed, paused, or cut off one way or both. Every other follower must write
+  to every shard within 5 s, and plain reads must be answered everywhere. Half the time a second loss follows while
+  leadership is on its way home.
+- **A storm** of overlapping faults, in which anything may fail but nothing may be wrong or late. Each storm draws only a
+  few kinds, so that each mix gets a fair trial.
+
+Minutes cost nothing if every machine is paused for them, so that is how `ONCE` keys grow old.
+
+## Chance alone was not enough
+
+The planted defects showed where it was weak. With faults at random times, 2,000 seeds never caught a leader that counts
+the acknowledgment of an old disk: that takes four faults in the right order. So one fault is now that whole plot, and
+seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at once. A write that overtakes another was
+first caught at seed 1398, so traffic now surges as a fault strikes. And a third of the faults wait in ambush for a node
+to win an election, leave doubt or install a snapshot.
+
+The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
+real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
+
+## What it does not reach
+
+Sockets, threads, RocksDB and the node's loop are imitated, not run. Steady clocks never drift. The limits on queues are
+too high to be met, except that links can be made to congest at a few bytes. Link types are defined only at the start.

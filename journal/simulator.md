@@ -45,9 +45,11 @@ Minutes cost nothing if every machine is paused for them, so that is how `ONCE` 
 
 The planted defects showed where it was weak. With faults at random times, 2,000 seeds never caught a leader that counts
 the acknowledgment of an old disk: that takes four faults in the right order. So one fault is now that whole plot, and
-seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at once. A write that overtakes another was
-first caught at seed 1398, so traffic now surges as a fault strikes. And a third of the faults wait in ambush for a node
-to win an election, leave doubt or install a snapshot.
+seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at once. A third of the faults now wait in
+ambush for a node to win an election, leave doubt or install a snapshot.
+
+A refused write that is sent again after a later one was first caught at seed 1398. Making traffic surge as a fault
+strikes did not help: the next 2,000 seeds missed it. A story catches it, and it is the one defect that seeds do not.
 
 The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
 real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. Plants each defect of crates/sim/defects (or those named) in a scratch
-# copy of the tree, and expects the seeds that `make test` runs to catch it. The defects exist only as
-# patches, so no build of the real tree can have one.
+# copy of the tree, and expects the seeds or the stories that `make test` runs to catch it. The defects exist
+# only as patches, so no build of the real tree can have one.
 #
 # With --check, it only makes sure that the patches still apply.
 set -euo pipefail
@@ -23,6 +23,11 @@ mkdir -p "$scratch/tree"
 cp -R Cargo.toml Cargo.lock crates "$scratch/tree"
 export CARGO_TARGET_DIR=$scratch/target CARGO_PROFILE_RELEASE_LTO=off RUST_BACKTRACE=0
 
+failed_story() {
+    (cd "$scratch/tree" && cargo test --release -p liana-sim --test stories >"$scratch/log" 2>&1) || true
+    grep -m1 '^test .* FAILED$' "$scratch/log"
+}
+
 missed=0
 for name in ${*:-$(basename -s .patch crates/sim/defects/*.patch)}; do
     patch=$root/crates/sim/defects/$name.patch
@@ -30,7 +35,8 @@ for name in ${*:-$(basename -s .patch crates/sim/defects/*.patch)}; do
     (cd "$scratch/tree" && cargo build --quiet --release -p liana-sim --example sim 2>"$scratch/log") ||
         { cat "$scratch/log" >&2; exit 1; }
     "$CARGO_TARGET_DIR/release/examples/sim" --seeds 0..2000 --failures 1 >"$scratch/log" 2>&1 || true
-    caught=$(grep '^seed ' "$scratch/log" | sort -k2n | sed -n 1p) || { caught="NOT CAUGHT" && missed=1; }
+    caught=$(grep '^seed ' "$scratch/log" | sort -k2n | sed -n 1p) || caught=$(failed_story) ||
+        { caught="NOT CAUGHT" && missed=1; }
     printf '%-24s %.150s\n' "$name" "$caught"
     plant "$scratch/tree" --reverse "$patch"
 done

@@ -7,4 +7,4 @@ mod disks;
 mod elections;
 mod logs;
 mod replay;
-mod retries;
+mod writes;

@@ -47,7 +47,7 @@ def read_all(address, items):
     host, port = address.rsplit(":", 1)
     with socket.create_connection((host, int(port))) as connection, connection.makefile("rb") as stream:
         for start in range(0, len(items), 1000):
-            words = ["READ", *(str(word) for item in items[start : start + 1000] for word in item), "FRESH"]
+            words = ["READ", *(str(word) for item in items[start : start + 1000] for word in item), "MAXAGE", "2000"]
             command = f"*{len(words)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in words)
             connection.sendall(command.encode())
             yield from read_reply(stream)
@@ -74,6 +74,7 @@ def main(folder, address="127.0.0.1:7379"):
         counts[inverse].update(row[1] for row in rows)
     print(f"\nImported {total:,} rows in {seconds:.1f} s: {total / seconds:,.0f} a second")
 
+    time.sleep(2)  # So that MAXAGE covers the last write.
     found = read_all(address, [("OBJ", row[0]) for row in people])
     wrong = sum(not got or json.loads(got[2]) != dict(zip(header[1:], row[1:])) for row, got in zip(people, found))
     for kind, lists in counts.items():

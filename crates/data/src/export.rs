@@ -46,7 +46,7 @@ pub fn run(Args { subject, file, dialect, connect }: Args) -> Result<()> {
         cluster.each(cluster.shards.clone(), export).await?;
         writer.into_inner().finish().with_context(cannot_write)?;
         let time = progress.finish();
-        eprintln!("Exported {} {subject} {time}", HumanCount(written.get()));
+        eprintln!("Exported {} {subject}, having read the whole graph {time}", HumanCount(written.get()));
         Ok(())
     })
 }

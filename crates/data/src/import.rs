@@ -111,10 +111,10 @@ async fn load(
     let end = loop {
         match reader.next() {
             Ok(Some((line, Ok(row)))) => {
-                while let Some(outcome) = loader.make_room(&row).await {
+                while let Some(outcome) = loader.make_room().await {
                     count(outcome)?;
                 }
-                loader.send(args.subject.kind().into(), row, line);
+                loader.push(args.subject.kind().into(), row, line);
             }
             Ok(Some((line, Err(reason)))) => count((line, Err(Error::Invalid(reason))))?,
             end => break end,

@@ -83,12 +83,12 @@ async fn fill(
         while let Some(line) = lines.next()? {
             let (kind, row) =
                 json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
-            while let Some(((), outcome)) = loader.make_room(&row).await {
+            while let Some(((), outcome)) = loader.make_room().await {
                 outcome?;
             }
             match row {
                 Row::Object { id: marker::ID, data } => in_markers_place = Some((kind, data)),
-                row => loader.send(kind, row, ()),
+                row => loader.push(kind, row, ()),
             }
             progress.add_rows(1);
         }

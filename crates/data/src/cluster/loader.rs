@@ -1,6 +1,7 @@
 //! Writes many rows at once, and those that name the same thing in the order given.
 
-use std::collections::HashSet;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 
 use liana_client::{Client, Id};
 use tokio::task::JoinSet;
@@ -19,43 +20,59 @@ pub struct Window {
 /// An object, or a link in either direction, since one may be the other's inverse.
 type Name = (Id, Option<Id>);
 
-/// `T` is the caller's note of where a row came from.
+/// A row with its type, and the caller's note of where it came from.
+type Write<T> = (String, Row, T);
+/// The note, and whether the row was new to the cluster.
+pub type Outcome<T> = (T, liana_client::Result<bool>);
+
 pub struct Loader<T> {
     client: Client,
     window: usize,
-    writes: JoinSet<(Name, usize, Outcome<T>)>,
-    names: HashSet<Name>,
+    sent: JoinSet<(Name, usize, Outcome<T>)>,
+    /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
+    /// files give a link and its inverse on lines side by side.
+    behind: HashMap<Name, VecDeque<Write<T>>>,
+    /// Both count the sent and the waiting.
+    rows: usize,
     bytes: usize,
 }
-
-/// The note, and whether the row was new to the cluster.
-pub type Outcome<T> = (T, liana_client::Result<bool>);
 
 impl<T: Send + 'static> Loader<T> {
     pub fn new(client: &Client, window: Window) -> Self {
         let (client, window) = (client.clone(), window.in_flight as usize);
-        Loader { client, window, writes: JoinSet::new(), names: HashSet::new(), bytes: 0 }
+        Loader { client, window, sent: JoinSet::new(), behind: HashMap::new(), rows: 0, bytes: 0 }
     }
 
-    /// Until this gives `None`, the row must not be sent.
-    pub async fn make_room(&mut self, row: &Row) -> Option<Outcome<T>> {
-        let is_full = self.writes.len() >= self.window || self.bytes >= MAX_BYTES;
-        if is_full || self.names.contains(&name(row)) { self.next().await } else { None }
+    /// No row may be pushed until this gives `None`.
+    pub async fn make_room(&mut self) -> Option<Outcome<T>> {
+        if self.rows >= self.window || self.bytes >= MAX_BYTES { self.next().await } else { None }
     }
 
-    pub fn send(&mut self, kind: String, row: Row, note: T) {
-        let (client, name, bytes) = (self.client.clone(), name(&row), row.data().len());
-        self.names.insert(name);
-        self.bytes += bytes;
-        self.writes.spawn(async move { (name, bytes, (note, write(&client, &kind, row).await)) });
+    pub fn push(&mut self, kind: String, row: Row, note: T) {
+        (self.rows, self.bytes) = (self.rows + 1, self.bytes + row.data().len());
+        match self.behind.entry(name(&row)) {
+            Entry::Occupied(waiting) => waiting.into_mut().push_back((kind, row, note)),
+            Entry::Vacant(free) => {
+                free.insert(VecDeque::new());
+                self.send((kind, row, note));
+            }
+        }
     }
 
     /// `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, outcome) = self.writes.join_next().await?.expect("a write does not panic");
-        self.names.remove(&name);
-        self.bytes -= bytes;
+        let (name, bytes, outcome) = self.sent.join_next().await?.expect("a write does not panic");
+        (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
+        match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
+            Some(write) => self.send(write),
+            None => _ = self.behind.remove(&name),
+        }
         Some(outcome)
+    }
+
+    fn send(&mut self, (kind, row, note): Write<T>) {
+        let client = self.client.clone();
+        self.sent.spawn(async move { (name(&row), row.data().len(), (note, write(&client, &kind, row).await)) });
     }
 }
 

@@ -11,13 +11,20 @@ pub struct Findings<'p> {
     progress: &'p Progress,
     differences: Cell<u64>,
     gaps: Cell<u64>,
+    cleared: Cell<u64>,
     /// These nodes are not waited for again.
     pub unreachable: RefCell<BTreeSet<String>>,
 }
 
 impl<'p> Findings<'p> {
     pub fn new(progress: &'p Progress) -> Self {
-        Findings { progress, differences: Cell::new(0), gaps: Cell::new(0), unreachable: RefCell::default() }
+        Findings {
+            progress,
+            differences: Cell::new(0),
+            gaps: Cell::new(0),
+            cleared: Cell::new(0),
+            unreachable: RefCell::default(),
+        }
     }
 
     pub fn differs(&self, what: String) {
@@ -30,7 +37,15 @@ impl<'p> Findings<'p> {
         self.progress.bar.suspend(|| println!("not compared: {what}"));
     }
 
+    /// A link seemed to lack its inverse, and was only being written.
+    pub fn cleared(&self) {
+        self.cleared.update(|count| count + 1);
+    }
+
     pub fn conclude(&self) -> Result<()> {
+        if self.cleared.get() > 0 {
+            println!("Links that changed meanwhile, and were looked at again: {}", self.cleared.get());
+        }
         ensure!(
             self.differences.get() == 0,
             "differences were found: {}, listed above",

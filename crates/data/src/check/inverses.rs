@@ -45,6 +45,8 @@ pub async fn judge(
             for (pair, looks) in open.extract_if(.., |(_, looks)| verdict(looks) != Verdict::Open) {
                 if verdict(&looks) == Verdict::Broken {
                     findings.differs(format!("inverse differs: {}", describe(&pair, &looks[0])));
+                } else {
+                    findings.cleared();
                 }
             }
             drain(cluster, &open).await?;

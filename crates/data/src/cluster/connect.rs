@@ -17,12 +17,9 @@ pub struct Connect {
     /// Any follower, as HOST:PORT or redis[s]://[USER:PASSWORD@]HOST:PORT
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
     connect: String,
-    /// Who to sign in as
+    /// Who to sign in as. The password is taken from LIANA_PASSWORD, where others cannot see it
     #[arg(long, value_name = "NAME", env = "LIANA_USER")]
     user: Option<String>,
-    /// Better given in the environment, where other users cannot see it
-    #[arg(long, env = "LIANA_PASSWORD", hide_env_values = true)]
-    password: Option<String>,
     /// Use TLS, and trust the certificate authority in this PEM file
     #[arg(long, value_name = "FILE", env = "LIANA_CA")]
     ca: Option<PathBuf>,
@@ -38,7 +35,10 @@ impl Connect {
     fn config(&self) -> Result<Config> {
         let mut config = Config::new(&self.connect).retry_for(RETRY_FOR);
         config = self.user.iter().fold(config, Config::user);
-        config = self.password.iter().fold(config, Config::password);
+        config = std::env::var("LIANA_PASSWORD")
+            .iter()
+            .filter(|text| !text.is_empty())
+            .fold(config, Config::password);
         let Some(path) = &self.ca else { return Ok(config) };
         Ok(config.authority(std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?))
     }

@@ -12,7 +12,7 @@ const MAX_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Window {
-    /// How many writes may be unanswered. Fewer is gentler on a cluster that is in use
+    /// How many writes may be unanswered. More is faster across regions, and fewer is gentler
     #[arg(long, value_name = "N", default_value_t = 8192, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
 }
@@ -72,7 +72,8 @@ impl<T: Send + 'static> Loader<T> {
 
     fn send(&mut self, (kind, row, note): Write<T>) {
         let client = self.client.clone();
-        self.sent.spawn(async move { (name(&row), row.data().len(), (note, write(&client, &kind, row).await)) });
+        self.sent
+            .spawn(async move { (name(&row), row.data().len(), (note, write(&client, &kind, row).await)) });
     }
 }
 

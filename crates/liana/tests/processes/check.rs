@@ -74,7 +74,9 @@ fn it_raises_no_alarm_under_load_and_gives_no_pass_without_every_replica() {
     let site = Site::new();
     let (dev, check) =
         (Dev::start(&site, &REGIONS, 80, "--followers 1"), format!("check --connect {}", site.address()));
-    with_churn(REGIONS.map(|region| dev.client(region)).into(), || (0..5).for_each(|_| _ = site.run(&check)));
+    let followers = REGIONS.map(|region| dev.client(region)).into();
+    let said: String = with_churn(followers, || (0..5).map(|_| site.run(&check)).collect());
+    assert!(said.contains("looked at again"), "the load never parted a link from its inverse");
 
     dev.fault("kill c-leader-1");
     let said = site.fail(&check);

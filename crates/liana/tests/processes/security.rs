@@ -190,6 +190,29 @@ fn the_programs_own_commands_get_in_with_a_password_and_the_console_asks_nodes_a
     eventually("the console hears every node", || cluster.exchange(1, &request).contains(r#""problems":[]"#));
 }
 
+#[tokio::test]
+async fn the_rust_client_gets_in_over_tls_and_tells_each_refusal_apart() {
+    use liana_client::{Client, Config, Error, item};
+
+    let site = Site::new();
+    let cluster = Cluster::start(&site);
+    let authority = fs::read(site.path("cluster.keys/ca.pem")).unwrap();
+    let connect = |seed: &str| Client::connect(Config::new(seed).authority(authority.clone()));
+    let url = |password: &str| format!("rediss://read:{password}@{}", site.address());
+    assert!(matches!(connect(&site.address()).await, Err(Error::NoAuth(_))));
+    assert!(matches!(connect(&url("guess")).await, Err(Error::WrongPassword(_))));
+    assert!(matches!(Client::connect(&url(&cluster.passwords[0])).await, Err(Error::Unavailable(_))));
+
+    let reader = connect(&url(&cluster.passwords[0])).await.unwrap();
+    assert!(reader.read(item::object(1)).await.unwrap().is_some());
+    assert!(matches!(reader.delete_object(1).await, Err(Error::NoPermission(_))));
+    for command in
+        ["SHARD.PIN 0", "SHARD.SCAN 0 1 0", "SHARD.RESERVE 0 0", "SHARD.DRAIN 0 1", "SHARD.REPLICAS 0"]
+    {
+        assert_eq!(cluster.client(&cluster.passwords[1]).refusal(command), "NOPERM");
+    }
+}
+
 #[test]
 fn only_a_nodes_own_certificate_lets_it_link() {
     let site = Site::new();

@@ -1,0 +1,33 @@
+# Importing through the front door
+
+Import sends ordinary writes through the Rust client. A bulk path into the store would be faster, but would need its
+own replication, inverses and cache invalidation. Each row replaces what it names, so running it again is the whole
+of recovery. A row with no time gets a new one on the second run.
+
+`scripts/datasets.py FOLDER HOST:PORT` loads the Deezer friendships and the LDBC generator's social network (785,715
+rows, each link with an inverse), then compares 1,528 objects and 550,974 counts with the files. None differed.
+
+| Cluster | Rows a second | Load on the machine's 32 cores |
+|---|---|---|
+| `liana serve` | 73,500 | 55 |
+| `liana dev`, five regions | 7,200 | 55 to 110 |
+
+Across regions the window is the limit, since a link with an inverse takes two commits. On Deezer, `--in-flight 32768`
+gave 15,700 rows a second where 8,192 gave 5,400. The default stays at 8,192: on a cluster that takes 5,000 writes a
+second, the larger window would queue them past their five seconds.
+
+## Rows that name the same link
+
+The last row in the file must win, even across retries, so two writes to one pair of ids are never on their way
+together. The first version simply stopped reading until the earlier one was answered. But many edge lists give
+`1,2` and `2,1` on adjacent lines, and each such pair then cost a round trip across regions: 6,000 rows had not
+finished after 15 s. Now only the later row waits, and they take 2 s.
+
+## Never dropping a row silently
+
+CSV parsers are forgiving in ways that lose rows. A quote that is never closed swallows the rest of the file into one
+column, and two stray quotes swallow the lines between. So the parser is fed a line at a time, and such rows are
+reported with the lines that they span. A header whose id columns are numbers is refused, since it is probably a row.
+
+An undefined link type is an error unless `--inverse` or `--no-inverse` is given. Guessing would be kinder the first
+time, but a type's inverse can never be changed.

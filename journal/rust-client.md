@@ -1,0 +1,16 @@
+# The Rust client
+
+It is built on the `redis` crate's multiplexed connection, which brings TLS and `AUTH`, and pipelines the commands of
+all callers onto one socket. Merging different users' reads into one `READ` was not tried: each user has their own
+token, and a `READ` takes one.
+
+Replies come in order, so each follower gets two connections. Writes, `FRESH` and a `MAXAGE` under a second may cross
+regions, and take the second. Every write carries `SESSION`, if only an empty one. Otherwise the connection would be
+a session, and every user's reads would wait for every other's writes.
+
+A frozen follower breaks no connection. A plain read gives it one second and then goes to another; a write waits the
+contract's five, and one more. The follower is then avoided until it answers a `PING`.
+
+An error speaks of one attempt, and the caller wants to know about all of them. So once an attempt has had no outcome,
+any later refusal is reported as `Unknown`, with the `ONCE` key. The exception is a conflict on a version other than 0:
+that version never comes back, so the first attempt can no longer take effect.

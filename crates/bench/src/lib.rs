@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! cli                    arguments
+//! celebrity              one post that everyone reads and likes
 //! drive     hits         the whole job, open-loop; one server's best case, closed-loop
 //! report                 tallies that merge, as text and JSON
 //! targets                the systems under test, behind one trait
@@ -12,6 +13,7 @@
 //! graph                  the generated graph, as a function of its size and seed
 //! ```
 
+mod celebrity;
 mod check;
 mod cli;
 mod drive;
@@ -43,6 +45,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Ok(())
         }
         Action::Fill(fill) => fill.run(),
+        Action::Celebrity(celebrity) => celebrity.run(),
         Action::Hits(hits) => hits.run(),
         Action::Merge { reports, json } => {
             let rest = &mut reports.iter().map(|path| Report::read(path));

@@ -62,7 +62,7 @@ struct Loading {
 }
 
 /// Returns how many writes had to be sent again.
-fn write_all(
+pub fn write_all(
     mut client: impl Client,
     writes: impl Iterator<Item = Write>,
     progress: &ProgressBar,

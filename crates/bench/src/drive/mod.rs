@@ -12,9 +12,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use indicatif::{ProgressBar, ProgressStyle};
 
-pub use load::load;
+pub use load::{load, write_all};
 pub use peak::peak;
-pub use schedule::Pace;
+pub use schedule::{Pace, Schedule};
 
 use crate::check::Ledger;
 use crate::graph::Graph;
@@ -22,7 +22,6 @@ use crate::report::Report;
 use crate::targets::Target;
 use crate::workload::Workload;
 use lane::Lane;
-use schedule::Schedule;
 
 /// A target, and what to do to it.
 pub struct Bench<'a, T> {
@@ -112,7 +111,7 @@ pub fn unix_time() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
-fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+pub fn join<T>(thread: ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 

@@ -77,6 +77,16 @@ impl Report {
             mebibytes(|p| p.resident_bytes),
             mebibytes(|p| p.cache_bytes),
         )?;
+        let followers = self.servers.values().flatten().filter(|p| p.watermarks > 0.0).count().max(1);
+        let each =
+            |counter: fn(&Process) -> f64| self.servers_sum(None, counter) / self.seconds / followers as f64;
+        writeln!(
+            out,
+            "fan-out:   each follower was sent {:.0} changes/s and {:.0} watermarks/s; {:.1} µs of CPU for a render",
+            each(|p| p.changes),
+            each(|p| p.watermarks),
+            1e6 / self.renders_per_core(),
+        )?;
         write!(
             out,
             "generator: {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",

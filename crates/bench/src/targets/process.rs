@@ -15,7 +15,8 @@ pub struct Process {
     pub store_reads: f64,
     pub changes: f64,
     pub watermarks: f64,
-    pub sent_bytes: f64,
+    /// Sent by a leader within its region, which is nearly all to followers.
+    pub streamed_bytes: f64,
     pub links: f64,
     pub resident_bytes: f64,
     pub cache_bytes: f64,
@@ -32,7 +33,7 @@ impl Process {
             self.fills -= before.fills;
             self.changes -= before.changes;
             self.watermarks -= before.watermarks;
-            self.sent_bytes -= before.sent_bytes;
+            self.streamed_bytes -= before.streamed_bytes;
             self.store_reads -= before.store_reads;
         }
         self

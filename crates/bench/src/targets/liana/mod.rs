@@ -49,6 +49,11 @@ impl Liana {
         ensure!(!regions.is_empty(), "the cluster has no followers");
         Ok(Liana { entry, nodes, regions, read_connections, routed: false })
     }
+
+    pub fn followers(&self, region: &str) -> anyhow::Result<Vec<SocketAddr>> {
+        let here = self.nodes.iter().filter(|node| node.region == region);
+        here.filter_map(|node| node.client.as_deref()).map(resolve).collect::<Result<_, _>>()
+    }
 }
 
 impl Target for Liana {
@@ -74,14 +79,8 @@ impl Target for Liana {
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
-        let routes = self.routed.then(|| Routes::new(here.clone().map(|node| node.name.as_str())));
-        let followers = here.filter_map(|node| node.client.as_deref()).map(resolve);
-        LianaClient::connect(
-            &followers.collect::<Result<Vec<_>, _>>()?,
-            self.read_connections,
-            routes,
-            payloads,
-        )
+        let routes = self.routed.then(|| Routes::new(here.map(|node| node.name.as_str())));
+        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, payloads)
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {
@@ -114,6 +113,7 @@ fn scrape(node: &Node) -> Option<Process> {
     let socket = TcpStream::connect_timeout(&resolve(&node.http).ok()?, PATIENCE).ok()?;
     socket.set_read_timeout(Some(PATIENCE)).ok()?;
     let text = Pass::from_environment().ok()?.get(socket, "/metrics").ok()?;
+    let at_home = format!("\"{}\"", node.region);
     let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
     Some(Process {
         region: node.region.clone(),
@@ -124,7 +124,11 @@ fn scrape(node: &Node) -> Option<Process> {
         store_reads: counter("liana_store_reads_total", ""),
         changes: counter("liana_changes_total", ""),
         watermarks: counter("liana_watermarks_total", ""),
-        sent_bytes: counter("liana_peer_sent_bytes_total", ""),
+        streamed_bytes: if node.client.is_none() {
+            counter("liana_peer_sent_bytes_total", &at_home)
+        } else {
+            0.0
+        },
         links: counter("liana_links", ""),
         resident_bytes: counter("process_resident_memory_bytes", ""),
         cache_bytes: counter("liana_cache_bytes", ""),

@@ -38,6 +38,6 @@ bench: build
 measure-%: build
 	@scripts/measure/$*.sh
 
-# compare-hits, compare-cores, compare-job and compare-memory
+# compare-hits, compare-cores, compare-job, compare-memory and compare-tls
 compare-%: build
 	@scripts/compare/$*.sh

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_follower::{ClientId, Desk, Follower, Interest, Session, View};
+use liana_follower::{ClientId, Desk, Follower, Interest, Session, Terms, View};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::{NodeId, Now};
 use liana_leader::{Leader, Settings};
@@ -66,9 +66,10 @@ impl Rig {
         self.leaders.len() as NodeId + 1
     }
 
-    pub fn reconnect(&mut self) {
+    pub fn reconnect(&mut self, terms: Terms) {
         self.serial += 1;
-        (self.client, self.session, self.replies) = (self.serial, Session::new(self.serial), Vec::new());
+        (self.client, self.session, self.replies) =
+            (self.serial, Session::on_terms(self.serial, terms.into()), Vec::new());
     }
 
     pub fn send(&mut self, bytes: &[u8]) {

@@ -14,6 +14,7 @@ mod failure;
 mod gateway;
 mod guard;
 mod login;
+mod ration;
 mod survey;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use crate::survey::Peers;
 pub use gateway::Connect;
 pub use guard::Site;
 pub use login::{FromNode, protect};
+pub use ration::ration;
 pub use survey::REPORT_PATH;
 
 /// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process

@@ -1,6 +1,8 @@
 //! Commands, through a session, a follower and a leader.
 
+use liana_follower::Terms;
 use liana_graph::cluster::Survive;
+use liana_wire::client::{Access, User, Users};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -12,6 +14,9 @@ use crate::watch::Round;
 /// The five seconds within which every command is answered.
 const TICKS_TO_ANSWER: u64 = 5000 / liana_store::TICK;
 
+/// A longer command from one who has not logged in ends the connection.
+const STRANGERS_LIMIT: usize = 16 << 10;
+
 pub fn play(random: &mut SmallRng, round: &mut Round) {
     let mut rig = Rig::new(Survive::Nothing, false);
     while !round.is_over() {
@@ -19,8 +24,12 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
         let (sound, mut sent) = (random.random_range(0..12), 0);
         while sent < sound && !round.is_over() {
             let bytes = spoiled_command(random, &rig);
+            let is_last = rig.session.is_stranger() && bytes.len() > STRANGERS_LIMIT;
             round.input(|| feed(random, &mut rig, &bytes));
             sent += 1;
+            if is_last {
+                break;
+            }
         }
         let broken = random.random() && !round.is_over();
         if broken {
@@ -31,7 +40,15 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
         }
         let replies = hang_up(&mut rig);
         assert!(replies == sent || (broken && replies > sent), "{sent} commands got {replies} replies");
+        rig.reconnect(if random.random_ratio(1, 5) { with_passwords() } else { Terms::default() });
     }
+}
+
+/// The passwords are among the names that commands are made of, so some connections do get in.
+fn with_passwords() -> Terms {
+    let all =
+        (0..).zip(Access::ALL).map(|(n, role)| User::new(role.as_str(), role, &format!("n{n}"))).collect();
+    Terms { users: Some(Users { all }), ..Terms::default() }
 }
 
 fn spoiled_command(random: &mut SmallRng, rig: &Rig) -> Vec<u8> {
@@ -63,7 +80,6 @@ fn hang_up(rig: &mut Rig) -> usize {
         rest = after_reply(rest).unwrap_or_else(|| panic!("a malformed reply: {}", rest.escape_ascii()));
         count += 1;
     }
-    rig.reconnect();
     count
 }
 

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
 use crate::bytes::{damage, number, pick};
-use crate::commands::{DATA, command, frame};
+use crate::commands::{DATA, OTHERS, command, frame};
 use crate::rig::Rig;
 use crate::watch::Round;
 
@@ -60,10 +60,11 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
 }
 
 fn work(random: &mut SmallRng, rig: &mut Rig) {
+    let forms = pick(random, &[DATA, DATA, DATA, OTHERS]);
     match random.random_range(0..4) {
         0 => rig.tick(),
         1 => rig.settle(),
-        _ => rig.send(&frame(&command(random, DATA, &rig.topology))),
+        _ => rig.send(&frame(&command(random, forms, &rig.topology))),
     }
     rig.replies.clear();
 }

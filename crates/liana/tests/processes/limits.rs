@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 
-use crate::harness::{Client, Dev, Site, eventually};
+use crate::harness::{Client, Dev, List, Site, eventually};
+
+const ITEM: &str = r#"{"read":"object","id":"1"}"#;
 
 fn connect(address: &str) -> TcpStream {
     let socket = TcpStream::connect(address).unwrap();
@@ -91,6 +93,43 @@ fn clients_that_do_not_read_or_do_not_finish_cost_bounded_memory_and_others_are_
         assert_eq!(db.data(2).unwrap(), round.to_string());
     }
     assert!(peak_mebibytes(server.pid()) < 800, "{} MiB", peak_mebibytes(server.pid()));
+}
+
+#[test]
+fn large_http_answers_are_refused_while_others_lie_unread() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve("--client-memory 48MiB"), Client::connect(&site.address()));
+    put_a_megabyte(&mut db, 1, "x");
+    let (http, body) =
+        (db.http_of("follower").remove(0), format!(r#"{{"items":[{}]}}"#, [ITEM; 20].join(",")));
+    let ask = || {
+        let (mut socket, mut status) = (connect(&http), [0; "HTTP/1.0 200".len()]);
+        let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        write!(socket, "POST /v1/read HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+        socket.read_exact(&mut status).unwrap();
+        (String::from_utf8_lossy(&status[9..]).into_owned(), socket)
+    };
+    let unread = [ask(), ask(), ask()];
+    assert_eq!(unread.each_ref().map(|(status, _)| status), ["200", "200", "429"]);
+    drop(unread);
+    eventually("there is room again", || ask().0 == "200");
+}
+
+#[test]
+fn one_read_of_many_entries_that_prove_too_short_is_answered_rightly() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE likes");
+    db.load((0..50 * 70).map(|n| format!("LINK.ADD {} likes {n} TIME {n}", n % 50)));
+    // Only the head of each list is cached, so each count hits and the range after it does not.
+    db.pipeline::<()>((0..50).map(|id| format!("LINK.COUNT {id} likes")));
+    let items: String = (0..50).map(|id| format!(" COUNT {id} likes RANGE {id} likes 69 1")).collect();
+    let answers: Vec<redis::Value> = db.call(&format!("READ{items}"));
+    for (id, pair) in (0..).zip(answers.chunks(2)) {
+        let (version, count, links): List = redis::from_redis_value_ref(&pair[1]).unwrap();
+        assert_eq!((count, links), (70, vec![(id, id, String::new())]));
+        assert_eq!(redis::from_redis_value_ref::<(u64, u64)>(&pair[0]).unwrap(), (version, 70));
+    }
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl Client {
             || (self.session.is_stranger() && now.since(self.opened_at) > LOG_IN_WITHIN)
     }
 
-    /// Frees its memory at once. The socket then raises an event, on which the worker removes it.
+    /// Frees its memory at once. It is then finished, and the worker removes it by the next tick.
     pub fn expel(&mut self) {
         (self.id, self.session) = (NOBODY, Session::new(NOBODY));
         self.session.end_input();

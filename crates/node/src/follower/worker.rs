@@ -114,7 +114,8 @@ impl<'a> Worker<'a> {
             for (place, client) in &mut self.clients {
                 if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
                     client.expel();
-                } else if client.session.is_paused() {
+                }
+                if client.session.is_paused() || client.is_finished() {
                     client.stir(place, &mut self.stirred);
                 }
             }

@@ -28,6 +28,7 @@ pub async fn serve_http(
     options: &Options,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
+    let router = liana_web::ration(router, options.limits.memory);
     let places = Arc::new(Semaphore::new(options.limits.clients.min(MAX_CONNECTIONS)));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
     let patience = options.limits.idle.min(PATIENCE);

@@ -9,7 +9,8 @@
 
 measure() {
     "$liana" bench run "${load[@]}" --rate "${RATE:-$((1500 * cores))}" --warm-up 6 --seconds 8 >"$scratch/report"
-    record "$1" "$(tail -n 1 "$scratch/report")"
+    record "$1" "$(awk '$1 == "all" { rate = $2; on_time = $3 } $1 == "servers:" { cores = $6 }
+        END { printf "%.0f renders/s/core: %d renders/s on %s cores, %s on time", rate / cores, rate, cores, on_time }' "$scratch/report")"
     stop_server
 }
 

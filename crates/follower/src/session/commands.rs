@@ -6,14 +6,11 @@ use liana_wire::buffer::discard;
 use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
-use super::state::{CatalogCheck, Desk, PAUSE_HOLES, Session};
+use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, Session};
 use crate::job::{
     Answer, Content, Job, Need, READ_TIME, Read, ScanJob, WRITE_TIME, Work, Write, error_reply,
 };
 use crate::view::View;
-
-/// About as many fetches from memory as a processor can have under way.
-const BATCH_ITEMS: usize = 24;
 
 impl Session {
     pub fn receive(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
@@ -77,6 +74,7 @@ impl Session {
 
     /// Returns how many bytes it took.
     fn take_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
+        self.still_sending = input.len() + self.bytes_ahead() >= FEW_COMMANDS;
         let taken = self.parse_commands(input, view, desk);
         self.answer_batch(view, desk);
         taken
@@ -129,7 +127,7 @@ impl Session {
     /// Returns false if the command must wait.
     #[inline]
     fn take_command(&mut self, words: &[&[u8]], view: &View, desk: &mut Desk) -> bool {
-        if self.output.bytes() > self.sizes.replies / 3 {
+        if self.is_too_far_ahead() {
             // Time that the client loses by not reading is not counted against its commands.
             self.arrived_at = desk.now.steady;
             return false;
@@ -147,7 +145,7 @@ impl Session {
         };
         if matches!(request, Ok(Request::Read)) {
             desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));
-            if desk.batch.items < BATCH_ITEMS {
+            if desk.batch.items < self.batch_items {
                 return true;
             }
         }

@@ -9,17 +9,26 @@ use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
 use crate::view::View;
 
+/// About as many fetches from memory as a processor can have under way.
+const BATCH_ITEMS: usize = 24;
+/// Items this large gain nothing from a batch, and a batch of them is made whether or not the client reads.
+const LARGE_ITEM: usize = 64 << 10;
+
 /// The items of one command that must go to the follower.
 type Deferred = SmallVec<[Read; 4]>;
 
 impl Session {
     pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
         let Desk { now, jobs, tally, sampler, batch, .. } = desk;
-        let reads = &batch.reads[..batch.len];
+        let (reads, before) = (&batch.reads[..batch.len], self.output.bytes());
         reads.iter().flat_map(|read| &read.items).for_each(|item| view.cache.prefetch_entry(item.0));
         for request in reads {
             sampler.see(request);
             tally.hits += self.read(request, jobs, view, *now) as u64;
+        }
+        if batch.items > 0 {
+            self.batch_items =
+                if self.output.bytes() - before < batch.items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
         }
         (batch.len, batch.items) = (0, 0);
     }

@@ -16,6 +16,9 @@ use crate::overload::{Overload, SHORT_QUEUE};
 pub(super) const PAUSE_HOLES: usize = 32_768;
 /// How much is taken from the socket of a session that waits for the catalog.
 const READ_AHEAD: usize = 1 << 20;
+/// Less input than this can wait for the client to read, and then only this much is kept ready for it.
+pub(super) const FEW_COMMANDS: usize = 64 << 10;
+const KEPT_READY: usize = 1 << 20;
 
 /// What the sessions of one thread share.
 #[derive(Default)]
@@ -85,13 +88,17 @@ pub struct Session {
     pub(super) input: Vec<u8>,
     pub(super) needed: usize,
     pub(super) arrived_at: Millis,
-    /// What came while the session waited for the catalog, and since when. Left in the socket, its five
+    /// What came while the session was paused, and since when. Left in the socket, its five
     /// seconds would pass uncounted.
     pub(super) ahead: Option<(Millis, Vec<u8>)>,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
     /// No more input will come, or be looked at.
     pub(super) ended: bool,
+    /// It has more than [`FEW_COMMANDS`] waiting, and may not read before it has sent the rest.
+    pub(super) still_sending: bool,
+    /// How many items are answered together. It is one until they have proved small.
+    pub(super) batch_items: usize,
     pub(super) output: Output,
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
     pub(super) own_writes: BTreeSet<Hole>,
@@ -120,6 +127,8 @@ impl Session {
             ahead: None,
             paused: false,
             ended: false,
+            still_sending: false,
+            batch_items: 1,
             output: Output::default(),
             own_writes: BTreeSet::new(),
             parked: VecDeque::new(),
@@ -132,8 +141,24 @@ impl Session {
     pub fn wants_input(&self) -> bool {
         let awaits_catalog =
             || matches!(self.catalog_check, CatalogCheck::Running) || !self.defines.is_empty();
-        let has_room = || self.ahead.as_ref().is_none_or(|(_, bytes)| bytes.len() < READ_AHEAD);
-        !self.ended && (!self.paused || (awaits_catalog() && has_room()))
+        let has_room = || match awaits_catalog() {
+            true => self.bytes_ahead() < READ_AHEAD,
+            false => self.input.len() + self.bytes_ahead() < FEW_COMMANDS,
+        };
+        !self.ended && (!self.paused || has_room())
+    }
+
+    /// Whether the next command should wait for the client to read. Replies that nobody reads cost the
+    /// thread's time, but a client that sends a long pipeline before it reads must not be left stuck.
+    #[inline]
+    pub(super) fn is_too_far_ahead(&self) -> bool {
+        let unsent = self.output.bytes();
+        unsent > self.sizes.replies / 3
+            || (unsent > KEPT_READY && !self.still_sending && self.output.holes() == 0)
+    }
+
+    pub(super) fn bytes_ahead(&self) -> usize {
+        self.ahead.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
     /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.
@@ -157,8 +182,7 @@ impl Session {
     /// About how much memory its unanswered commands and unsent replies take.
     #[inline]
     pub fn bytes(&self) -> usize {
-        let ahead = self.ahead.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        self.input.len() + ahead + self.output.bytes() + self.output.holes() * size_of::<Read>()
+        self.input.len() + self.bytes_ahead() + self.output.bytes() + self.output.holes() * size_of::<Read>()
     }
 
     pub fn sendable(&mut self) -> &[u8] {

@@ -146,6 +146,16 @@ fn a_client_that_reads_late_gets_every_answer() {
 }
 
 #[test]
+fn a_client_that_sends_a_long_pipeline_before_it_reads_is_not_left_stuck() {
+    let site = Site::new();
+    let (_server, mut client) = (site.serve(""), connect(&site.address()));
+    client.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+    let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+    client.write_all((echo.repeat(30_000) + "QUIT\r\n").as_bytes()).unwrap();
+    assert_eq!(last_words(client).len(), 30_000 * "$1000\r\n\r\n".len() + 30_000_000 + "+OK\r\n".len());
+}
+
+#[test]
 fn small_commands_that_each_rewrite_a_megabyte_are_shed_and_take_nothing_down() {
     let site = Site::new();
     let (server, mut db) = (site.serve(""), Client::connect(&site.address()));

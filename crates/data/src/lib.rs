@@ -1,4 +1,4 @@
-//! The commands that move or inspect a whole graph. They are clients like any other, and know nothing
+//! The commands that move or inspect a whole graph, or change its cluster's shape. They are clients like any other, and know nothing
 //! of how a node stores it.
 //!
 //! - `cluster`: scans shards, and writes rows in bulk.
@@ -8,6 +8,7 @@ pub mod backup;
 pub mod check;
 pub mod export;
 pub mod import;
+pub mod reshape;
 
 mod cluster;
 mod files;

@@ -7,7 +7,7 @@ use liana_graph::command::Outcome;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_health::FollowerReport;
 use liana_wire::client::Code;
-use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
+use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent, gossip};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
@@ -96,8 +96,8 @@ impl Follower {
         let topology = &view.topology;
         let well = |shard| {
             let source = self.uplink.source(shard);
-            source.is_ideal(now)
-                && source.lead().is_some_and(|lead| topology.region_of(lead.node) == topology.home(shard))
+            let home = &topology.regions()[usize::from(topology.home(shard))];
+            source.is_ideal(now) && view.leader_of(shard).is_some_and(|node| node.region == *home)
         };
         self.has_catalog && self.uplink.awake.shards().all(well)
     }
@@ -126,6 +126,7 @@ impl Follower {
         match event {
             LinkEvent::Up => {
                 self.uplink.links.set_up(peer, true);
+                gossip::greet(peer, &view.topology, &mut self.uplink.links);
                 self.uplink.each_source(|_, source, links| source.meet(peer, links));
             }
             LinkEvent::Down => {
@@ -219,7 +220,13 @@ impl Follower {
                 self.writes.decided(shard, request, outcome, &mut self.uplink);
             }
             Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
-            _ => {}
+            other => {
+                if let Some(next) = gossip::hear(from, &other, &view.topology, &mut self.uplink.links) {
+                    view.topology = next.into();
+                    gossip::spread(&view.topology, &mut self.uplink.links);
+                    self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
+                }
+            }
         }
     }
 
@@ -264,7 +271,7 @@ impl Follower {
                 source.lose(from, &mut self.uplink.links, now)
             }
             StreamEvent::Lead(lead) => {
-                source.set_lead(lead.filter(|lead| usize::from(lead.node) < view.topology.nodes().len()));
+                source.set_lead(lead);
                 view.leads[usize::from(shard)] = source.lead();
                 self.writes.stir();
             }

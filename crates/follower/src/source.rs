@@ -27,6 +27,9 @@ const LAST_RESORT: Millis = 1500;
 /// are given this long to offer a stream, and this long to get over an election.
 const NEAR_OFFER: Millis = 500;
 const NEAR_ELECTION: Millis = STALLED + 800;
+/// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with
+/// their caches intact, before it is deleted.
+const LEAVING: u64 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -53,7 +56,7 @@ pub struct Route {
 
 pub struct Source {
     shard: ShardId,
-    /// Nearest first, with their distances.
+    /// Nearest first, with their [`costs`].
     replicas: Vec<(NodeId, u64)>,
     stream: Stream,
     streams_opened: u64,
@@ -73,11 +76,9 @@ pub struct Source {
 
 impl Source {
     pub fn new(topology: &Topology, shard: ShardId, me: NodeId, sparing: bool, now: Now) -> Source {
-        let replicas =
-            topology.replicas_near(shard, me).into_iter().map(|node| (node, topology.distance(me, node)));
         Source {
             shard,
-            replicas: replicas.collect(),
+            replicas: costs(topology, shard, me),
             stream: Stream::Absent,
             streams_opened: 0,
             awaited: 0,
@@ -89,6 +90,10 @@ impl Source {
             probed_at: None,
             sparing,
         }
+    }
+
+    pub fn reshape(&mut self, topology: &Topology, me: NodeId) {
+        self.replicas = costs(topology, self.shard, me);
     }
 
     /// The replica whose stream is open. Nothing that another sends about the shard may be believed.
@@ -117,7 +122,7 @@ impl Source {
 
     /// Whether there could be no better source.
     pub fn is_ideal(&self, now: Now) -> bool {
-        self.is_flowing(now) && self.distance() == self.replicas[0].1
+        self.is_flowing(now) && self.distance() <= self.replicas[0].1 + LEAVING
     }
 
     /// Returns whether this is the stream that was asked for.
@@ -190,7 +195,7 @@ impl Source {
         // A link to each of the region's replicas is kept ready, so that losing one costs no dial.
         self.replicas
             .iter()
-            .take_while(|replica| replica.1 == 0)
+            .take_while(|replica| replica.1 <= LEAVING)
             .for_each(|replica| _ = links.want(replica.0));
         if self.probed_at.is_none_or(|at| now.since(at) >= PROBE_EVERY) {
             self.probe(links, now);
@@ -241,11 +246,12 @@ impl Source {
 
     fn probe(&mut self, links: &mut Links, now: Now) {
         let grace = if self.peer().is_some() { NEAR_ELECTION } else { NEAR_OFFER };
-        let hopeful = self.stream == Stream::Absent || self.distance() == 0 && self.health == Health::Current;
+        let hopeful =
+            self.stream == Stream::Absent || self.distance() <= LEAVING && self.health == Health::Current;
         let nearer_than = if self.is_flowing(now) {
             self.distance()
         } else if self.sparing && hopeful && now.since(self.moved_at) < grace {
-            1
+            LEAVING + 1
         } else {
             u64::MAX
         };
@@ -272,4 +278,14 @@ impl Source {
             .find(|replica| Some(replica.0) == self.peer())
             .map_or(u64::MAX, |replica| replica.1)
     }
+}
+
+/// Twice each replica's distance, and more if it is leaving.
+fn costs(topology: &Topology, shard: ShardId, me: NodeId) -> Vec<(NodeId, u64)> {
+    let cost =
+        |node| 2 * topology.distance(me, node) + if topology.group(shard).has(node) { 0 } else { LEAVING };
+    let mut replicas: Vec<_> =
+        topology.replicas_near(shard, me).into_iter().map(|node| (node, cost(node))).collect();
+    replicas.sort_by_key(|replica| replica.1);
+    replicas
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{NodeSpec, Topology};
 use liana_graph::filter::{Filter, Mark};
 use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::Lead;
@@ -46,6 +46,15 @@ impl View {
             holdings: vec![Filter::new(holdings_bytes); shards],
             leads: vec![None; shards],
         }
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// A node may come to lead a moment before this follower has the shape that names it.
+    pub(crate) fn leader_of(&self, shard: ShardId) -> Option<&NodeSpec> {
+        self.topology.nodes().get(usize::from(self.leads[usize::from(shard)]?.node))
     }
 
     pub fn cache(&self) -> &Cache {

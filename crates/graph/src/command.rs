@@ -63,6 +63,10 @@ pub enum Operation {
         shard: ShardId,
         chore: Chore,
     },
+    /// Makes this the cluster's shape, if its epoch is the next.
+    Reshape {
+        shape: Bytes,
+    },
 }
 
 /// What the tools that copy and check a cluster ask of one shard.
@@ -74,6 +78,9 @@ pub enum Chore {
     Drain(ShardId),
     /// No id up to this one will be handed out. The result is the highest that is now spoken for.
     Reserve(Id),
+    /// Asks whether the group is what the shape of this epoch wants. If so, the result and the version are this
+    /// entry's index and term; if not, both are 0.
+    Arrived(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,6 +169,7 @@ impl Operation {
         use ObjectEdit::{Merge, Put, Update};
         64 + match self {
             Operation::Add { data, .. }
+            | Operation::Reshape { shape: data }
             | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
             | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
             _ => 0,

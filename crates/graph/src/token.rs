@@ -1,7 +1,7 @@
 //! Session tokens: which writes a reader must see.
 //!
 //! A token lists a version for each shard that was written lately. Older ones are folded into one
-//! *floor* for each home region, which stands for every shard homed there. As text, it is
+//! *floor* for each region, which stands for every shard first homed there. As text, it is
 //! `base64url(checksum, entries)`, and the checksum is salted with the cluster's id.
 
 use base64_simd::{AsOut, URL_SAFE_NO_PAD};
@@ -102,7 +102,7 @@ impl Token {
         for (rank, &(shard, version)) in exact.iter().enumerate() {
             // The newest two are always kept: they may be both halves of the write being answered.
             let old = rank >= MAX_EXACT || (rank >= 2 && exact[0].1 - version > FOLD_AFTER_US);
-            self.raise(if old { FLOOR + u16::from(topology.home(shard)) } else { shard }, version);
+            self.raise(if old { FLOOR + u16::from(topology.first_home(shard)) } else { shard }, version);
         }
     }
 
@@ -163,7 +163,7 @@ mod tests {
             }
             let token = Token::parse(text.as_bytes(), &topology).unwrap();
             for (shard, version) in writes {
-                prop_assert!(token.exact(shard).max(token.floor(topology.home(shard))) >= version);
+                prop_assert!(token.exact(shard).max(token.floor(topology.first_home(shard))) >= version);
             }
         }
     }

@@ -20,7 +20,7 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Action {
-    /// Make a certificate for a node that was added to the cluster file, or whose host has changed
+    /// Make a certificate for a node that was added to the cluster, or whose host has changed
     Node {
         name: String,
         #[arg(long, value_name = "FILE", default_value = "cluster.toml")]

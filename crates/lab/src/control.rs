@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use liana_graph::cluster::Role;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -46,6 +47,15 @@ pub enum Action {
     },
     /// End every isolate, cut and degrade
     Heal,
+    /// Add the region's next leader or follower, and start it. `liana reshape resume` then moves the replicas
+    Add {
+        region: String,
+        #[arg(value_name = "leader|follower")]
+        role: Role,
+        /// Remove this node in the same step
+        #[arg(long, value_name = "NODE")]
+        replace: Option<String>,
+    },
 }
 
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {

@@ -12,7 +12,7 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
 use liana_graph::{Key, Map, NodeId, ShardId};
-use liana_store::Store;
+use liana_store::{Replica, Store};
 use liana_wire::peer::{Links, Message, StreamEvent};
 use smallvec::SmallVec;
 
@@ -137,7 +137,11 @@ impl Fills {
         let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
         self.queued.sort_by_key(Job::is_slow);
         for job in self.queued.drain(..) {
-            let area = store.replica(job.shard).expect("it has a stream").area();
+            let Some(area) = store.replica(job.shard).map(Replica::area) else {
+                // It has moved away since, and its stream has closed.
+                self.reading[usize::from(job.is_slow())] -= 1;
+                continue;
+            };
             match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),
                 None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),

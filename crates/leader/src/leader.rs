@@ -7,7 +7,7 @@ use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
-use liana_wire::peer::{Health, LinkEvent, Links, Message};
+use liana_wire::peer::{Health, LinkEvent, Links, Message, gossip};
 
 use crate::fills::{Fills, Replies};
 use crate::mirrors::Mirrors;
@@ -64,7 +64,8 @@ impl Leader {
         nonce: u64,
         settings: Settings,
     ) -> Result<Leader> {
-        let store = Store::open(engine, topology.clone(), me, nonce, settings.store)?;
+        let store = Store::open(engine, topology, me, nonce, settings.store)?;
+        let topology = store.topology().clone();
         Ok(Leader {
             snapshots_installed: 0,
             streams: Streams::new(topology.clone(), &store, &settings),
@@ -82,6 +83,24 @@ impl Leader {
 
     pub fn store(&self) -> &Store {
         &self.router.store
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// See [`Store::take_deleted`].
+    pub fn take_deleted(&mut self) -> Vec<ShardId> {
+        self.router.store.take_deleted()
+    }
+
+    /// Hands over what it leads, and sends its followers elsewhere. Their writes in flight are still answered.
+    pub fn begin_stopping(&mut self) {
+        let Router { store, links, .. } = &mut self.router;
+        store.begin_stopping();
+        for replica in store.replicas().filter(|replica| replica.is_bowing_out(links)).collect::<Vec<_>>() {
+            self.streams.restart(replica, links);
+        }
     }
 
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, now: Now) -> Result<()> {
@@ -132,6 +151,7 @@ impl Leader {
         }
         let (streams, mut out) = self.streams();
         streams.flush(&mut out, now);
+        self.router.store.committed_shape()?.map_or(Ok(()), |next| self.adopt(next))?;
         self.mirrors.deliver(&mut self.router, now)?;
         let items = self.fills.start_reads(&self.router.store).into_iter().map(ReadBatch::Items);
         Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
@@ -156,8 +176,19 @@ impl Leader {
         self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
     }
 
+    fn adopt(&mut self, topology: Topology) -> Result<()> {
+        self.topology = Arc::new(topology);
+        self.router.topology = self.topology.clone();
+        let Router { store, links, .. } = &mut self.router;
+        store.adopt(self.topology.clone())?;
+        gossip::spread(&self.topology, links);
+        self.streams.reshape(store, links).into_iter().for_each(|shard| self.fills.distrust(shard));
+        Ok(())
+    }
+
     fn link_changed(&mut self, peer: NodeId, up: bool) {
         self.router.links.set_up(peer, up);
+        gossip::greet(peer, &self.topology, &mut self.router.links);
         self.router.store.link_changed(peer, up);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
@@ -170,7 +201,7 @@ impl Leader {
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
             Message::Probe { shard } => {
-                if let Some(replica) = store.replica(shard) {
+                if let Some(replica) = store.replica(shard).filter(|replica| !replica.is_bowing_out(links)) {
                     let (watermark, health) = (replica.watermark().version, replica.health(now));
                     links.send(from, &Message::Offer { shard, watermark, health });
                 }
@@ -211,6 +242,9 @@ impl Leader {
                 self.router.pass_back(shard, origin, request, outcome)
             }
             Message::Scan { request, scan } => self.scans.ask((from, request), scan, store, links, now),
+            Message::Epoch(_) | Message::Shape(_) => {
+                gossip::hear(from, &message, &self.topology, links).map_or(Ok(()), |next| self.adopt(next))?
+            }
             Message::Ping | Message::Offer { .. } | Message::Stream { .. } | Message::Scanned { .. } => {}
         }
         Ok(())

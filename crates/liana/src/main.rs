@@ -29,7 +29,7 @@ enum Command {
     Keys(liana_keys::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
     Dev(liana_lab::dev::Args),
-    /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal
+    /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal; or add a node to it
     Fault(liana_lab::fault::Args),
     /// Load objects or links from CSV or JSON lines
     Import(liana_data::import::Args),
@@ -41,6 +41,8 @@ enum Command {
     Restore(liana_data::backup::restore::Args),
     /// Compare a live cluster's replicas, counts and inverse links
     Check(liana_data::check::Args),
+    /// Add, remove or replace nodes, move a shard's home, or drain a region, while the cluster serves
+    Reshape(liana_data::reshape::Args),
     /// Generate a graph, drive feed renders against a cluster, and check every answer
     Bench(liana_bench::Arguments),
     /// Run whole clusters in virtual time, from seeds, and check every promise through every fault
@@ -62,6 +64,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => liana_data::backup::take::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),
+        Command::Reshape(args) => liana_data::reshape::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Sim(args) => liana_sim::run(args),
         Command::Verify(args) => liana_verify::run(args),

@@ -30,10 +30,11 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
     let pass = plan.options.identity.as_ref().map(|identity| identity.pass()).unwrap_or_default();
     let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect, pass);
     // These name no item, so any page may ask for them.
+    let life = plan.life.clone();
     let plain = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
-        .route("/serving", get(serving))
+        .route("/serving", get(move |node| serving(node, life.is_leaving())))
         .route("/ready", get(ready));
     let mut router = plain.with_state(reporter).merge(guarded);
     if let Some(identity) = &plan.options.identity {
@@ -51,8 +52,9 @@ async fn health(node: Node) -> impl IntoResponse {
 }
 
 /// For load balancers. Every follower stops being *ready* when any region is lost, and must go on serving.
-async fn serving(node: Node) -> impl IntoResponse {
-    verdict(node.metrics.board.latest().last().is_some_and(|(_, report)| report.is_serving()), "serving")
+async fn serving(node: Node, leaving: bool) -> impl IntoResponse {
+    let last = node.metrics.board.latest().last();
+    verdict(!leaving && last.is_some_and(|(_, report)| report.is_serving()), "serving")
 }
 
 async fn ready(node: Node) -> impl IntoResponse {

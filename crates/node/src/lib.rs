@@ -13,6 +13,7 @@ mod disk;
 mod follower;
 mod http;
 mod leader;
+mod life;
 mod metrics;
 mod net;
 mod pacer;

@@ -10,6 +10,7 @@ use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 use liana_keys::Identity;
 
+use crate::life::Life;
 use crate::metrics::Metrics;
 
 #[derive(Clone, Debug)]
@@ -46,11 +47,13 @@ pub struct Limits {
 /// All that the threads of one tier share.
 #[derive(Clone)]
 pub struct Plan {
+    /// The shape that the node started with.
     pub topology: Arc<Topology>,
     pub me: NodeId,
     pub options: Options,
     pub metrics: Arc<Metrics>,
     pub stop: Arc<AtomicBool>,
+    pub life: Arc<Life>,
 }
 
 impl Plan {

@@ -14,6 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 
 use crate::disk::DataFolder;
+use crate::life::Life;
 use crate::metrics::Metrics;
 use crate::net::listen;
 use crate::plan::{Options, Plan};
@@ -28,10 +29,18 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     let me = topology
         .find_node(name)
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
+    DataFolder::check(&options.data, &topology, me)?;
+    let saved = read_cluster(&DataFolder::shape_in(&options.data)).ok();
+    let topology = saved
+        .filter(|saved| saved.epoch() > topology.epoch() && topology.check_descent(saved).is_ok())
+        .unwrap_or(topology);
+    ensure!(
+        !topology.is_removed(me),
+        "{name} was removed from its cluster; add a node with a new name instead"
+    );
     let node = topology.node(me);
     let address =
         [&node.client, &node.peer_listen, &node.peer].into_iter().flatten().next().expect("it is validated");
-    DataFolder::check(&options.data, &topology, me)?;
     let (listener, http) = (listen(address, options.bind)?, listen(&node.http, options.bind)?);
     for address in [listener.local_addr()?, http.local_addr()?] {
         ensure!(
@@ -66,6 +75,7 @@ pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()
             node(Role::Leader, Some(peer_at?.to_string()), None),
             node(Role::Follower, None, Some(client_at.clone())),
         ],
+        changes: None,
     })?;
     options.memory /= 2;
     let greeting = format!("ready: clients on {client_at}, console at http://{http_at}/");
@@ -96,12 +106,14 @@ fn run(
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());
     let web_door = roles.contains(&Role::Follower).then(|| door.clone());
+    let (topology, lingers) = (Arc::new(topology), roles == [Role::Leader]);
     let plan = Plan {
-        topology: Arc::new(topology),
+        topology: topology.clone(),
         me: tiers[0].0,
         options,
         metrics: metrics.clone(),
         stop: stop.clone(),
+        life: Arc::new(Life::new(topology)),
     };
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -116,9 +128,16 @@ fn run(
             });
         }
         tokio::spawn(greet_when_ready(metrics.clone(), greeting));
+        let leaving = async {
+            tokio::select! {
+                _ = terminate.recv() => {}
+                () = plan.life.follow_shapes(plan.me, &folder) => {}
+            }
+            plan.life.leave(lingers, &metrics).await
+        };
         let result = tokio::select! {
             _ = interrupt.recv() => Ok(()),
-            _ = terminate.recv() => Ok(()),
+            () = leaving => Ok(()),
             failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };

@@ -5,7 +5,7 @@
 //!
 //! - [`disk`]: the engine, and where everything lies in it.
 //! - `machine`: applies committed entries.
-//! - `replica`: Raft, and what must be added to it: doubt, ticks, handover and snapshots.
+//! - `replica`: Raft, and what must be added to it: doubt, ticks, handover, snapshots and regrouping.
 
 pub mod disk;
 
@@ -18,7 +18,7 @@ mod settings;
 mod store;
 
 pub use event::{Event, Ticket};
-pub use machine::{Account, Entry, Verdict, Waiting};
+pub use machine::{Account, Entry, Members, Verdict, Waiting};
 pub use reader::Reader;
 pub use replica::{Replica, TICK};
 pub use scan::Pinned;

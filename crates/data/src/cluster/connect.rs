@@ -15,13 +15,13 @@ const RETRY_FOR: Duration = Duration::from_secs(20);
 #[command(next_help_heading = "Connection")]
 pub struct Connect {
     /// Any follower, as HOST:PORT or redis[s]://[USER:PASSWORD@]HOST:PORT
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
+    #[arg(long, global = true, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
     connect: String,
     /// Who to sign in as. The password is taken from LIANA_PASSWORD, where others cannot see it
-    #[arg(long, value_name = "NAME", env = "LIANA_USER")]
+    #[arg(long, global = true, value_name = "NAME", env = "LIANA_USER")]
     user: Option<String>,
     /// Use TLS, and trust the certificate authority in this PEM file
-    #[arg(long, value_name = "FILE", env = "LIANA_CA")]
+    #[arg(long, global = true, value_name = "FILE", env = "LIANA_CA")]
     ca: Option<PathBuf>,
 }
 

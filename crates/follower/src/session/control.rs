@@ -27,6 +27,7 @@ impl Session {
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
+            Control::Shape => _ = reply.bulk(view.topology.encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
@@ -66,8 +67,8 @@ fn link_types(reply: &mut Reply, view: &View) {
 }
 
 fn topology(reply: &mut Reply, view: &View) {
-    reply.array(view.topology.nodes().len());
-    for node in view.topology.nodes() {
+    reply.array(view.topology.present_nodes().count());
+    for node in view.topology.present_nodes() {
         reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
         reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
     }
@@ -75,7 +76,7 @@ fn topology(reply: &mut Reply, view: &View) {
 
 fn locate(reply: &mut Reply, id: Id, view: &View) {
     let (topology, shard) = (&view.topology, view.topology.shard_of(id));
-    let lead = view.leads[usize::from(shard)].map(|lead| topology.node(lead.node).name.as_str());
+    let lead = view.leader_of(shard).map(|node| node.name.as_str());
     reply
         .array(3)
         .integer(shard.into())

@@ -120,7 +120,7 @@ fn repeated_lists(request: &ReadRequest) -> impl Iterator<Item = Key> {
 fn need(freshness: &Freshness, shard: ShardId, view: &View, now: Now) -> Need {
     let mut need = Need::default();
     if let Some(token) = &freshness.session {
-        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology.home(shard)));
+        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology.first_home(shard)));
     }
     if let Some(age) = freshness.max_age {
         need.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));

@@ -120,9 +120,9 @@ impl Writes {
             None => view.topology.region_of(view.me),
         };
         self.added = self.added.wrapping_add(1);
-        view.topology.shard_in(
-            home,
-            write.request.once.map_or(self.added, |digest| u128::from_le_bytes(digest) as u64),
-        )
+        match write.request.once {
+            Some(digest) => view.topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
+            None => view.topology.shard_in(home, self.added),
+        }
     }
 }

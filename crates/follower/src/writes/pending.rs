@@ -42,7 +42,10 @@ impl Pending {
             Operation::Link { id1, id2, .. } => {
                 Some(Subject(self.write.client, id1.min(id2), Some(id1.max(id2))))
             }
-            Operation::Add { .. } | Operation::Define { .. } | Operation::Chore { .. } => None,
+            Operation::Add { .. }
+            | Operation::Define { .. }
+            | Operation::Chore { .. }
+            | Operation::Reshape { .. } => None,
         }
     }
 

@@ -32,6 +32,6 @@ fn check_shortening(token: Token, topology: &Topology) {
     let text = token.clone().encode(topology);
     assert!(text.len() <= 1024);
     let short = Token::parse(text.as_bytes(), topology).unwrap();
-    let covered = |token: &Token, shard| token.exact(shard).max(token.floor(topology.home(shard)));
+    let covered = |token: &Token, shard| token.exact(shard).max(token.floor(topology.first_home(shard)));
     assert!(topology.shards().all(|shard| covered(&short, shard) >= covered(&token, shard)));
 }

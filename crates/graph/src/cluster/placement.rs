@@ -1,10 +1,12 @@
-//! Where a shard's replicas go. It is a pure function of the cluster file, so nobody need be asked.
+//! Which of a shard's replicas there are in each region, and which of them vote.
+
+use serde::{Deserialize, Serialize};
 
 use super::spec::{ClusterSpec, Survive};
-use crate::NodeId;
+use crate::{NodeId, RegionId};
 
 /// A shard's Raft group.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Group {
     /// By rank: home first, then the nearest. The best-ranked healthy voter leads.
     pub voters: Vec<NodeId>,
@@ -12,8 +14,25 @@ pub struct Group {
 }
 
 impl Group {
+    /// `replicas` are by rank, and the first of them vote.
+    pub(super) fn of(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
+        let voters = match survive {
+            Survive::Nothing => 1,
+            // A region has at most two copies, so losing one leaves three of five. Five fail to fit
+            // only with one copy in each region, and then losing one leaves two of three.
+            Survive::Region if replicas.len() >= 5 => 5,
+            Survive::Region | Survive::Node => 3,
+        };
+        let learners = replicas.split_off(voters);
+        Group { voters: replicas, learners }
+    }
+
     pub fn replicas(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        self.replicas().any(|replica| replica == node)
     }
 
     pub fn rank(&self, node: NodeId) -> Option<usize> {
@@ -21,21 +40,25 @@ impl Group {
     }
 }
 
-/// `leaders` lists each region's leader nodes, home first and then by nearness. `turn` counts the
-/// shards of that home, and deals them round its nodes.
-pub fn place(spec: &ClusterSpec, leaders: &[&[NodeId]], turn: usize) -> Group {
-    let mut replicas = Vec::new();
-    for (nearness, nodes) in leaders.iter().enumerate() {
-        let copies = if nearness == 0 { spec.survive.leaders_needed(spec.copies) } else { spec.copies };
-        replicas.extend((0..copies).map(|copy| nodes[(turn + copy) % nodes.len()]));
-    }
-    let voters = match spec.survive {
-        Survive::Nothing => 1,
-        // A region has at most two copies, so losing one leaves three of five. Five fail to fit
-        // only with one copy in each region, and then losing one leaves two of three.
-        Survive::Region if replicas.len() >= 5 => 5,
-        Survive::Region | Survive::Node => 3,
+/// Every region, home first and then by nearness.
+pub(super) fn nearest(spec: &ClusterSpec, home: RegionId) -> Vec<RegionId> {
+    let trips = &spec.rtt_ms[usize::from(home)];
+    let mut regions: Vec<_> = (0..trips.len() as RegionId).collect();
+    regions.sort_by_key(|&region| (region != home, trips[usize::from(region)].abs().to_bits()));
+    regions
+}
+
+pub(super) fn copies(spec: &ClusterSpec, at_home: bool) -> usize {
+    if at_home { spec.survive.leaders_needed(spec.copies) } else { spec.copies }
+}
+
+/// The group with which a shard's log begins. It is a pure function of the first cluster file, so nobody need
+/// be asked. `leaders` lists each region's, and the shards of each home are dealt round them.
+pub(super) fn first(spec: &ClusterSpec, leaders: &[Vec<NodeId>], shard: usize) -> Group {
+    let (home, turn) = ((shard % leaders.len()) as RegionId, shard / leaders.len());
+    let dealt = |region: RegionId| {
+        let nodes = &leaders[usize::from(region)];
+        (0..copies(spec, region == home)).map(move |copy| nodes[(turn + copy) % nodes.len()])
     };
-    let learners = replicas.split_off(voters);
-    Group { voters: replicas, learners }
+    Group::of(spec.survive, nearest(spec, home).into_iter().flat_map(dealt).collect())
 }

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::name;
+use super::changes::Changes;
+use crate::{NodeId, RegionId, name};
 
 const MAX_REGIONS: usize = 32;
 const MAX_SHARDS: u16 = 16_384;
 const MAX_NODES: usize = 16_384;
 
-/// A cluster file. Every node of a cluster is started with the same one.
+/// A cluster file. A node may be started with any of its cluster's that names it, and learns of later ones.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
@@ -26,6 +27,9 @@ pub struct ClusterSpec {
     pub rtt_ms: Vec<Vec<f64>>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
+    /// Written by `liana reshape`, never by hand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub changes: Option<Changes>,
 }
 
 /// The largest loss that writes must outlive. It decides where a shard's voters go.
@@ -69,7 +73,7 @@ pub struct NodeSpec {
 /// What is wrong with a cluster file, and how to mend it.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-pub struct InvalidCluster(String);
+pub struct InvalidCluster(pub(super) String);
 
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {
@@ -78,6 +82,7 @@ macro_rules! require {
         }
     };
 }
+pub(super) use require;
 
 impl Role {
     pub fn as_str(self) -> &'static str {
@@ -85,6 +90,17 @@ impl Role {
             Role::Leader => "leader",
             Role::Follower => "follower",
         }
+    }
+}
+
+impl std::str::FromStr for Role {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Role, Self::Err> {
+        [Role::Leader, Role::Follower]
+            .into_iter()
+            .find(|role| role.as_str() == word)
+            .ok_or("it must be leader or follower")
     }
 }
 
@@ -118,7 +134,16 @@ impl ClusterSpec {
         }
         let row = |from: usize| (0..regions).map(|to| 40.0 * from.abs_diff(to) as f64).collect();
         let (shards, rtt_ms) = (regions as u16, (0..regions).map(row).collect());
-        ClusterSpec { id: "uniform".into(), survive, shards, copies: 1, regions: names, rtt_ms, nodes }
+        ClusterSpec {
+            id: "uniform".into(),
+            survive,
+            shards,
+            copies: 1,
+            regions: names,
+            rtt_ms,
+            nodes,
+            changes: None,
+        }
     }
 
     pub fn validate(&self) -> Result<(), InvalidCluster> {
@@ -126,7 +151,8 @@ impl ClusterSpec {
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
         self.validate_regions()?;
         self.validate_nodes()?;
-        self.validate_survival()?;
+        self.validate_survival(&self.first_leaders(), &BTreeSet::new())?;
+        self.changes.iter().try_for_each(|changes| self.validate_changes(changes))?;
         let least = self.regions.len();
         require!(
             (least..=MAX_SHARDS.into()).contains(&self.shards.into()),
@@ -134,6 +160,23 @@ impl ClusterSpec {
             self.shards
         );
         Ok(())
+    }
+
+    /// Each region's leaders when the cluster was made.
+    pub(super) fn first_leaders(&self) -> Vec<Vec<NodeId>> {
+        self.leaders(|node| {
+            self.changes.as_ref().is_none_or(|changes| usize::from(node) < changes.first_nodes)
+        })
+    }
+
+    fn leaders(&self, counts: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
+        let of = |region: &String| {
+            let nodes = (0..)
+                .zip(&self.nodes)
+                .filter(|(_, node)| node.role == Role::Leader && node.region == *region);
+            nodes.map(|(id, _)| id).filter(|&id| counts(id)).collect()
+        };
+        self.regions.iter().map(of).collect()
     }
 
     fn validate_regions(&self) -> Result<(), InvalidCluster> {
@@ -151,10 +194,13 @@ impl ClusterSpec {
         require!(self.nodes.len() <= MAX_NODES, "a cluster has at most {MAX_NODES} nodes");
         distinct_names("node", self.nodes.iter().map(|node| &node.name))?;
         let mut listening = BTreeMap::<&String, &NodeSpec>::new();
-        for node in &self.nodes {
+        for (id, node) in (0..).zip(&self.nodes) {
             let NodeSpec { name, region, .. } = node;
             require!(self.regions.contains(region), "node {name} is in '{region}', which is not a region");
             node.validate_addresses()?;
+            if self.changes.as_ref().is_some_and(|changes| !changes.is_staying(id)) {
+                continue;
+            }
             let peer = node.peer_listen.is_none().then_some(&node.peer).into_iter().flatten();
             for address in peer.chain(&node.client).chain([&node.http]) {
                 // A leader and a follower in one process share their HTTP address.
@@ -170,9 +216,42 @@ impl ClusterSpec {
         Ok(())
     }
 
-    fn validate_survival(&self) -> Result<(), InvalidCluster> {
+    fn validate_changes(&self, changes: &Changes) -> Result<(), InvalidCluster> {
+        let Changes { removed, drained, shards, .. } = changes;
+        let is_region = |region: RegionId| usize::from(region) < self.regions.len();
+        let may_hold = |id: NodeId| {
+            !removed.contains(&id)
+                && self.nodes.get(usize::from(id)).is_some_and(|node| node.role == Role::Leader)
+        };
+        let sound = (1..1 << 62).contains(&changes.epoch)
+            && changes.first_nodes <= self.nodes.len()
+            && shards.len() == usize::from(self.shards) + 1
+            && shards.iter().all(|shard| {
+                let distinct = shard.holders().collect::<BTreeSet<_>>().len() == shard.holders().count();
+                is_region(shard.home)
+                    && !shard.target.voters.is_empty()
+                    && distinct
+                    && shard.holders().all(may_hold)
+            })
+            && drained.iter().copied().all(is_region);
+        require!(sound, "the changes do not fit the cluster; write the file again with: liana reshape file");
+        require!(drained.len() < self.regions.len(), "one region must be left undrained");
+        let serves = |(id, node): (NodeId, &NodeSpec)| node.role == Role::Follower && changes.is_staying(id);
+        require!((0..).zip(&self.nodes).any(serves), "the cluster must keep a follower");
+        self.validate_survival(&self.leaders(|node| changes.is_staying(node)), drained)
+    }
+
+    /// A drained region may do without leaders, if the others are enough.
+    fn validate_survival(
+        &self,
+        leaders: &[Vec<NodeId>],
+        drained: &BTreeSet<RegionId>,
+    ) -> Result<(), InvalidCluster> {
+        let whole = |(region, nodes): &(RegionId, &Vec<NodeId>)| {
+            !drained.contains(region) || nodes.len() >= self.copies
+        };
         require!(
-            self.survive != Survive::Region || self.regions.len() >= 3,
+            self.survive != Survive::Region || (0..).zip(leaders).filter(whole).count() >= 3,
             "surviving the loss of a region takes three regions or more; add regions, or survive 'node'"
         );
         let needed = self.survive.leaders_needed(self.copies);
@@ -180,9 +259,9 @@ impl ClusterSpec {
             Survive::Node => "to survive the loss of a node; add leaders, or survive 'nothing'",
             _ => "to hold its copies of each shard; add leaders",
         };
-        for region in &self.regions {
-            let leaders = self.nodes.iter().filter(|n| n.role == Role::Leader && n.region == *region).count();
-            require!(leaders >= needed, "region {region} has {leaders} leader(s), but needs {needed} {why}");
+        for (id, (region, leaders)) in (0..).zip(self.regions.iter().zip(leaders.iter().map(Vec::len))) {
+            let enough = leaders >= needed || drained.contains(&id);
+            require!(enough, "region {region} has {leaders} leader(s), but needs {needed} {why}");
         }
         Ok(())
     }

@@ -1,9 +1,10 @@
-//! A checked cluster file, with its shards placed.
+//! One shape of a cluster, checked, with its shards placed.
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::changes::{Changes, LogPosition, Placement};
 use super::placement::{self, Group};
-use super::spec::{ClusterSpec, InvalidCluster, NodeSpec, Role};
+use super::spec::{ClusterSpec, InvalidCluster, NodeSpec};
 use crate::command::{Chore, Operation};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
@@ -12,30 +13,58 @@ pub struct Topology {
     spec: ClusterSpec,
     salt: u64,
     regions_of_nodes: Vec<RegionId>,
-    /// One for each shard of the graph, and last the catalog's.
-    groups: Vec<Group>,
+    /// As they are at epoch 0, if the file has none.
+    changes: Changes,
+    first_groups: Vec<Group>,
+    /// For each region, the shards of the graph that are homed there.
+    homed: Vec<Vec<ShardId>>,
 }
 
 impl Topology {
     pub fn new(spec: ClusterSpec) -> Result<Topology, InvalidCluster> {
         spec.validate()?;
-        let mut leaders = vec![Vec::new(); spec.regions.len()];
-        let mut regions_of_nodes = Vec::new();
-        for (id, node) in (0..).zip(&spec.nodes) {
-            let region = spec.regions.iter().position(|name| *name == node.region).expect("validated");
-            regions_of_nodes.push(region as RegionId);
-            leaders[region].extend((node.role == Role::Leader).then_some(id));
-        }
-        let count = spec.regions.len();
-        let group = |shard: usize| {
-            let home = shard % count;
-            let mut nearest: Vec<_> = (0..count).collect();
-            nearest.sort_by_key(|&region| (region != home, spec.rtt_ms[home][region].abs().to_bits()));
-            let leaders: Vec<_> = nearest.iter().map(|&region| &leaders[region][..]).collect();
-            placement::place(&spec, &leaders, shard / count)
+        let region = |node: &NodeSpec| spec.regions.iter().position(|name| *name == node.region);
+        let regions_of_nodes =
+            spec.nodes.iter().map(|node| region(node).expect("validated") as RegionId).collect();
+        let leaders = spec.first_leaders();
+        let first_groups: Vec<_> =
+            (0..=spec.shards.into()).map(|shard| placement::first(&spec, &leaders, shard)).collect();
+        let unmoved = |(shard, group): (usize, &Group)| Placement {
+            home: (shard % leaders.len()) as RegionId,
+            target: group.clone(),
+            from: Vec::new(),
+            arrived: LogPosition::default(),
         };
-        let groups = (0..=spec.shards.into()).map(group).collect();
-        Ok(Topology { salt: xxh3_64(spec.id.as_bytes()), spec, regions_of_nodes, groups })
+        let changes = spec.changes.clone().unwrap_or_else(|| Changes {
+            first_nodes: spec.nodes.len(),
+            shards: first_groups.iter().enumerate().map(unmoved).collect(),
+            ..Changes::default()
+        });
+        let (salt, homed) = (xxh3_64(spec.id.as_bytes()), vec![Vec::new(); leaders.len()]);
+        let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_groups, homed };
+        for shard in 0..topology.catalog_shard() {
+            let home = topology.home(shard);
+            topology.homed[usize::from(home)].push(shard);
+        }
+        Ok(topology)
+    }
+
+    /// As JSON, which is how a shape travels and is stored.
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec(&self.spec).expect("a shape always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Topology, InvalidCluster> {
+        let spec = serde_json::from_slice(bytes);
+        Topology::new(spec.map_err(|error| InvalidCluster(format!("it is not a shape: {error}")))?)
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.changes.epoch
+    }
+
+    pub fn changes(&self) -> &Changes {
+        &self.changes
     }
 
     pub fn spec(&self) -> &ClusterSpec {
@@ -47,14 +76,12 @@ impl Topology {
         self.salt
     }
 
-    /// Differs between two cluster files that would disagree about which node holds what. Addresses
-    /// may change, and followers may be added at the end, without changing it.
+    /// The same for all of a cluster's shapes. It differs between first cluster files that would disagree about
+    /// which node is which, or holds what; but addresses may change.
     pub fn layout(&self) -> u64 {
         let mut text = self.spec.regions.join(",");
-        for group in &self.groups {
-            text.extend(group.replicas().map(|id| format!(" {id}={}", self.node(id).name)));
-            text += &format!(" {};", group.voters.len());
-        }
+        text.extend(self.nodes()[..self.changes.first_nodes].iter().map(|node| format!(" {}", node.name)));
+        text.extend(self.first_groups.iter().map(|group| format!("{:?}{:?}", group.voters, group.learners)));
         xxh3_64(text.as_bytes())
     }
 
@@ -62,6 +89,15 @@ impl Topology {
         &self.spec.regions
     }
 
+    pub fn present_nodes(&self) -> impl Iterator<Item = &NodeSpec> {
+        (0..).zip(self.nodes()).filter(|&(id, _)| !self.is_removed(id)).map(|(_, node)| node)
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.changes.removed.contains(&node)
+    }
+
+    /// By id, so the removed ones too.
     pub fn nodes(&self) -> &[NodeSpec] {
         &self.spec.nodes
     }
@@ -97,19 +133,34 @@ impl Topology {
         self.spec.shards
     }
 
+    pub fn placement(&self, shard: ShardId) -> &Placement {
+        &self.changes.shards[usize::from(shard)]
+    }
+
+    /// What the shard's group is to be. What it is just now, only its own log can say.
     pub fn group(&self, shard: ShardId) -> &Group {
-        &self.groups[usize::from(shard)]
+        &self.placement(shard).target
+    }
+
+    pub fn first_group(&self, shard: ShardId) -> &Group {
+        &self.first_groups[usize::from(shard)]
     }
 
     /// The shard's replicas, nearest to `node` first. Nodes break ties differently, to share the load.
     pub fn replicas_near(&self, shard: ShardId, node: NodeId) -> Vec<NodeId> {
-        let mut replicas: Vec<_> = self.group(shard).replicas().collect();
+        let mut replicas: Vec<_> = self.placement(shard).holders().collect();
         let tie = |replica| scramble(u64::from(shard) << 32 | u64::from(node) << 16 | u64::from(replica));
         replicas.sort_by_key(|&replica| (self.distance(node, replica), tie(replica)));
         replicas
     }
 
     pub fn home(&self, shard: ShardId) -> RegionId {
+        self.region_of(self.group(shard).voters[0])
+    }
+
+    /// It never changes, so tokens can be filed by it.
+    #[inline]
+    pub fn first_home(&self, shard: ShardId) -> RegionId {
         (usize::from(shard) % self.spec.regions.len()) as RegionId
     }
 
@@ -121,8 +172,15 @@ impl Topology {
         (((scramble(id) >> 32) * u64::from(self.spec.shards)) >> 32) as ShardId
     }
 
-    /// One of the shards homed in a region, chosen by `lot`.
+    /// One of the shards homed in a region, chosen by `lot`; or if it has none, one that it had at first.
     pub fn shard_in(&self, home: RegionId, lot: u64) -> ShardId {
+        let homed = &self.homed[usize::from(home)];
+        lot.checked_rem(homed.len() as u64)
+            .map_or_else(|| self.shard_for_key(home, lot), |at| homed[at as usize])
+    }
+
+    /// One of the shards first homed in a region. It is the same in every shape, so a retry meets its first attempt.
+    pub fn shard_for_key(&self, home: RegionId, lot: u64) -> ShardId {
         let (home, regions) = (u64::from(home), self.spec.regions.len() as u64);
         let homed = (u64::from(self.spec.shards) - home).div_ceil(regions);
         (home + lot % homed * regions) as ShardId
@@ -133,7 +191,7 @@ impl Topology {
     pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
         Some(match *operation {
             Operation::Add { .. } => return None,
-            Operation::Define { .. } => (self.catalog_shard(), None),
+            Operation::Define { .. } | Operation::Reshape { .. } => (self.catalog_shard(), None),
             Operation::Chore { shard, chore: Chore::Drain(to) } => (shard, Some(to)),
             Operation::Chore { shard, .. } => (shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
@@ -156,45 +214,4 @@ pub(crate) fn scramble(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     value ^ (value >> 31)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::cluster::Survive;
-
-    #[test]
-    fn losing_any_region_leaves_every_shard_a_majority_and_every_region_has_its_copies() {
-        for (regions, copies) in (3..8).flat_map(|regions| [(regions, 1), (regions, 2)]) {
-            let spec = ClusterSpec { copies, ..ClusterSpec::uniform(regions, 3, 1, Survive::Region) };
-            let topology = Topology::new(spec).unwrap();
-            for (shard, region) in topology.shards().flat_map(|s| (0..regions as u8).map(move |r| (s, r))) {
-                let (group, inside) =
-                    (topology.group(shard), |node: &NodeId| topology.region_of(*node) == region);
-                assert!(group.voters.iter().copied().filter(inside).count() * 2 < group.voters.len());
-                assert_eq!(group.replicas().filter(inside).count(), copies);
-                assert_eq!(topology.region_of(group.voters[0]), topology.home(shard));
-            }
-        }
-    }
-
-    #[test]
-    fn surviving_a_node_keeps_three_voters_at_home() {
-        let topology = Topology::new(ClusterSpec::uniform(2, 3, 1, Survive::Node)).unwrap();
-        for shard in topology.shards() {
-            let homes: Vec<_> =
-                topology.group(shard).voters.iter().map(|&node| topology.region_of(node)).collect();
-            assert_eq!(homes, [topology.home(shard); 3]);
-        }
-    }
-
-    #[test]
-    fn a_shard_drawn_for_a_home_is_homed_there_and_is_not_the_catalogs() {
-        let spec = ClusterSpec { shards: 7, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
-        let topology = Topology::new(spec).unwrap();
-        for (home, lot) in (0..3).flat_map(|home| (0..9).map(move |lot| (home, lot))) {
-            let shard = topology.shard_in(home, lot);
-            assert!(shard < 7 && topology.home(shard) == home);
-        }
-    }
 }

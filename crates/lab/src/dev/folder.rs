@@ -51,14 +51,7 @@ impl Folder {
         if !file.exists() {
             return Ok(());
         }
-        let read = || -> Result<ClusterSpec> {
-            let text = fs::read_to_string(&file)?;
-            let made: ClusterSpec = toml::from_str(&text).or_else(|error| bail!("{}", error.message()))?;
-            made.validate()?;
-            Ok(made)
-        };
-        let made = read().with_context(|| format!("{} is not a cluster file", file.display()))?;
-        match plan::difference(&made, wanted) {
+        match plan::difference(&read(&file)?, wanted) {
             Some(flag) => bail!(
                 "the cluster in {} was made with {flag}; give the same flags again, or use another --dir",
                 self.path.display()
@@ -83,7 +76,7 @@ impl Folder {
                 .create(true)
                 .truncate(true)
                 .mode(0o600)
-                .open(self.path.join("client.env"))?;
+                .open(self.client_settings())?;
             writeln!(
                 file,
                 "export LIANA_CA='{}'\nexport LIANA_PASSWORD='{password}'",
@@ -93,6 +86,23 @@ impl Folder {
         Ok(keys)
     }
 
+    /// The latest shape that any node has saved, or was added with.
+    pub fn present(&self) -> Result<ClusterSpec> {
+        let epoch = |cluster: &ClusterSpec| cluster.changes.as_ref().map(|changes| changes.epoch);
+        let saved = fs::read_dir(&self.path)?.flatten().map(|node| node.path().join("data/shape.toml"));
+        let later = saved.chain([self.grown_file()]).filter_map(|file| read(&file).ok()).max_by_key(epoch);
+        later.map_or_else(|| read(&self.cluster_file()), Ok)
+    }
+
+    /// The cluster file of the nodes that were added.
+    pub fn grown_file(&self) -> PathBuf {
+        self.path.join("grown.toml")
+    }
+
+    pub fn client_settings(&self) -> PathBuf {
+        self.path.join("client.env")
+    }
+
     pub fn cluster_file(&self) -> PathBuf {
         self.path.join("cluster.toml")
     }
@@ -100,4 +110,14 @@ impl Folder {
     pub fn of_node(&self, name: &str) -> PathBuf {
         self.path.join(name)
     }
+}
+
+fn read(file: &Path) -> Result<ClusterSpec> {
+    let read = || -> Result<ClusterSpec> {
+        let text = fs::read_to_string(file)?;
+        let cluster: ClusterSpec = toml::from_str(&text).or_else(|error| bail!("{}", error.message()))?;
+        cluster.validate()?;
+        Ok(cluster)
+    };
+    read().with_context(|| format!("{} is not a cluster file", file.display()))
 }

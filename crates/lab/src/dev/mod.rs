@@ -1,6 +1,7 @@
 //! `liana dev`: a whole cluster on this machine.
 
 mod folder;
+mod growth;
 mod plan;
 mod processes;
 mod ready;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use liana_graph::cluster::ClusterSpec;
+use liana_graph::cluster::{ClusterSpec, Role};
 use liana_keys::Pass;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -64,7 +65,7 @@ fn check_free(address: &SocketAddr) -> Result<()> {
 }
 
 async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
-    let cluster = &plan.cluster;
+    let cluster = &folder.present()?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut child_changed = signal(SignalKind::child())?;
@@ -79,11 +80,16 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
             .chain(keys.iter().map(|keys| format!("--keys={}", keys.0.display())))
             .collect()
     };
-    let processes = Processes::new(folder, &cluster.nodes, flags)?;
-    let mut lab = Lab { cluster, relay, processes, ready: false };
-    lab.processes.start(&lab.processes.all())?;
+    let mut processes = Processes::new()?;
+    processes.enlist(folder, cluster, flags)?;
+    let present = present(cluster);
+    processes.start(&present)?;
+    let keys = keys.as_ref();
+    let mut lab =
+        Lab { plan, folder, keys, flags: &flags, cluster: cluster.clone(), relay, processes, ready: false };
 
-    let mut readiness = std::pin::pin!(ready::all(&cluster.nodes, &pass));
+    let nodes: Vec<_> = present.iter().map(|&node| cluster.nodes[node].clone()).collect();
+    let mut readiness = std::pin::pin!(ready::all(&nodes, &pass));
     loop {
         tokio::select! {
             biased;
@@ -99,9 +105,20 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
     }
 }
 
+/// The nodes that have not been removed.
+fn present(cluster: &ClusterSpec) -> Target {
+    let is_removed =
+        |node: usize| cluster.changes.iter().any(|changes| changes.removed.contains(&(node as u16)));
+    (0..cluster.nodes.len()).filter(|&node| !is_removed(node)).collect()
+}
+
 /// A running cluster.
 struct Lab<'a> {
-    cluster: &'a ClusterSpec,
+    plan: &'a Plan,
+    folder: &'a Folder,
+    keys: Option<&'a liana_keys::Folder>,
+    flags: &'a dyn Fn(Role) -> Vec<String>,
+    cluster: ClusterSpec,
     relay: Arc<Relay>,
     processes: Processes,
     ready: bool,
@@ -110,7 +127,8 @@ struct Lab<'a> {
 impl Lab<'_> {
     fn announce(&mut self) {
         self.ready = true;
-        let ClusterSpec { nodes, regions, shards, .. } = self.cluster;
+        let ClusterSpec { nodes, regions, shards, .. } = &self.cluster;
+        let nodes: Vec<_> = present(&self.cluster).into_iter().map(|node| &nodes[node]).collect();
         let first_follower = |region: &String| {
             let client = nodes.iter().filter(|n| n.region == *region).find_map(|n| n.client.as_ref())?;
             Some(format!("{region} {client}"))
@@ -151,12 +169,23 @@ impl Lab<'_> {
                 self.relay.change(|faults| faults.degradation = Degradation { jitter, loss });
             }
             Action::Heal => self.relay.change(|faults| *faults = Faults::default()),
+            Action::Add { region, role, replace } => self.add(region, *role, replace.as_deref())?,
         }
         Ok(())
     }
 
+    fn add(&mut self, region: &str, role: Role, replace: Option<&str>) -> Result<()> {
+        let node = self.plan.newcomer(&self.folder.present()?, region, role)?;
+        growth::record(&node, replace, &self.cluster, self.folder)?;
+        self.cluster = self.folder.present()?;
+        self.keys.map(|keys| keys.certify(&self.cluster, &node)).transpose()?;
+        self.relay.grow(self.cluster.clone());
+        self.processes.enlist(self.folder, &self.cluster, self.flags)?;
+        self.processes.start(&self.target(&node.name)?)
+    }
+
     fn target(&self, name: &str) -> Result<Target> {
-        let ClusterSpec { nodes, regions, .. } = self.cluster;
+        let ClusterSpec { nodes, regions, .. } = &self.cluster;
         let named = |&index: &usize| nodes[index].name == name || nodes[index].region == name;
         let target: Target = (0..nodes.len()).filter(named).collect();
         if target.is_empty() {

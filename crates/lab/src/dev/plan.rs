@@ -64,6 +64,17 @@ impl Layout {
     }
 }
 
+impl Plan {
+    /// The next node of its kind in `present`, on the next ports.
+    pub fn newcomer(&self, present: &ClusterSpec, region: &str, role: Role) -> Result<NodeSpec> {
+        let number =
+            1 + present.nodes.iter().filter(|node| node.region == region && node.role == role).count();
+        let mut addresses = loopback_addresses(self.addresses[0].port(), 2 * present.nodes.len() + 4)?;
+        let mut next = || addresses.pop().expect("there are at least two").to_string();
+        Ok(behind(self.relay, shape::node(region, role, number, next(), next())))
+    }
+}
+
 /// A leader listens where it did, but other nodes are told to reach it through the relay.
 fn behind(relay: SocketAddr, node: NodeSpec) -> NodeSpec {
     NodeSpec { peer: node.peer.as_ref().map(|_| relay.to_string()), peer_listen: node.peer.clone(), ..node }

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use liana_graph::cluster::{NodeSpec, Role};
+use liana_graph::cluster::{ClusterSpec, NodeSpec, Role};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use super::folder::Folder;
@@ -36,26 +36,37 @@ struct Node {
 }
 
 impl Processes {
-    /// Starts no node yet.
-    pub fn new(folder: &Folder, nodes: &[NodeSpec], flags: impl Fn(Role) -> Vec<String>) -> io::Result<Self> {
-        let program = std::env::current_exe()?;
+    pub fn new() -> io::Result<Self> {
         let watchdog = (Command::new("/bin/sh").args(["-c", WATCHDOG]).process_group(0))
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .spawn()?;
-        let prepare = |NodeSpec { name, role, .. }: &NodeSpec| {
-            let own = folder.of_node(name);
-            let mut command = Command::new(&program);
-            command.arg("serve").arg("--cluster").arg(folder.cluster_file()).args(["--node", name]);
-            command.arg("--data").arg(own.join("data")).args(flags(*role));
-            command.stdin(folder.share_lock()?).process_group(watchdog.id() as i32);
-            Ok(Node { name: name.clone(), folder: own, command, child: None })
-        };
-        Ok(Processes { nodes: nodes.iter().map(prepare).collect::<io::Result<_>>()?, watchdog })
+        Ok(Processes { nodes: Vec::new(), watchdog })
     }
 
-    pub fn all(&self) -> Target {
+    /// Takes on those of the cluster's nodes that are new, and starts none.
+    pub fn enlist(
+        &mut self,
+        folder: &Folder,
+        cluster: &ClusterSpec,
+        flags: impl Fn(Role) -> Vec<String>,
+    ) -> io::Result<()> {
+        for NodeSpec { name, role, .. } in &cluster.nodes[self.nodes.len()..] {
+            let is_added =
+                cluster.changes.as_ref().is_some_and(|changes| self.nodes.len() >= changes.first_nodes);
+            let (own, file) =
+                (folder.of_node(name), if is_added { folder.grown_file() } else { folder.cluster_file() });
+            let mut command = Command::new(std::env::current_exe()?);
+            command.arg("serve").arg("--cluster").arg(file).args(["--node", name]);
+            command.arg("--data").arg(own.join("data")).args(flags(*role));
+            command.stdin(folder.share_lock()?).process_group(self.watchdog.id() as i32);
+            self.nodes.push(Node { name: name.clone(), folder: own, command, child: None });
+        }
+        Ok(())
+    }
+
+    fn all(&self) -> Target {
         (0..self.nodes.len()).collect()
     }
 
@@ -110,7 +121,8 @@ impl Processes {
 impl Drop for Processes {
     fn drop(&mut self) {
         let all = self.all();
-        self.signal(&all, Signal::TERM);
+        // Not SIGTERM: there is nobody left to hand over to.
+        self.signal(&all, Signal::INT);
         self.resume(&all);
         let deadline = Instant::now() + GRACE;
         while self.pids(&all).next().is_some() && Instant::now() < deadline {

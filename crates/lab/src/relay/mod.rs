@@ -8,7 +8,6 @@ mod path;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,18 +26,22 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const BACKLOG: u32 = 4096;
 
 pub struct Relay {
-    cluster: ClusterSpec,
-    places: HashMap<String, usize>,
+    cluster: watch::Sender<ClusterSpec>,
     faults: watch::Sender<Faults>,
 }
 
 impl Relay {
     /// Starts to relay for the cluster, on the current runtime.
     pub fn start(cluster: ClusterSpec, listener: TcpListener) -> Arc<Relay> {
-        let places = cluster.nodes.iter().map(|node| node.name.clone()).zip(0..).collect();
-        let relay = Arc::new(Relay { cluster, places, faults: watch::Sender::default() });
+        let relay =
+            Arc::new(Relay { cluster: watch::Sender::new(cluster), faults: watch::Sender::default() });
         tokio::spawn(relay.clone().accept(listener));
         relay
+    }
+
+    /// Nodes keep their places as a cluster grows.
+    pub fn grow(&self, cluster: ClusterSpec) {
+        self.cluster.send_replace(cluster);
     }
 
     /// The change holds for every byte that is sent after this returns.
@@ -59,7 +62,7 @@ impl Relay {
     async fn serve(self: Arc<Self>, mut dialler: TcpStream) -> Option<()> {
         let greeting = timeout(DIAL_TIMEOUT, read_greeting(&mut dialler)).await.ok()??;
         let (from, to) = self.ends(&greeting)?;
-        let address = self.cluster.nodes[to].peer_listen.as_ref()?;
+        let address = self.cluster.borrow().nodes[to].peer_listen.clone()?;
         let (mut out, mut back) = (self.path(from, to), self.path(to, from));
         if out.is_cut() || back.is_cut() {
             // A handshake needs both directions. This socket lasts only as long as the dialler's own.
@@ -85,14 +88,15 @@ impl Relay {
     /// The nodes that `LIANA/1 CLUSTER FROM TO ...` names.
     fn ends(&self, greeting: &[u8]) -> Option<(usize, usize)> {
         let line = greeting.split(|byte| *byte == b'\n').next()?;
+        let place = |name| self.cluster.borrow().nodes.iter().position(|node| node.name == name);
         match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
-            ["LIANA/1", _, from, to, ..] => Some((*self.places.get(from)?, *self.places.get(to)?)),
+            ["LIANA/1", _, from, to, ..] => Some((place(from)?, place(to)?)),
             _ => None,
         }
     }
 
     fn path(&self, from: usize, to: usize) -> Path {
-        let ClusterSpec { regions, nodes, rtt_ms, .. } = &self.cluster;
+        let ClusterSpec { regions, nodes, rtt_ms, .. } = &*self.cluster.borrow();
         let region = |node: usize| regions.iter().position(|region| *region == nodes[node].region);
         let apart = region(from).zip(region(to)).filter(|(a, b)| a != b);
         let round_trip = apart.map(|(a, b)| Duration::from_secs_f64(rtt_ms[a][b] / 1000.0));

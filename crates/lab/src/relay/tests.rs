@@ -29,6 +29,7 @@ impl World {
         let node = |region, role| shape::node(region, role, 1, String::new(), String::new());
         let peer_listen = Some(leader.local_addr().unwrap().to_string());
         let cluster = ClusterSpec {
+            changes: None,
             id: "test".into(),
             survive: Survive::Nothing,
             shards: 2,
@@ -45,7 +46,7 @@ impl World {
     }
 
     fn greeting(&self, from: usize) -> String {
-        format!("LIANA/1 test {} a-leader-1 and more\n", self.relay.cluster.nodes[from].name)
+        format!("LIANA/1 test {} a-leader-1 and more\n", self.relay.cluster.borrow().nodes[from].name)
     }
 
     async fn dial(&self, from: usize) -> TcpStream {

@@ -59,6 +59,7 @@ impl Shape {
             },
             regions,
             nodes,
+            changes: None,
         };
         cluster.validate()?;
         // A fault's target is either, so a name must not be both.

@@ -31,6 +31,7 @@ pub struct Outlet<'a> {
 
 pub struct Streams {
     topology: Arc<Topology>,
+    settings: Settings,
     streams: BTreeMap<ShardId, Stream>,
     /// Those with something to tell as soon as their pause is over.
     pausing: BTreeSet<ShardId>,
@@ -38,9 +39,21 @@ pub struct Streams {
 
 impl Streams {
     pub fn new(topology: Arc<Topology>, store: &Store, settings: &Settings) -> Streams {
-        let replay_bytes = settings.replay_bytes / store.replicas().count().max(1);
-        let stream = |replica: &Replica| (replica.shard(), Stream::new(replica, replay_bytes, settings.heat));
-        Streams { topology, streams: store.replicas().map(stream).collect(), pausing: BTreeSet::new() }
+        let mut streams =
+            Streams { topology, settings: *settings, streams: BTreeMap::new(), pausing: BTreeSet::new() };
+        streams.open_all(store);
+        streams
+    }
+
+    /// The store has other replicas now. Returns the shards that it has lost.
+    pub fn reshape(&mut self, store: &Store, links: &mut Links) -> Vec<ShardId> {
+        self.open_all(store);
+        let lost: Vec<_> =
+            self.streams.keys().copied().filter(|&shard| store.replica(shard).is_none()).collect();
+        for stream in lost.iter().filter_map(|shard| self.streams.remove(shard)) {
+            stream.broadcast(StreamEvent::Closed, links);
+        }
+        lost
     }
 
     pub fn has(&self, shard: ShardId, follower: NodeId) -> bool {
@@ -107,6 +120,14 @@ impl Streams {
     pub fn flush(&mut self, out: &mut Outlet, now: Now) {
         self.pausing
             .retain(|shard| self.streams.get_mut(shard).is_some_and(|stream| stream.resume(out, now)));
+    }
+
+    fn open_all(&mut self, store: &Store) {
+        let share = self.settings.replay_bytes / store.replicas().count().max(1);
+        for replica in store.replicas() {
+            let new = || Stream::new(replica, share, self.settings.heat);
+            self.streams.entry(replica.shard()).or_insert_with(new).replay_bytes = share;
+        }
     }
 
     fn with(&mut self, shard: ShardId, act: impl FnOnce(&mut Stream)) {

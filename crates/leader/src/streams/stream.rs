@@ -41,7 +41,7 @@ struct Subscriber {
 
 pub struct Stream {
     past: Past,
-    replay_bytes: usize,
+    pub replay_bytes: usize,
     subscribers: BTreeMap<NodeId, Subscriber>,
     /// A watermark never falls, so followers that are ahead of this replica wait here.
     applicants: BTreeMap<NodeId, Applicant>,
@@ -222,7 +222,7 @@ impl Stream {
         self.past.trim(self.replay_bytes);
     }
 
-    fn broadcast(&self, event: StreamEvent, links: &mut Links) {
+    pub fn broadcast(&self, event: StreamEvent, links: &mut Links) {
         links.broadcast(self.subscribers.keys().copied(), &Message::Stream { shard: self.past.shard, event });
     }
 }

@@ -14,5 +14,6 @@ mod import;
 mod init;
 mod limits;
 mod promises;
+mod reshape;
 mod rust_client;
 mod security;

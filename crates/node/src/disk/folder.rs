@@ -10,9 +10,11 @@ use liana_graph::cluster::{Survive, Topology};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity.toml";
 const STORE: &str = "store";
+const SHAPE: &str = "shape.toml";
+const NEW_SHAPE: &str = "shape.tmp";
 const PROBE: &str = "probe.tmp";
 /// A disk that failed is tried again once it has this much room, enough to save the write buffers.
 const ROOM_TO_RESUME: u64 = 128 << 20;
@@ -107,6 +109,16 @@ impl DataFolder {
         Ok(folder)
     }
 
+    /// A cluster file: the last shape that the node has heard of.
+    pub fn shape_in(path: &Path) -> PathBuf {
+        path.join(SHAPE)
+    }
+
+    pub fn save_shape(&self, shape: &Topology) -> Result<()> {
+        self.write_durably(NEW_SHAPE, toml::to_string(shape.spec())?.as_bytes())?;
+        Ok(fs::rename(self.path.join(NEW_SHAPE), DataFolder::shape_in(&self.path))?)
+    }
+
     pub fn store(&self) -> PathBuf {
         self.path.join(STORE)
     }
@@ -149,8 +161,8 @@ fn check_unmarked(path: &Path, topology: &Topology) -> Result<()> {
     };
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let ours =
-            [IDENTITY, STORE, PROBE, "lost+found"].contains(&name.as_str()) || name.starts_with("damaged-");
+        let ours = [IDENTITY, STORE, SHAPE, NEW_SHAPE, PROBE, "lost+found"].contains(&name.as_str())
+            || name.starts_with("damaged-");
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
         let sole_copy = name == STORE && topology.spec().survive == Survive::Nothing;
         ensure!(

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB,
+    BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
     DBCompactionStyle, DBCompressionType, DBRecoveryMode, ErrorKind, LogLevel, Options, ReadOptions,
     Snapshot, WriteBatch,
 };
@@ -56,6 +56,19 @@ impl Rocks {
     pub fn inspect(&self) -> Result<()> {
         let began = Instant::now();
         self.scan(Space::Graph, &[][..]..&[0xff][..], &mut |_, _| began.elapsed() < INSPECTION)
+    }
+
+    pub fn compact(&self, range: Range<RawKey>) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        for space in [Space::Graph, Space::Log] {
+            self.0.compact_range_cf_opt(
+                handle(&self.0, space),
+                Some(&range.start),
+                Some(&range.end),
+                &options,
+            );
+        }
     }
 
     /// Makes every earlier write durable. Writes go on meanwhile.

@@ -94,6 +94,9 @@ impl<'a> Hub<'a> {
     fn accept(&mut self) {
         while let Ok((mut stream, _)) = self.listener.accept() {
             let connections = &self.plan.metrics.connections;
+            if self.plan.life.is_leaving() {
+                continue;
+            }
             if connections.get() as usize >= self.plan.options.limits.clients {
                 _ = stream.write(b"-OVERLOADED this follower has too many connections\r\n");
                 continue;
@@ -119,6 +122,7 @@ impl<'a> Hub<'a> {
                 .events
                 .drain(..)
                 .for_each(|(peer, event)| self.follower.handle(peer, event, &mut view, now));
+            self.mesh.follow(view.topology());
         }
     }
 
@@ -161,6 +165,7 @@ impl<'a> Hub<'a> {
         metrics.requests.learn_types(view.catalog());
         let (follower, cache_bytes) = (Some(self.follower.report(view, now)), view.cache().bytes() as u64);
         let report = Report { follower, cache_bytes, ..Report::default() };
-        metrics.board.post(&self.plan.topology, self.plan.me, report, self.follower.links());
+        self.plan.life.note_shape(view.topology());
+        metrics.board.post(view.topology(), self.plan.me, report, self.follower.links());
     }
 }

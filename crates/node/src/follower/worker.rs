@@ -111,9 +111,13 @@ impl<'a> Worker<'a> {
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
             self.report();
+            let leaving = self.plan.life.is_leaving();
             for (place, client) in &mut self.clients {
                 if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
                     client.expel();
+                }
+                if leaving {
+                    client.session.end_input();
                 }
                 if client.session.is_paused() || client.is_finished() {
                     client.stir(place, &mut self.stirred);

@@ -3,8 +3,9 @@
 use std::thread::Scope;
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use liana_graph::ShardId;
 use liana_leader::{ReadBatch, ReadResults};
-use liana_store::disk::Result;
+use liana_store::disk::{Result, keys_of_replica};
 use mio::Waker;
 
 use crate::disk::Rocks;
@@ -23,6 +24,7 @@ pub struct Crew {
     syncs: Sender<u64>,
     quick_reads: Sender<ReadBatch>,
     slow_reads: Sender<ReadBatch>,
+    sweeps: Sender<ShardId>,
     pub last_sync: u64,
     pub finished: Receiver<Result<Finished>>,
 }
@@ -46,12 +48,22 @@ impl Crew {
                 report(rocks.sync().map(|()| Finished::Sync(last)))
             })
         });
-        Crew { syncs, quick_reads, slow_reads, last_sync: 0, finished }
+        let (sweeps, deleted) = unbounded();
+        spawn(scope, "sweep", move || {
+            deleted.iter().for_each(|shard| rocks.compact(keys_of_replica(shard)));
+            true
+        });
+        Crew { sweeps, syncs, quick_reads, slow_reads, last_sync: 0, finished }
     }
 
     pub fn sync(&mut self, wanted: u64) {
         self.last_sync = wanted;
         _ = self.syncs.send(wanted);
+    }
+
+    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
+    pub fn sweep(&self, shard: ShardId) {
+        _ = self.sweeps.send(shard);
     }
 
     pub fn read(&self, batch: ReadBatch) {

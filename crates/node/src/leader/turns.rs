@@ -136,6 +136,7 @@ impl Turns<'_> {
             }
         }
         if ticking {
+            self.attend_to_life();
             self.leader.tick(now);
             self.report(now);
         }
@@ -143,11 +144,22 @@ impl Turns<'_> {
         if self.owes_sync() && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
             self.crew.sync(self.leader.store().sync_wanted());
         }
+        self.leader.take_deleted().into_iter().for_each(|shard| self.crew.sweep(shard));
+        self.mesh.follow(self.leader.topology());
         self.mesh.send(self.leader.links(), now);
         if !self.is_busy() {
             self.pacer.rest(work);
         }
         Ok(now)
+    }
+
+    fn attend_to_life(&mut self) {
+        let life = &self.plan.life;
+        if life.is_leaving() && !self.leader.store().is_stopping() {
+            self.leader.begin_stopping();
+        }
+        life.note_lead_to_pass(self.leader.store().has_lead_to_pass());
+        life.note_shape(self.leader.topology());
     }
 
     fn is_busy(&self) -> bool {
@@ -177,7 +189,7 @@ impl Turns<'_> {
         if self.posting.fires(now) || standing(stats) != standing(before) {
             let (replicas, cache_bytes) = (self.leader.report(now), stats.cache_bytes as u64);
             let report = Report { replicas, cache_bytes, ..Report::default() };
-            metrics.board.post(&self.plan.topology, self.plan.me, report, self.leader.links());
+            metrics.board.post(&self.leader.topology().clone(), self.plan.me, report, self.leader.links());
         }
     }
 }

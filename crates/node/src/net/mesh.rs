@@ -96,6 +96,13 @@ impl Mesh {
         })
     }
 
+    /// To be called before [`Mesh::send`], if the logic may have adopted a new shape.
+    pub fn follow(&mut self, topology: &Arc<Topology>) {
+        if topology.epoch() != self.topology.epoch() {
+            self.topology = topology.clone();
+        }
+    }
+
     pub fn links(&self) -> usize {
         self.connections.iter().filter(|(_, connection)| connection.linked).count()
     }

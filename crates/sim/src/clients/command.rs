@@ -105,7 +105,9 @@ pub(super) fn words_of_write(operation: &Operation) -> Words {
     let mut words = Words::default();
     match operation {
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
-        Operation::Chore { .. } => unreachable!("no simulated client asks for one"),
+        Operation::Chore { .. } | Operation::Reshape { .. } => {
+            unreachable!("no simulated client asks for one")
+        }
         Operation::Define { name, inverse } => {
             words.data("LINK.DEFINE").data(name).option("INVERSE", inverse.as_ref())
         }

@@ -43,6 +43,8 @@ pub struct Counts {
 enum Command {
     Read(SentRead),
     Write(SentWrite),
+    /// An operator's. It names no item, so there is nothing to check.
+    Chore,
 }
 
 struct Sent {
@@ -152,6 +154,12 @@ impl Clients {
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
+    pub fn chore(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> Ticket {
+        let mut command = Words::default();
+        words.iter().for_each(|word| _ = command.data(word));
+        self.send(client, &command, Command::Chore, None, world)
+    }
+
     /// To be called after each of a follower's turns.
     pub fn hear(&mut self, follower: NodeId, world: &mut World, model: &mut Model) -> Checked {
         for (client, bytes) in world.take_replies(follower) {
@@ -221,6 +229,7 @@ impl Clients {
             sent.check_deadline(*follower, world)?;
         }
         let succeeded = match &sent.command {
+            Command::Chore => true,
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, memory, &mut self.knowledge, model)?

@@ -52,6 +52,10 @@ impl Model {
         let age = state.age;
         for command in entry.commands {
             match command {
+                Command::Write(Write {
+                    operation: Operation::Chore { .. } | Operation::Reshape { .. },
+                    ..
+                }) => {}
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
@@ -81,7 +85,7 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
-            Operation::Chore { .. } => unreachable!("no simulated client asks for one"),
+            Operation::Chore { .. } | Operation::Reshape { .. } => unreachable!("it changes no item"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

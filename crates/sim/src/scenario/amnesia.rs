@@ -36,15 +36,20 @@ impl Amnesia {
     }
 
     fn may_forget(&mut self, node: NodeId, cluster: &Cluster) -> bool {
-        let topology = cluster.world.topology();
+        let (world, topology) = (&cluster.world, cluster.world.topology());
+        let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
+        // A former voter has caught up once it knows that it is one, and has deleted its replica.
+        let is_unsure = |node, shard| match cluster.health(node, shard) {
+            Some(health) => health <= Health::InDoubt,
+            None => world.shape_at(node).is_none_or(|shape| shape.epoch() < topology.epoch()),
+        };
         self.forgetful.retain(|&node| {
-            let votes = |&shard: &ShardId| topology.group(shard).rank(node).is_some();
-            topology.shards().filter(votes).any(|shard| cluster.health(node, shard) <= Some(Health::InDoubt))
+            topology.shards().any(|shard| voters(shard).contains(&node) && is_unsure(node, shard))
         });
         let is_safe = |shard| {
-            let voters = &topology.group(shard).voters;
-            let forgetful = voters.iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter));
-            2 * forgetful.count() < voters.len()
+            let forgetful =
+                voters(shard).iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter));
+            2 * forgetful.count() < topology.group(shard).voters.len()
         };
         self.backups.contains_key(&node) && topology.shards().all(is_safe)
     }

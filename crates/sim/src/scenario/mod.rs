@@ -4,6 +4,8 @@ mod amnesia;
 mod commands;
 mod faults;
 mod loss;
+mod operator;
+mod reshaping;
 mod run;
 mod shape;
 mod stage;

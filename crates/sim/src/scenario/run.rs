@@ -7,7 +7,7 @@ use liana_graph::cluster::Role;
 use super::stage::Stage;
 use super::tally::Tally;
 use super::traffic::Traffic;
-use super::{loss, shape, storm};
+use super::{loss, reshaping, shape, storm};
 use crate::clients::{Expectations, Read};
 use crate::dice::Dice;
 use crate::violation::{broken, demand};
@@ -25,8 +25,13 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
         world.start_tracing();
     }
     let cluster = Cluster::new(world);
-    let mut stage =
-        Stage { traffic: Traffic::new(dice.fork(), &cluster), cluster, dice, tally: Tally::default() };
+    let mut stage = Stage {
+        traffic: Traffic::new(dice.fork(), &cluster),
+        cluster,
+        dice,
+        tally: Tally::default(),
+        operator: None,
+    };
     let outcome = catch_unwind(AssertUnwindSafe(|| stage.play())).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         broken!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
@@ -51,6 +56,10 @@ impl Stage {
             }?;
             self.recover()?;
         }
+        if self.dice.one_in(4) {
+            self.be_calm()?;
+            reshaping::reshape(self)?;
+        }
         self.be_calm()?;
         self.come_to_rest()
     }
@@ -66,6 +75,10 @@ impl Stage {
     fn recover(&mut self) -> Checked {
         self.cluster.world.heal()?;
         self.run_for(CONVERGE_WITHIN)?;
+        self.check_convergence()
+    }
+
+    pub(super) fn check_convergence(&mut self) -> Checked {
         let reads = Some(Promise::Convergence);
         self.cluster.clients.expect(Expectations { reads, converged: true, ..Expectations::default() });
         self.read_everything()?;

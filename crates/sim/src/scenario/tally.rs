@@ -16,6 +16,7 @@ pub struct Tally {
     pub writes: u64,
     pub failed: u64,
     pub elections: u64,
+    pub shapes: u64,
     pub faults: BTreeMap<String, u64>,
     pub fingerprint: u64,
 }
@@ -50,6 +51,7 @@ impl Tally {
         self.writes += other.writes;
         self.failed += other.failed;
         self.elections += other.elections;
+        self.shapes += other.shapes;
         self.fingerprint ^= other.fingerprint;
         other.faults.into_iter().for_each(|(fault, count)| *self.faults.entry(fault).or_default() += count);
     }
@@ -57,7 +59,7 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Tally { turns, items_read, writes, failed, elections, fingerprint, .. } = self;
+        let Tally { turns, items_read, writes, failed, elections, shapes, fingerprint, .. } = self;
         let hours = |time: Micros| time as f64 / (3600 * SECOND) as f64;
         let (running, frozen) = (hours(self.time - self.frozen), hours(self.frozen));
         let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("{fault} {count}")).collect();
@@ -68,6 +70,7 @@ impl fmt::Display for Tally {
         )?;
         writeln!(out, "faults       {}: {}", self.faults.values().sum::<u64>(), faults.join(", "))?;
         writeln!(out, "elections    {elections}")?;
+        writeln!(out, "new shapes   {shapes}")?;
         write!(out, "fingerprint  {fingerprint:016x}")
     }
 }

@@ -15,7 +15,7 @@ use crate::Checked;
 impl World {
     /// Does nothing to a node that is running.
     pub fn start(&mut self, node: NodeId) -> Checked {
-        match self.is_running(node) {
+        match self.is_running(node) || self.machine(node).scrapped {
             true => Ok(()),
             false => self.machines[usize::from(node)].start(Start::InDoubt, &self.plan, &mut self.outside),
         }
@@ -29,6 +29,11 @@ impl World {
     pub fn cut_power(&mut self, node: NodeId) {
         let (machine, outside) = self.strike(node, "loses power");
         machine.cut_power(outside);
+    }
+
+    pub fn scrap(&mut self, node: NodeId) {
+        self.swap_disk(node, MemoryEngine::default());
+        self.strike(node, "is gone for good").0.scrapped = true;
     }
 
     pub fn pause(&mut self, node: NodeId) {

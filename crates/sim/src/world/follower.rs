@@ -35,7 +35,7 @@ impl FollowerProcess {
     /// Returns whether there is more to do at once.
     pub fn turn(&mut self, ticking: bool, now: Now, mesh: &mut Mesh, outside: &mut Outside) -> bool {
         self.desks.iter_mut().for_each(|desk| desk.now = now);
-        mesh.receive(outside);
+        mesh.receive(self.view.topology(), outside);
         if ticking {
             mesh.tick(self.follower.links(), outside);
         }

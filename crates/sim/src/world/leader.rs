@@ -36,7 +36,7 @@ impl LeaderProcess {
         outside: &mut Outside,
     ) -> Result<Vec<DiskWork>> {
         let leader = &mut self.leader;
-        mesh.receive(outside);
+        mesh.receive(leader.topology(), outside);
         if ticking {
             mesh.tick(leader.links(), outside);
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liana_follower::View;
-use liana_graph::cluster::Role;
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::{NodeId, Now};
 use liana_leader::Leader;
 use liana_store::Start;
@@ -27,6 +27,10 @@ pub enum Process {
 
 pub struct Machine {
     pub me: NodeId,
+    /// The cluster file that it starts with. A leader's stays as old as the node, so a lost disk takes it far back.
+    pub file: Arc<Topology>,
+    /// It never starts again.
+    pub scrapped: bool,
     pub disk: Arc<MemoryEngine>,
     pub pace: Pace,
     /// How far its wall clock is ahead.
@@ -45,15 +49,17 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(me: NodeId, pace: Pace) -> Machine {
+    pub fn new(me: NodeId, file: Arc<Topology>, pace: Pace) -> Machine {
         Machine {
             me,
+            file,
+            scrapped: false,
             disk: Arc::default(),
             pace,
             skew: 0,
             life: 0,
             process: None,
-            mesh: Mesh::new(me, 0),
+            mesh: Mesh::new(me),
             powered: true,
             paused: false,
             read_only: false,
@@ -63,16 +69,24 @@ impl Machine {
         }
     }
 
+    /// The one that its process has.
+    pub fn shape(&self) -> Option<&Arc<Topology>> {
+        Some(match self.process.as_ref()? {
+            Process::Leader(process) => process.leader.topology(),
+            Process::Follower(process) => process.view.topology(),
+        })
+    }
+
     pub fn clocks(&self, now: Micros) -> Now {
         Now { steady: (now - self.started_at) / MS, wall_us: (EPOCH + now).saturating_add_signed(self.skew) }
     }
 
     pub fn start(&mut self, start: Start, plan: &Plan, outside: &mut Outside) -> Checked {
         outside.trace(self.me, format_args!("starts, {start:?}"));
-        let (topology, nonce) = (outside.topology.clone(), outside.dice.roll(..));
+        let (topology, nonce) = (self.file.clone(), outside.dice.roll(..));
         (self.life, self.started_at) = (self.life + 1, outside.now());
         (self.powered, self.paused, self.read_only) = (true, false, start == Start::ReadOnly);
-        self.mesh = Mesh::new(self.me, topology.nodes().len());
+        self.mesh = Mesh::new(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
                 let view = View::new(topology, self.me, plan.follower_cache_bytes, nonce);
@@ -88,6 +102,9 @@ impl Machine {
                 settings.store.start = start;
                 match Leader::open(self.disk.clone(), topology, self.me, nonce, settings) {
                     Ok(leader) => Process::Leader(Box::new(LeaderProcess::new(leader))),
+                    Err(DiskError::Failed(_)) if !self.read_only => {
+                        return self.start(Start::ReadOnly, plan, outside);
+                    }
                     Err(error) => broken!(Promise::NoCrash, "node {} cannot start: {error}", self.me),
                 }
             }
@@ -100,14 +117,14 @@ impl Machine {
     pub fn kill(&mut self, outside: &mut Outside) {
         self.mesh.close_all(outside);
         self.disk.sync(usize::MAX);
-        (self.life, self.process, self.mesh) = (self.life + 1, None, Mesh::new(self.me, 0));
+        (self.life, self.process, self.mesh) = (self.life + 1, None, Mesh::new(self.me));
     }
 
     /// Any number of the oldest unsynced writes may have reached the disk.
     pub fn cut_power(&mut self, outside: &mut Outside) {
         self.disk.sync(outside.dice.skewed(self.disk.unsynced() as u64) as usize);
         self.disk = Arc::new(self.disk.after_power_cut());
-        (self.life, self.process, self.mesh) = (self.life + 1, None, Mesh::new(self.me, 0));
+        (self.life, self.process, self.mesh) = (self.life + 1, None, Mesh::new(self.me));
         self.powered = false;
     }
 
@@ -145,6 +162,7 @@ impl Machine {
         let (ticking, node, life) = (std::mem::take(&mut self.tick_due), self.me, self.life);
         let (period, busy) = match process {
             Process::Follower(process) => {
+                self.file = process.view.topology().clone();
                 (liana_follower::TICK, process.turn(ticking, now, &mut self.mesh, outside))
             }
             Process::Leader(process) => match process.turn(ticking, now, &mut self.mesh, &self.disk, outside)

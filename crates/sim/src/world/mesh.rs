@@ -1,7 +1,10 @@
 //! One process's links. It keeps the rules of the real node's mesh: who dials, which connection wins
 //! when both do, and how long silence may last.
 
+use std::collections::BTreeMap;
+
 use liana_graph::NodeId;
+use liana_graph::cluster::Topology;
 use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, LinkEvent, Links, Message};
 
@@ -18,11 +21,12 @@ struct End {
     sent_at: Micros,
 }
 
+#[derive(Default)]
 pub struct Mesh {
     me: NodeId,
     /// By peer.
     ends: Vec<Option<End>>,
-    next_dial: Vec<Micros>,
+    next_dial: BTreeMap<NodeId, Micros>,
     /// What has arrived since the last turn.
     pub inbox: Vec<Packet>,
     pub events: Vec<(NodeId, LinkEvent)>,
@@ -36,18 +40,27 @@ impl End {
 }
 
 impl Mesh {
-    pub fn new(me: NodeId, nodes: usize) -> Mesh {
-        let ends = std::iter::repeat_with(|| None).take(nodes).collect();
-        Mesh { me, ends, next_dial: vec![0; nodes], inbox: Vec::new(), events: Vec::new() }
+    pub fn new(me: NodeId) -> Mesh {
+        Mesh { me, ..Mesh::default() }
     }
 
     pub fn connections(&self) -> impl Iterator<Item = (NodeId, Connection)> + '_ {
         (0..).zip(&self.ends).filter_map(|(peer, end)| Some((peer, end.as_ref()?.connection)))
     }
 
-    pub fn receive(&mut self, outside: &mut Outside) {
+    pub fn receive(&mut self, topology: &Topology, outside: &mut Outside) {
+        self.ends.resize_with(outside.topology.nodes().len(), || None);
         let mut inbox = std::mem::take(&mut self.inbox);
-        inbox.drain(..).for_each(|packet| self.take(packet, outside));
+        for packet in inbox.drain(..) {
+            let known =
+                usize::from(packet.from) < topology.nodes().len() && !topology.is_removed(packet.from);
+            match packet.payload {
+                Payload::Hello if !known => {
+                    self.post(packet.connection, packet.from, Payload::Close, outside)
+                }
+                _ => self.take(packet, outside),
+            }
+        }
         self.inbox = inbox;
     }
 
@@ -82,8 +95,10 @@ impl Mesh {
         }
         for peer in links.take_wanted() {
             let (place, now) = (usize::from(peer), outside.now());
-            if self.ends[place].is_none() && now >= self.next_dial[place] {
-                self.next_dial[place] = now + REDIAL_AFTER * MS;
+            if self.ends.get(place).is_some_and(Option::is_none)
+                && self.next_dial.get(&peer).is_none_or(|&at| now >= at)
+            {
+                self.next_dial.insert(peer, now + REDIAL_AFTER * MS);
                 self.ends[place] = Some(End::new(outside.dial(self.me, peer), true, now));
             }
         }

@@ -1,5 +1,6 @@
 //! The world's loop, and the ways to look at it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -21,6 +22,8 @@ pub struct World {
     pub(super) plan: Plan,
     pub(super) outside: Outside,
     pub(super) machines: Vec<Machine>,
+    /// For each shard, the nodes that any shape has had vote.
+    pub voters_ever: Vec<BTreeSet<NodeId>>,
     /// The furthest that any wall clock has been behind, and ahead.
     pub(super) skews: (i64, i64),
     /// Sums up every packet's bytes and time, so two runs that differ at all differ in it.
@@ -32,9 +35,22 @@ impl World {
     /// No process runs yet.
     pub fn new(plan: Plan, seed: u64) -> World {
         let topology = Arc::new(Topology::new(plan.spec.clone()).expect("a plan's cluster is valid"));
-        let machines = (0..topology.nodes().len() as NodeId).map(|me| Machine::new(me, plan.pace)).collect();
-        let outside = Outside::new(topology, Dice::new(seed));
-        World { plan, outside, machines, skews: (0, 0), fingerprint: 0, turns: 0 }
+        let outside = Outside::new(topology.clone(), Dice::new(seed));
+        let (machines, voters_ever) = (Vec::new(), vec![BTreeSet::new(); topology.shards().len()]);
+        let mut world =
+            World { plan, outside, machines, voters_ever, skews: (0, 0), fingerprint: 0, turns: 0 };
+        world.take_shape(topology);
+        world
+    }
+
+    /// A node that is new gets a machine, which is not started.
+    fn take_shape(&mut self, topology: Arc<Topology>) {
+        let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
+        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.plan.pace)));
+        for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
+            voters.extend(&topology.group(shard).voters);
+        }
+        self.outside.topology = topology;
     }
 
     /// Runs until some node has taken a turn, and returns it; or else until `limit`.
@@ -47,6 +63,12 @@ impl World {
                 machine.wake(&mut self.outside);
             } else if machine.turn(&self.plan, &mut self.outside)? {
                 self.turns += 1;
+                if let Some(shape) =
+                    self.shape_at(node).filter(|shape| shape.epoch() > self.topology().epoch())
+                {
+                    self.trace(node, format_args!("has the shape {:?}", shape.changes()));
+                    self.take_shape(shape.clone());
+                }
                 return Ok(Some(node));
             }
         }
@@ -84,6 +106,11 @@ impl World {
         &self.plan
     }
 
+    pub fn shape_at(&self, node: NodeId) -> Option<&Arc<Topology>> {
+        self.machine(node).shape()
+    }
+
+    /// The latest shape that any node has had.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.outside.topology
     }
@@ -101,8 +128,9 @@ impl World {
         self.skews.1.abs_diff(self.skews.0)
     }
 
+    /// A node that was removed is left out, but runs on, and must do no harm.
     pub fn nodes(&self) -> Vec<NodeId> {
-        (0..self.machines.len() as NodeId).collect()
+        (0..self.machines.len() as NodeId).filter(|&node| !self.topology().is_removed(node)).collect()
     }
 
     pub fn tier(&self, role: Role) -> Vec<NodeId> {
@@ -136,7 +164,7 @@ impl World {
     /// The node that believes it leads the shard, in the highest term if there are several.
     pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
         let replicas =
-            self.topology().group(shard).replicas().filter_map(|node| self.store(node)?.replica(shard));
+            self.topology().placement(shard).holders().filter_map(|node| self.store(node)?.replica(shard));
         let leads = replicas.filter(|replica| replica.leads()).filter_map(|replica| replica.lead());
         leads.max_by_key(|lead| lead.term).map(|lead| lead.node)
     }

@@ -39,6 +39,8 @@ enum Table {
     Item,
     Row,
     Time,
+    Members,
+    Shape,
 }
 
 impl Area {
@@ -66,6 +68,15 @@ impl Area {
     /// How far the log has been applied.
     pub(crate) fn progress(self) -> RawKey {
         self.of(Table::Progress, &[])
+    }
+
+    pub(crate) fn members(self) -> RawKey {
+        self.of(Table::Members, &[])
+    }
+
+    /// The last shape that the catalog's shard has committed.
+    pub(crate) fn shape(self) -> RawKey {
+        self.of(Table::Shape, &[])
     }
 
     pub(crate) fn account(self, with: ShardId) -> RawKey {
@@ -127,6 +138,16 @@ pub fn position_of_row(key: &[u8]) -> Position {
 
 pub fn shard_of_account(key: &[u8]) -> ShardId {
     key.last_chunk().map_or(0, |bytes| ShardId::from_be_bytes(*bytes))
+}
+
+/// All that a replica has, in either space.
+pub fn replica(shard: ShardId) -> Range<RawKey> {
+    under(join(&[&shard.to_be_bytes()]))
+}
+
+/// In the log space, after every shard: the last shape that the node has acted on.
+pub fn adopted_shape() -> RawKey {
+    join(&[&ShardId::MAX.to_be_bytes()])
 }
 
 /// In the log space: a replica's term, vote and the start of its log.

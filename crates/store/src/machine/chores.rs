@@ -1,19 +1,43 @@
 //! What an operator's tools ask of a shard. None of it changes an item.
 
+use bytes::Bytes;
+use liana_graph::cluster::Topology;
 use liana_graph::command::{Chore, Command, Duty, Operation, Outcome};
 use smallvec::SmallVec;
 
 use super::writer::{Verdict, Writer};
+use crate::disk::Space;
 
 pub fn is_pin(command: &Command) -> bool {
     matches!(command, Command::Write(write) if matches!(write.operation, Operation::Chore { chore: Chore::Pin, .. }))
 }
 
 impl Writer<'_> {
+    pub fn reshape(&mut self, shape: Bytes) -> Outcome {
+        match Topology::decode(&shape) {
+            Err(error) => Outcome::Invalid(error.to_string()),
+            Ok(next) if next.layout() != self.topology.layout() => {
+                Outcome::Invalid("the shape is another cluster's".into())
+            }
+            Ok(next) if next.epoch() != self.progress.shape_epoch + 1 => {
+                Outcome::Conflict(self.progress.shape_epoch)
+            }
+            Ok(next) => {
+                self.progress.shape_epoch = next.epoch();
+                self.draft.put(Space::Graph, self.area.shape(), shape);
+                Outcome::Done(self.receipt(next.epoch(), 0))
+            }
+        }
+    }
+
     pub fn chore(&mut self, chore: Chore) -> Verdict {
         let version = self.progress.watermark.version;
         match chore {
             Chore::Pin => self.receipt(self.progress.index, version).into(),
+            Chore::Arrived(epoch) if self.members.arrived && self.members.epoch == epoch => {
+                self.receipt(self.progress.index, self.progress.term).into()
+            }
+            Chore::Arrived(_) => self.receipt(0, 0).into(),
             Chore::Drain(to) if to == self.area.shard || !self.topology.shards().contains(&to) => {
                 Outcome::Invalid("there is no such other shard".into()).into()
             }

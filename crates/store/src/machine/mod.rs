@@ -5,6 +5,7 @@
 mod chores;
 mod links;
 mod lists;
+mod members;
 mod mirrors;
 mod objects;
 mod once;
@@ -19,6 +20,7 @@ use liana_graph::{Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
 pub use self::chores::is_pin;
+pub use self::members::Members;
 pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
@@ -30,6 +32,8 @@ pub const MAX_EFFORT: usize = 16 << 20;
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Entry {
+    /// The group from this entry on. It comes first, so that [`Entry::regroups`] need decode nothing.
+    pub members: Option<Members>,
     pub wall_us: u64,
     /// The steady time since the proposer's last entry of this term.
     pub passed: Millis,
@@ -38,16 +42,27 @@ pub struct Entry {
     pub commands: Vec<Command>,
 }
 
+impl Entry {
+    pub fn regroups(data: &[u8]) -> bool {
+        data.first() == Some(&1)
+    }
+}
+
 pub struct Machine {
     area: Area,
     progress: Progress,
+    members: Members,
     accounts: BTreeMap<ShardId, Account>,
     /// Of the last entry applied; see [`MAX_EFFORT`].
     pub effort: usize,
 }
 
 impl Machine {
-    pub fn open(engine: &dyn Read, area: Area) -> Result<Machine> {
+    pub fn open(engine: &dyn Read, area: Area, topology: &Topology) -> Result<Machine> {
+        let members = match engine.get(Space::Graph, &area.members())? {
+            Some(bytes) => decode(&bytes)?,
+            None => Members::first(topology.first_group(area.shard)),
+        };
         let progress = engine.get(Space::Graph, &area.progress())?.map(|bytes| decode(&bytes)).transpose()?;
         let (range, mut accounts) = (area.accounts(), Vec::new());
         engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, value| {
@@ -55,7 +70,7 @@ impl Machine {
             true
         })?;
         let accounts = accounts.into_iter().collect::<Result<_>>()?;
-        Ok(Machine { area, progress: progress.unwrap_or_default(), accounts, effort: 0 })
+        Ok(Machine { area, progress: progress.unwrap_or_default(), members, accounts, effort: 0 })
     }
 
     pub fn area(&self) -> Area {
@@ -69,6 +84,15 @@ impl Machine {
 
     pub fn watermark(&self) -> Watermark {
         self.progress.watermark
+    }
+
+    pub fn members(&self) -> &Members {
+        &self.members
+    }
+
+    /// Only the catalog's shard holds a shape.
+    pub fn shape_epoch(&self) -> u64 {
+        self.progress.shape_epoch
     }
 
     pub fn accounts(&self) -> &BTreeMap<ShardId, Account> {
@@ -87,10 +111,23 @@ impl Machine {
     ) -> Result<Vec<Verdict>> {
         (self.progress.index, self.progress.term, self.effort) = (index, term, 0);
         let mut verdicts = Vec::new();
-        if let Some(entry) = entry {
+        if let Some(mut entry) = entry {
+            if let Some(members) = entry.members.take() {
+                draft.save(Space::Graph, self.area.members(), &members);
+                self.members = members;
+            }
+            let members = &self.members;
             let (area, progress, accounts) = (self.area, &mut self.progress, &mut self.accounts);
-            let mut writer =
-                Writer { area, progress, accounts, topology, draft, changes, effort: &mut self.effort };
+            let mut writer = Writer {
+                area,
+                progress,
+                members,
+                accounts,
+                topology,
+                draft,
+                changes,
+                effort: &mut self.effort,
+            };
             writer.advance_clocks(&entry);
             for command in entry.commands {
                 verdicts.push(writer.execute(command)?);
@@ -132,7 +169,10 @@ impl Writer<'_> {
         }
         let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.
-        let fits_catalog = matches!(operation, Operation::Define { .. } | Operation::Chore { .. });
+        let fits_catalog = matches!(
+            operation,
+            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. }
+        );
         if shard != self.area.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
@@ -143,6 +183,7 @@ impl Writer<'_> {
             Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
+            Operation::Reshape { shape } => self.reshape(shape).into(),
             Operation::Chore { chore, .. } => self.chore(chore),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };

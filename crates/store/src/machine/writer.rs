@@ -8,6 +8,7 @@ use liana_graph::command::{Outcome, Receipt};
 use liana_graph::{Id, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
+use super::members::Members;
 use crate::disk::{Area, Draft};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,7 @@ pub struct Progress {
     pub watermark: Watermark,
     /// The last id that `OBJ.ADD` handed out.
     pub last_id: Id,
+    pub shape_epoch: u64,
 }
 
 /// The duties between this shard and another. Each direction numbers them from 1.
@@ -48,6 +50,7 @@ pub struct Waiting {
 pub struct Writer<'a> {
     pub area: Area,
     pub progress: &'a mut Progress,
+    pub members: &'a Members,
     pub accounts: &'a mut BTreeMap<ShardId, Account>,
     pub topology: &'a Topology,
     pub draft: &'a mut Draft,

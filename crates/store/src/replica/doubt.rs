@@ -9,6 +9,8 @@
 //! Doubt ends when the replica applies an entry that carries its boot nonce. That entry was proposed
 //! after it started, and committed without relying on it, so it now holds all that it ever promised.
 //!
+//! While the voters are being changed, "every voter" means those of both sets.
+//!
 //! Raft knows nothing of this. The filters here stand between it and its peers' responses.
 
 use std::collections::BTreeMap;
@@ -64,7 +66,7 @@ impl Doubted {
             self.forget(from);
             return false;
         };
-        let news = self.peers.get(&from).is_none_or(|claim| claim.nonce != nonce);
+        let news = self.is_news(from, nonce);
         let known = if news { 0 } else { self.peers[&from].acknowledged };
         let acknowledges = message.kind == Kind::AppendResponse && message.reject.is_none();
         let acknowledged = if acknowledges { known.max(message.index) } else { known };
@@ -74,6 +76,14 @@ impl Doubted {
 
     pub fn forget(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
+    }
+
+    pub fn is_news(&self, peer: NodeId, nonce: u64) -> bool {
+        self.peers.get(&peer).is_none_or(|claim| claim.nonce != nonce)
+    }
+
+    pub fn has(&self, peer: NodeId) -> bool {
+        self.peers.contains_key(&peer)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -12,11 +12,19 @@ use super::state::{LEASE_TICKS, Replica};
 
 /// Each rank waits this much longer to stand, which is time enough for the one before it to win.
 const TICKS_PER_RANK: usize = 5;
+/// Two sets of five voters. It keeps the timeout within what Raft allows.
+const MAX_RANK: usize = 9;
 
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
+        let log = &self.raft.raft.raft_log;
+        if !self.leads() && !self.is_recent(log.last_term(), log.last_index()) {
+            // It only keeps time, so that a dead leader's lease runs out.
+            self.raft.raft.election_elapsed += 1;
+            return;
+        }
         self.raft.raft.set_randomized_election_timeout(self.election_timeout());
-        if self.group().voters == [self.host.me] && !self.leads() {
+        if self.members().electorate().eq([self.host.me]) && !self.leads() {
             _ = self.raft.campaign();
         }
         if self.raft.tick() {
@@ -27,7 +35,7 @@ impl Replica {
         self.rivalry.doubt &= self.lead().is_none();
         self.note_role();
         if let Some(office) = &mut self.office {
-            office.hearing.tick(&self.host.topology.group(self.shard).voters);
+            office.hearing.tick(self.host.me, self.machine.members());
         }
     }
 
@@ -37,7 +45,7 @@ impl Replica {
         self.rivalry.doubt |= self.in_doubt || request.doubt.is_some();
         let log = &self.raft.raft.raft_log;
         let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
-        let outranked = self.group().rank(rival) < self.group().rank(self.host.me);
+        let outranked = self.rank_of(rival) < self.rank();
         if theirs > mine || (theirs == mine && outranked) {
             self.rivalry.giving_way = TICKS_PER_RANK;
         } else if theirs < mine && self.rivalry.doubt {
@@ -67,10 +75,17 @@ impl Replica {
     }
 
     fn election_timeout(&self) -> usize {
-        LEASE_TICKS + 2 + self.rank() * TICKS_PER_RANK
+        LEASE_TICKS + 2 + self.rank().min(MAX_RANK) * TICKS_PER_RANK
     }
 
     fn rank(&self) -> usize {
-        self.group().rank(self.host.me).unwrap_or(0)
+        self.rank_of(self.host.me)
+    }
+
+    /// Among those who vote now: in the target's order, and then the ones that it leaves out.
+    pub(super) fn rank_of(&self, voter: NodeId) -> usize {
+        let target = self.host.topology.group(self.shard);
+        let order = |node| (target.rank(node).unwrap_or(usize::MAX), node);
+        self.members().electorate().filter(|&other| order(other) < order(voter)).count()
     }
 }

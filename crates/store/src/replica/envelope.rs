@@ -3,7 +3,9 @@
 use liana_graph::NodeId;
 use liana_wire::peer::raft::{Kind, RaftMessage};
 use raft::CAMPAIGN_TRANSFER;
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+
+use crate::machine;
 
 const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),
@@ -27,20 +29,28 @@ pub fn node_id(id: u64) -> Option<NodeId> {
     id.checked_sub(1).map(|node| node as NodeId)
 }
 
+/// Raft knows a change of the group by its entry's type, which is neither sent nor saved.
+pub fn typed(mut entry: Entry) -> Entry {
+    if machine::Entry::regroups(&entry.data) {
+        entry.entry_type = EntryType::EntryConfChangeV2;
+    }
+    entry
+}
+
 /// Returns `None` for the kinds that never cross the wire.
 pub fn wrap(message: Message, doubt: Option<u64>) -> Option<RaftMessage> {
     let kind = match KINDS.iter().find(|(_, other)| *other == message.msg_type)?.0 {
         Kind::Vote if message.context == CAMPAIGN_TRANSFER => Kind::HandoverVote,
         kind => kind,
     };
-    let Message { term, log_term, index, commit, .. } = message;
+    let Message { term, log_term, index, commit, commit_term, .. } = message;
     let reject = message.reject.then_some(message.reject_hint);
     let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-    Some(RaftMessage { kind, doubt, term, log_term, index, commit, entries, reject })
+    Some(RaftMessage { kind, doubt, term, log_term, index, commit, commit_term, entries, reject })
 }
 
 pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {
-    let RaftMessage { kind, term, log_term, index, commit, entries, reject, .. } = message;
+    let RaftMessage { kind, term, log_term, index, commit, commit_term, entries, reject, .. } = message;
     let entry = |(n, (term, data))| Entry { index: index + n, term, data, ..Entry::default() };
     Message {
         msg_type: KINDS.iter().find(|(other, _)| *other == kind).expect("every kind is listed").1,
@@ -50,7 +60,8 @@ pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {
         log_term,
         index,
         commit,
-        entries: (1..).zip(entries).map(entry).collect(),
+        commit_term,
+        entries: (1..).zip(entries).map(entry).map(typed).collect(),
         reject: reject.is_some(),
         reject_hint: reject.unwrap_or_default(),
         context: if kind == Kind::HandoverVote { CAMPAIGN_TRANSFER.into() } else { Default::default() },

@@ -68,6 +68,7 @@ impl Replica {
             return Err(bundle);
         };
         let entry = Entry {
+            members: office.regroup.take(),
             wall_us: now.wall_us,
             passed: office.last_entry_at.map_or(0, |at| now.since(at)),
             vouches: office.doubted.nonces(),
@@ -79,6 +80,9 @@ impl Replica {
             .is_err()
         {
             return Err(bundle);
+        }
+        if entry.members.is_some() {
+            office.regrouped_at = self.raft.raft.raft_log.last_index();
         }
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
         self.proposals.logged((self.raft.raft.raft_log.last_index(), term), bundle);
@@ -125,7 +129,7 @@ impl Replica {
     }
 
     fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &Context) -> Vec<(NodeId, RaftMessage)> {
-        let doubt = self.in_doubt.then_some(self.host.nonce);
+        let doubt = self.in_doubt.then_some(self.nonce);
         let mut wrapped = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(to) = node_id(message.to) else { continue };
@@ -156,11 +160,13 @@ impl Replica {
             && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front()
         {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
-            self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.host.nonce));
+            self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.nonce));
             let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
+            let former = Entry::regroups(&data).then(|| self.members().clone());
             let verdicts =
                 self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
             effort += self.machine.effort + data.len();
+            former.map_or(Ok(()), |former| self.regrouped(&former))?;
             if pins {
                 self.pin(index, context)?;
             }

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use liana_graph::NodeId;
 
+use crate::machine::Members;
+
 /// A healthy majority answers every third tick.
 const DEAF_AFTER_TICKS: usize = 7;
 
@@ -24,9 +26,9 @@ impl Hearing {
         self.silent_ticks >= DEAF_AFTER_TICKS
     }
 
-    pub fn tick(&mut self, voters: &[NodeId]) {
+    pub fn tick(&mut self, me: NodeId, members: &Members) {
         self.silent_ticks += 1;
-        if 2 * (1 + voters.iter().filter(|voter| self.answered.contains(voter)).count()) > voters.len() {
+        if members.is_quorum(|voter| voter == me || self.answered.contains(&voter)) {
             *self = Hearing::default();
         }
     }

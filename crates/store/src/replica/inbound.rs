@@ -1,5 +1,6 @@
 //! What a replica does with what it is sent.
 
+use liana_graph::cluster::Role;
 use liana_graph::command::{Command, Refusal};
 use liana_graph::{NodeId, Now};
 use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
@@ -41,18 +42,22 @@ impl Replica {
         message: GroupMessage,
         context: &mut Context,
     ) -> Result<()> {
-        if !self.group().replicas().any(|replica| replica == from) {
+        // Any leader node is heard: a replica that is behind does not know who is in its group now.
+        if self.host.topology.node(from).role != Role::Leader {
             return Ok(());
         }
+        // A replica that was deleted and begun again has forgotten the term, and must not follow a leader from before.
+        let least = self.host.topology.placement(self.shard).arrived.term;
         match message {
-            GroupMessage::Raft(message) if self.is_plausible(from, &message) => {
+            GroupMessage::Raft(message) if message.term < least => {}
+            GroupMessage::Raft(message) if self.is_plausible(&message) => {
                 self.filter(from, message, context.now)
             }
             GroupMessage::Raft(message) => {
                 tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message")
             }
             GroupMessage::Claim => self.consider_claim(from, context.now),
-            GroupMessage::Snapshot(chunk) if chunk.term < MAX_COUNTER => {
+            GroupMessage::Snapshot(chunk) if (least..MAX_COUNTER).contains(&chunk.term) => {
                 self.receive_chunk(from, chunk, context)?
             }
             GroupMessage::Snapshot(_) => {}
@@ -66,7 +71,7 @@ impl Replica {
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
     /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
     pub(crate) fn link_changed(&mut self, peer: NodeId, up: bool) {
-        if up && self.group().rank(peer).is_some() {
+        if up && self.members().votes(peer) {
             self.meet_voter();
         }
         let raft = &mut self.raft.raft;
@@ -74,6 +79,11 @@ impl Replica {
         for unsynced in &mut self.unsynced {
             unsynced.messages.retain(|(to, _)| *to != peer);
         }
+        self.forget_progress(peer);
+    }
+
+    fn forget_progress(&mut self, peer: NodeId) {
+        let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
         if let (Some(office), Some(progress)) = (&mut self.office, raft.mut_prs().get_mut(raft_id(peer))) {
             *progress = Progress {
@@ -86,8 +96,8 @@ impl Replica {
     }
 
     /// Raft panics on some messages that no correct peer sends.
-    fn is_plausible(&self, from: NodeId, message: &RaftMessage) -> bool {
-        let (raft, is_voter) = (&self.raft.raft, self.group().rank(from).is_some());
+    fn is_plausible(&self, message: &RaftMessage) -> bool {
+        let raft = &self.raft.raft;
         let counters =
             [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
         let (stale, last) = (message.term < raft.term, raft.raft_log.last_index());
@@ -97,11 +107,10 @@ impl Replica {
         message.term > 0
             && counters.iter().all(|&counter| counter < MAX_COUNTER)
             && match message.kind {
-                Kind::Append => is_voter && in_order() && (message.log_term > 0 || message.index == 0),
-                Kind::Heartbeat => is_voter && (stale || message.commit <= last),
+                Kind::Append => in_order() && (message.log_term > 0 || message.index == 0),
+                Kind::Heartbeat => stale || message.commit <= last,
                 Kind::AppendResponse => message.term != raft.term || !self.leads() || message.index <= last,
-                Kind::HeartbeatResponse => true,
-                _ => is_voter && self.group().rank(self.host.me).is_some(),
+                _ => true,
             }
     }
 
@@ -110,9 +119,16 @@ impl Replica {
         let (term, granted) = (self.raft.raft.term, message.reject.is_none());
         match message.kind {
             Kind::PreVoteResponse if granted && self.gives_way(&message) => return,
+            Kind::PreVote | Kind::Vote | Kind::HandoverVote
+                if !self.is_recent(message.log_term, message.index) =>
+            {
+                return;
+            }
             Kind::PreVoteResponse | Kind::VoteResponse if granted => {
-                if message.term == term + u64::from(message.kind == Kind::PreVoteResponse) {
-                    let voters = self.group().voters.len();
+                if message.term == term + u64::from(message.kind == Kind::PreVoteResponse)
+                    && self.members().votes(from)
+                {
+                    let voters = self.members().electorate().count();
                     for (from, grant) in self.ballot.cast(from, message, voters, self.in_doubt) {
                         self.step(envelope::unwrap(grant, from, self.host.me));
                     }
@@ -120,7 +136,12 @@ impl Replica {
                 return;
             }
             Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
-                let Some(office) = &mut self.office else { return };
+                if self.has_relapsed(from, &message) {
+                    self.forget_progress(from);
+                }
+                let Some(office) = self.office.as_mut().filter(|_| self.machine.members().has(from)) else {
+                    return;
+                };
                 office.hearing.hear(from);
                 office.tick_due |= office.doubted.hear(from, &message);
                 if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
@@ -131,12 +152,19 @@ impl Replica {
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
-            Kind::TimeoutNow if self.in_doubt => return,
+            Kind::TimeoutNow if self.in_doubt || self.host.stopping => return,
             Kind::Append if message.term >= term => self.currency.hear(message.commit, now),
             _ => {}
         }
         self.step(envelope::unwrap(message, from, self.host.me));
         self.credit_doubted();
+    }
+
+    /// A peer that falls into doubt while its link lasts has deleted its replica, and begun another.
+    fn has_relapsed(&self, peer: NodeId, message: &RaftMessage) -> bool {
+        let is_news = |nonce| self.office.as_ref().is_some_and(|office| office.doubted.is_news(peer, nonce));
+        message.doubt.is_some_and(is_news)
+            && self.raft.raft.prs().get(raft_id(peer)).is_some_and(|peer| peer.matched > 0)
     }
 
     fn refuse_pre_vote(&mut self, candidate: NodeId) {
@@ -150,7 +178,7 @@ impl Replica {
         let Some(office) = self.office.as_ref().filter(|office| !office.doubted.is_empty()) else { return };
         let raft = &self.raft.raft;
         let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        let voters = self.group().voters.iter().map(|&voter| (voter, matched(voter)));
+        let voters = self.members().electorate().map(|voter| (voter, matched(voter)));
         let mut credits = office.doubted.credits(raft.raft_log.committed, voters);
         credits.retain(|&(peer, index)| index > matched(peer));
         let (msg_type, term, to) = (MessageType::MsgAppendResponse, raft.term, raft.id);

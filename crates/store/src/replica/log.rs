@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_graph::ShardId;
-use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
+use super::envelope::typed;
 use crate::disk::{Area, DiskError, Draft, Engine, Result, Space, decode, keys};
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -24,6 +25,7 @@ struct Header {
 pub struct Log {
     shard: ShardId,
     engine: Arc<dyn Engine>,
+    /// The group when the log was opened.
     members: ConfState,
     header: Header,
     /// The term and size of each entry after the base.
@@ -64,8 +66,13 @@ impl Log {
         }
     }
 
-    pub fn members(&self) -> &ConfState {
-        &self.members
+    pub fn exists(engine: &dyn Engine, shard: ShardId) -> Result<bool> {
+        Ok(engine.get(Space::Log, &keys::log_header(shard))?.is_some())
+    }
+
+    /// The unapplied entries that change the group.
+    pub fn regroupings(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.unapplied.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChangeV2)
     }
 
     /// The commit index is not saved: the applied index stands in for it after a restart.
@@ -131,7 +138,7 @@ impl Log {
         self.outline.push_back((entry.term, entry.data.len()));
         self.bytes += entry.data.len();
         if entry.index > self.applied.0 {
-            self.unapplied.push_back(entry);
+            self.unapplied.push_back(typed(entry));
         }
     }
 
@@ -175,7 +182,9 @@ fn read_entries(
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let Header { term, vote, .. } = self.header;
-        let state = HardState { term, vote, commit: self.applied.0, ..HardState::default() };
+        // A change of the group is proposed only when the one before it is committed.
+        let commit = self.regroupings().nth_back(1).map_or(self.applied.0, |entry| entry.index);
+        let state = HardState { term, vote, commit, ..HardState::default() };
         Ok(RaftState::new(state, self.members.clone()))
     }
 
@@ -227,14 +236,14 @@ impl Storage for Log {
 
     /// Only a promise of one. The state itself is streamed apart from Raft.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(snapshot_at(self.applied, &self.members))
+        Ok(snapshot_at(self.applied, ConfState::default()))
     }
 }
 
-pub fn snapshot_at((index, term): (u64, u64), members: &ConfState) -> Snapshot {
+pub fn snapshot_at((index, term): (u64, u64), members: ConfState) -> Snapshot {
     let mut snapshot = Snapshot::default();
     let metadata = snapshot.mut_metadata();
     (metadata.index, metadata.term) = (index, term);
-    metadata.set_conf_state(members.clone());
+    metadata.set_conf_state(members);
     snapshot
 }

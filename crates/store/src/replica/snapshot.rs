@@ -11,6 +11,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::envelope::raft_id;
 use super::log::snapshot_at;
+use super::roster;
 use super::state::{Context, Replica};
 use super::transfer::{Incoming, Outgoing};
 use crate::disk::{Batch, Result, Space};
@@ -24,7 +25,7 @@ impl Replica {
     pub(super) fn begin_transfer(&mut self, to: NodeId, now: Now) {
         if let Some(office) = &mut self.office {
             office.transfers.insert(to, Outgoing::new(self.host.nonce.wrapping_add(now.steady), now));
-            tracing::info!(self.shard, to = self.host.topology.node(to).name, "sending a snapshot");
+            tracing::info!(self.shard, to, "sending a snapshot");
         }
     }
 
@@ -98,12 +99,12 @@ impl Replica {
                 .map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value)))
                 .collect(),
         })?;
-        let applied = last.then(|| Machine::open(&**engine, spare)).transpose()?.map(|whole| whole.applied());
+        let whole = last.then(|| Machine::open(&**engine, spare, &self.host.topology)).transpose()?;
         // Raft takes a term of 0 to match an entry that it lacks, and panics.
-        if let Some(applied) = applied.filter(|applied| (1..=term).contains(&applied.1)) {
+        if let Some(whole) = whole.filter(|whole| (1..=term).contains(&whole.applied().1)) {
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
-            message.set_snapshot(snapshot_at(applied, self.raft.store().members()));
+            message.set_snapshot(snapshot_at(whole.applied(), roster::state(whole.members())));
             self.step(message);
         }
         Ok(())
@@ -113,7 +114,7 @@ impl Replica {
     pub(super) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
         let old = self.machine.area();
         self.backlog.clear();
-        self.machine = Machine::open(&**context.draft.engine(), old.other())?;
+        self.machine = Machine::open(&**context.draft.engine(), old.other(), &self.host.topology)?;
         self.raft.mut_store().restart(self.machine.applied(), old.other(), context.draft);
         context.draft.clear(Space::Graph, old.all());
         context.events.push(Event::Replaced { shard: self.shard });

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use liana_graph::cluster::{Group, Topology};
+use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use liana_wire::peer::{Health, Lead, Links, Message};
-use raft::eraftpb::{ConfState, Entry};
+use raft::eraftpb::Entry;
 use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
@@ -16,10 +16,11 @@ use super::envelope::{node_id, raft_id};
 use super::hearing::Hearing;
 use super::log::Log;
 use super::proposals::Proposals;
+use super::roster;
 use super::transfer::{Incoming, Outgoing};
 use crate::disk::{Area, DiskError, Draft, Engine, Result};
 use crate::event::Event;
-use crate::machine::{Account, Machine};
+use crate::machine::{Account, Machine, Members};
 use crate::settings::{Settings, Start};
 
 /// A leader that has not heard from a majority for this many ticks steps down, and a voter that has
@@ -28,12 +29,15 @@ pub const LEASE_TICKS: usize = 10;
 pub const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
 /// What all of a node's replicas have in common.
+#[derive(Clone)]
 pub struct Host {
     pub me: NodeId,
     pub topology: Arc<Topology>,
     pub settings: Settings,
     /// Never the same in two starts of a node.
     pub nonce: u64,
+    /// It is about to stop, and so wants to lead nothing.
+    pub stopping: bool,
 }
 
 /// What a replica may touch while it runs.
@@ -58,6 +62,11 @@ pub struct Office {
     pub transfers: BTreeMap<NodeId, Outgoing>,
     /// A peer is catching up from a snapshot, and will need the log after it.
     pub keep_log_until: Millis,
+    /// The change of the group that the next entry must carry, and the index of the last entry that carried one.
+    pub regroup: Option<Members>,
+    pub regrouped_at: u64,
+    /// The commit index at each of the last few beats, oldest first.
+    pub commits: [u64; 4],
 }
 
 /// What a voter has seen of the other candidates, since it last had a leader.
@@ -84,6 +93,8 @@ pub struct Replica {
     /// Committed entries that the machine has not had time for yet.
     pub(super) backlog: VecDeque<Entry>,
     pub(super) in_doubt: bool,
+    /// New each time that the replica is opened, even within one start of the node.
+    pub(super) nonce: u64,
     pub(super) ballot: Ballot,
     pub(super) rivalry: Rivalry,
     pub(super) office: Option<Office>,
@@ -98,11 +109,8 @@ pub struct Replica {
 
 impl Replica {
     pub(crate) fn open(shard: ShardId, host: Arc<Host>, engine: &Arc<dyn Engine>) -> Result<Replica> {
-        let machine = Machine::open(&**engine, Log::area(&**engine, shard)?)?;
-        let Group { voters, learners } = host.topology.group(shard);
-        let members =
-            ConfState::from((voters.iter().copied().map(raft_id), learners.iter().copied().map(raft_id)));
-        let log = Log::open(engine.clone(), shard, members, machine.applied())?;
+        let machine = Machine::open(&**engine, Log::area(&**engine, shard)?, &host.topology)?;
+        let log = Log::open(engine.clone(), shard, roster::state(machine.members()), machine.applied())?;
         let config = Config {
             applied: machine.applied().0,
             election_tick: LEASE_TICKS,
@@ -121,6 +129,7 @@ impl Replica {
             shard,
             raft,
             in_doubt: host.settings.start != Start::Trusted || machine.applied().0 == 0,
+            nonce: host.nonce.wrapping_add(host.topology.epoch()),
             host,
             machine,
             backlog: VecDeque::new(),
@@ -170,8 +179,17 @@ impl Replica {
         self.raft.raft.state == StateRole::Leader
     }
 
-    pub(super) fn group(&self) -> &Group {
-        self.host.topology.group(self.shard)
+    /// The group as of the last entry applied.
+    pub fn members(&self) -> &Members {
+        self.machine.members()
+    }
+
+    pub(crate) fn shape_epoch(&self) -> u64 {
+        self.machine.shape_epoch()
+    }
+
+    pub(crate) fn set_host(&mut self, host: Arc<Host>) {
+        self.host = host;
     }
 
     pub(super) fn send(&self, to: NodeId, message: GroupMessage, links: &mut Links) -> bool {
@@ -182,7 +200,8 @@ impl Replica {
     pub(super) fn note_role(&mut self) {
         let term = self.leads().then_some(self.raft.raft.term);
         if term != self.office.as_ref().map(|office| office.term) {
-            self.office = term.map(|term| Office { term, tick_due: true, ..Office::default() });
+            let commits = [self.raft.raft.raft_log.last_index(); 4];
+            self.office = term.map(|term| Office { term, tick_due: true, commits, ..Office::default() });
             // One in doubt can only have won every vote, so no voter knows of anything that it lacks.
             self.in_doubt &= term.is_none();
         }

@@ -40,6 +40,7 @@ pub enum Control<'w> {
     Topology,
     Locate(Id),
     Replicas(ShardId),
+    Shape,
 }
 
 impl<'w> Request<'w> {
@@ -113,6 +114,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"QUIT" => Control::Quit,
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
+        b"SHAPE.GET" => Control::Shape,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
         b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
         _ => return Ok(None),

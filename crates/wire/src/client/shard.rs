@@ -1,11 +1,12 @@
-//! The grammar of the `SHARD` commands, with which tools copy and check a cluster.
+//! The grammar of the `SHARD` commands, with which tools copy, check and reshape a cluster.
 
+use liana_graph::cluster::Topology;
 use liana_graph::command::{Chore, Operation};
 use liana_graph::scan::{Cursor, Scan};
 use liana_graph::{NodeId, ShardId};
 
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
-use super::error::{invalid, quoted};
+use super::error::{Code, ParseError, invalid, quoted};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ScanRequest {
@@ -26,9 +27,20 @@ pub(super) fn chore(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation>
     let chore = match name {
         b"SHARD.PIN" => Chore::Pin,
         b"SHARD.DRAIN" => Chore::Drain(shard(arguments)?),
+        b"SHARD.ARRIVED" => Chore::Arrived(arguments.number("the epoch")?),
         _ => Chore::Reserve(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::Chore { shard: this, chore })
+}
+
+pub(super) fn reshape(arguments: &mut Arguments) -> Parsed<Operation> {
+    let (shape, present) = (arguments.word("the shape")?, arguments.topology);
+    let next = Topology::decode(shape).map_err(|error| invalid(error.to_string()))?;
+    if next.epoch() != present.epoch() + 1 {
+        return Err(ParseError::Invalid(Code::Conflict.because(format!("the epoch is {}", present.epoch()))));
+    }
+    present.check_descent(&next).map_err(|error| invalid(error.to_string()))?;
+    arguments.end().map(|()| Operation::Reshape { shape: shape.to_vec().into() })
 }
 
 pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
@@ -48,6 +60,6 @@ pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
 
 fn replica_of(shard: ShardId, arguments: &mut Arguments) -> Parsed<NodeId> {
     let (name, topology) = (arguments.word("the node")?, arguments.topology);
-    let node = topology.group(shard).replicas().find(|&node| topology.node(node).name.as_bytes() == name);
+    let node = topology.placement(shard).holders().find(|&node| topology.node(node).name.as_bytes() == name);
     node.ok_or_else(|| invalid(format!("{} holds no replica of shard {shard}", quoted(name))))
 }

@@ -40,7 +40,14 @@ impl Hello {
         }
         let line = line.trim_ascii_end().escape_ascii().to_string();
         let [PROTOCOL, cluster, from, to, layout] = line.split(' ').collect::<Vec<_>>()[..] else {
-            return Err(format!("it does not speak {PROTOCOL}"));
+            return Err(
+                match line.split(' ').next().filter(|word| word.starts_with("LIANA/") && *word != PROTOCOL) {
+                    Some(other) => format!(
+                        "it speaks {other}, and this program speaks {PROTOCOL}; run one release on both"
+                    ),
+                    None => format!("it does not speak {PROTOCOL}"),
+                },
+            );
         };
         if cluster != topology.spec().id {
             return Err(format!("{from} belongs to another cluster, {cluster}"));
@@ -51,7 +58,9 @@ impl Hello {
         if layout != self.layout {
             return Err(format!("{from} has a cluster file that places the shards differently"));
         }
-        let peer = topology.find_node(from).filter(|&peer| peer != self.me);
-        peer.ok_or_else(|| format!("{from} is not in this node's cluster file"))
+        match topology.find_node(from).filter(|&peer| peer != self.me) {
+            Some(peer) if topology.is_removed(peer) => Err(format!("{from} was removed from the cluster")),
+            peer => peer.ok_or_else(|| format!("{from} is not in the cluster, as far as this node knows")),
+        }
     }
 }

@@ -51,6 +51,11 @@ impl Links {
         }
     }
 
+    /// The cluster has this many nodes now.
+    pub fn grow(&mut self, nodes: usize) {
+        self.links.resize_with(nodes.max(self.links.len()), Link::default);
+    }
+
     /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
     pub fn set_up(&mut self, peer: NodeId, up: bool) {
         self.links[usize::from(peer)] = Link { up, ..Link::default() };

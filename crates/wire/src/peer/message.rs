@@ -82,6 +82,10 @@ pub enum Message {
         request: u64,
         page: Result<Page, NoPage>,
     },
+
+    /// The epoch of the sender's shape.
+    Epoch(u64),
+    Shape(Bytes),
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an

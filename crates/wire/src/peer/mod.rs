@@ -4,6 +4,7 @@
 //! by breaking. Both ends learn of each new link before anything travels on it.
 
 mod codec;
+pub mod gossip;
 mod hello;
 mod links;
 mod message;

@@ -29,6 +29,8 @@ pub struct RaftMessage {
     pub log_term: u64,
     pub index: u64,
     pub commit: u64,
+    /// In elections, the term of the entry at `commit`. So a candidate learns of a change of its own group.
+    pub commit_term: u64,
     /// The term and data of the entries after `index`.
     pub entries: Vec<(u64, Bytes)>,
     /// For a refusal: a hint of where the logs may agree.

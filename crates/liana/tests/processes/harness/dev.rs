@@ -67,13 +67,12 @@ impl<'a> Dev<'a> {
         fs::read_to_string(self.data(node).with_file_name("log")).unwrap()
     }
 
-    /// Waits until all of a leader's replicas are current.
+    /// Waits until all of a leader's replicas are current, or a follower has the best source for each shard.
     #[track_caller]
-    pub fn await_ready(&self, leader: &str) {
-        let http = &self.node(leader).http;
-        eventually("it is ready", || {
-            TcpStream::connect(http).is_ok() && scrape(http, "liana_ready{tier=\"leader\"}") == 1
-        });
+    pub fn await_ready(&self, name: &str) {
+        let NodeSpec { http, role, .. } = self.node(name);
+        let series = format!("liana_ready{{tier=\"{}\"}}", role.as_str());
+        eventually("it is ready", || TcpStream::connect(http).is_ok() && scrape(http, &series) == 1);
     }
 
     pub fn pids(&self) -> Vec<Pid> {

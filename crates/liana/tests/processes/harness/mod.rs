@@ -15,7 +15,7 @@ pub use churn::with_churn;
 pub use client::{Client, Link, List};
 pub use dev::Dev;
 pub use ledger::Ledger;
-pub use metrics::{reads, store_reads};
+pub use metrics::{reads, scrape, store_reads};
 pub use process::{Process, exists};
 pub use shim::{break_disk, mend_disk, shift_clock};
 pub use site::Site;

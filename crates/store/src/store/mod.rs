@@ -1,9 +1,11 @@
 //! All of a node's replicas.
 
+mod holdings;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
 use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::Links;
@@ -26,6 +28,8 @@ pub struct Store {
     /// The nodes that share a group with this one. Links to them are kept up even when idle, since an
     /// election has no time to dial.
     peers: BTreeSet<NodeId>,
+    /// The replicas deleted since the owner last asked.
+    deleted: Vec<ShardId>,
     draft: Draft,
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
@@ -42,7 +46,7 @@ pub struct Store {
 }
 
 impl Store {
-    /// `nonce` must be random, and new at every start.
+    /// `nonce` must be random, and new at every start. The disk may know of a later shape than `topology`.
     pub fn open(
         engine: Arc<dyn Engine>,
         topology: Arc<Topology>,
@@ -50,18 +54,11 @@ impl Store {
         nonce: u64,
         settings: Settings,
     ) -> Result<Store> {
-        let host = Arc::new(Host { me, topology: topology.clone(), settings, nonce });
-        let mine =
-            || topology.shards().filter(|&shard| topology.group(shard).replicas().any(|node| node == me));
-        Ok(Store {
-            replicas: mine()
-                .map(|shard| Ok((shard, Replica::open(shard, host.clone(), &engine)?)))
-                .collect::<Result<_>>()?,
-            peers: mine()
-                .flat_map(|shard| topology.group(shard).replicas())
-                .filter(|&node| node != me)
-                .collect(),
-            host,
+        let mut store = Store {
+            host: Arc::new(Host { me, topology, settings, nonce, stopping: false }),
+            replicas: BTreeMap::new(),
+            peers: BTreeSet::new(),
+            deleted: Vec::new(),
             draft: Draft::new(engine),
             events: Vec::new(),
             touched: BTreeSet::new(),
@@ -71,7 +68,8 @@ impl Store {
             sync: 0,
             ticks: 0,
             allowance: 0,
-        })
+        };
+        store.recover().map(|()| store)
     }
 
     pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
@@ -126,7 +124,7 @@ impl Store {
 
     /// The link to the peer has come up, or gone down.
     pub fn link_changed(&mut self, peer: NodeId, up: bool) {
-        if self.peers.contains(&peer) {
+        if self.host.topology.node(peer).role == Role::Leader {
             self.replicas.values_mut().for_each(|replica| replica.link_changed(peer, up));
         }
     }

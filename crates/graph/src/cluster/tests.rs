@@ -1,0 +1,107 @@
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::NodeId;
+
+#[test]
+fn losing_any_region_leaves_every_shard_a_majority_and_every_region_has_its_copies() {
+    for (regions, copies) in (3..8).flat_map(|regions| [(regions, 1), (regions, 2)]) {
+        let spec = ClusterSpec { copies, ..ClusterSpec::uniform(regions, 3, 1, Survive::Region) };
+        let topology = Topology::new(spec).unwrap();
+        for (shard, region) in topology.shards().flat_map(|s| (0..regions as u8).map(move |r| (s, r))) {
+            let (group, inside) =
+                (topology.group(shard), |node: &NodeId| topology.region_of(*node) == region);
+            assert!(group.voters.iter().copied().filter(inside).count() * 2 < group.voters.len());
+            assert_eq!(group.replicas().filter(inside).count(), copies);
+            assert_eq!(topology.region_of(group.voters[0]), topology.home(shard));
+        }
+    }
+}
+
+#[test]
+fn surviving_a_node_keeps_three_voters_at_home() {
+    let topology = Topology::new(ClusterSpec::uniform(2, 3, 1, Survive::Node)).unwrap();
+    for shard in topology.shards() {
+        let homes: Vec<_> =
+            topology.group(shard).voters.iter().map(|&node| topology.region_of(node)).collect();
+        assert_eq!(homes, [topology.home(shard); 3]);
+    }
+}
+
+#[test]
+fn a_shard_drawn_for_a_home_is_homed_there_and_is_not_the_catalogs() {
+    let spec = ClusterSpec { shards: 7, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
+    let topology = Topology::new(spec).unwrap();
+    for (home, lot) in (0..3).flat_map(|home| (0..9).map(move |lot| (home, lot))) {
+        let shard = topology.shard_in(home, lot);
+        assert!(shard < 7 && topology.home(shard) == home);
+    }
+}
+
+fn leader(name: &str, region: &str) -> Edit {
+    let (peer, http) = (Some(format!("{name}:1")), format!("{name}:2"));
+    let (name, region) = (name.into(), region.into());
+    Edit::Add(NodeSpec { name, role: Role::Leader, region, peer, peer_listen: None, client: None, http })
+}
+
+/// Makes the edits, and takes steps until none is left. Returns the shape, and how many moves it took.
+fn carry_out(topology: &Topology, edits: &[Edit]) -> (Topology, usize) {
+    let (mut topology, mut moves) = (topology.edited(edits).unwrap().unwrap(), 0);
+    loop {
+        let arrivals: BTreeMap<_, _> =
+            topology.moving().map(|shard| (shard, LogPosition::default())).collect();
+        assert!(arrivals.len() <= 2);
+        moves += arrivals.len();
+        match topology.next_step(&arrivals, 2) {
+            Some(next) => topology = Topology::decode(&next.encode()).unwrap(),
+            None => return (topology, moves),
+        }
+    }
+}
+
+fn load(topology: &Topology, name: &str) -> usize {
+    topology.shards().filter(|&shard| topology.group(shard).has(topology.find_node(name).unwrap())).count()
+}
+
+fn regions(count: usize, leaders: usize) -> Topology {
+    Topology::new(ClusterSpec { shards: 30, ..ClusterSpec::uniform(count, leaders, 1, Survive::Region) })
+        .unwrap()
+}
+
+#[test]
+fn a_new_leader_gets_its_share_and_nothing_else_moves() {
+    let (grown, moves) = carry_out(&regions(3, 2), &[leader("new", "r1")]);
+    assert_eq!((load(&grown, "new"), moves), (10, 10));
+    assert!(grown.edited(&[leader("new", "r1")]).unwrap().is_none());
+    assert_eq!(grown.layout(), regions(3, 2).layout());
+}
+
+#[test]
+fn a_regions_only_leader_can_be_replaced_but_not_removed_and_its_name_is_spent() {
+    let topology = regions(3, 1);
+    let old = Edit::Remove(topology.find_node("r2-leader-1").unwrap());
+    assert!(topology.edited(std::slice::from_ref(&old)).unwrap_err().to_string().contains("needs 1"));
+    let (mended, _) = carry_out(&topology, &[old, leader("new", "r2")]);
+    assert_eq!((load(&mended, "new"), load(&mended, "r2-leader-1")), (31, 0));
+    assert!(mended.present_nodes().all(|node| node.name != "r2-leader-1"));
+    assert!(mended.edited(&[leader("r2-leader-1", "r2")]).is_err());
+}
+
+#[test]
+fn a_drained_region_leads_nothing_and_gets_its_shards_back() {
+    let topology = regions(4, 1);
+    let (drained, _) = carry_out(&topology, &[Edit::Drain(1)]);
+    let mut voters = drained.shards().flat_map(|shard| &drained.group(shard).voters);
+    assert!(voters.all(|&voter| drained.region_of(voter) != 1));
+    assert!((0..99).all(|lot| drained.shard_for_key(1, lot) == topology.shard_for_key(1, lot)));
+    let (restored, _) = carry_out(&drained, &[Edit::Undrain(1)]);
+    assert!(topology.shards().all(|shard| restored.group(shard) == topology.group(shard)));
+}
+
+#[test]
+fn a_drained_region_may_lose_its_leaders_only_if_three_others_are_left() {
+    let edits =
+        |topology: &Topology| [Edit::Drain(1), Edit::Remove(topology.find_node("r1-leader-1").unwrap())];
+    assert!(regions(3, 1).edited(&edits(&regions(3, 1))).is_err());
+    assert_eq!(load(&carry_out(&regions(5, 1), &edits(&regions(5, 1))).0, "r1-leader-1"), 0);
+}

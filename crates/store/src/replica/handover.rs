@@ -1,0 +1,81 @@
+//! Passes the lead to another voter: towards home, or away from a node that is stopping or is to lose its vote.
+
+use liana_graph::{Millis, NodeId, Now};
+use liana_wire::peer::raft::GroupMessage;
+use liana_wire::peer::{Health, Links};
+use raft::ProgressState;
+
+use super::envelope::raft_id;
+use super::state::{Context, Replica};
+
+/// How long a voter at home must have been well before it asks to lead.
+const PROVEN_FIT: Millis = 1000;
+/// How long a handover waits for writes in progress, and then for the heir to take over.
+const DRAIN: Millis = 1000;
+const HANDOVER: Millis = 2500;
+
+impl Replica {
+    /// The voter asks, and not the leader, because only it knows whether it can reach a majority.
+    pub(super) fn claim_if_fit(&mut self, context: &mut Context) {
+        let me = self.host.me;
+        let reached = self.members().is_quorum(|voter| voter == me || context.links.is_up(voter));
+        let fit = self.health(context.now) == Health::Current && reached && !self.host.stopping;
+        self.fit_since = fit.then(|| self.fit_since.unwrap_or(context.now.steady));
+        let proven = self.fit_since.is_some_and(|since| context.now.since(since) >= PROVEN_FIT);
+        if let Some(lead) = self.lead().filter(|lead| proven && self.outranks(me, lead.node)) {
+            self.send(lead.node, GroupMessage::Claim, context.links);
+        }
+    }
+
+    /// Only a move towards home is worth the pause in writes.
+    fn outranks(&self, voter: NodeId, leader: NodeId) -> bool {
+        let topology = &self.host.topology;
+        let at_home = |node| topology.region_of(node) == topology.home(self.shard);
+        match topology.group(self.shard).rank(voter).filter(|_| self.members().voters.contains(&voter)) {
+            Some(0) => voter != leader,
+            Some(_) => at_home(voter) && !at_home(leader),
+            None => false,
+        }
+    }
+
+    pub(super) fn consider_claim(&mut self, from: NodeId, now: Now) {
+        let progress = self.raft.raft.prs().get(raft_id(from));
+        let following = progress.is_some_and(|progress| progress.state == ProgressState::Replicate);
+        let welcome = following && self.outranks(from, self.host.me);
+        if let Some(office) = self.office.as_mut().filter(|_| welcome) {
+            office.handover.get_or_insert((from, now.steady));
+        }
+    }
+
+    /// Only this node can answer the writes that it took, so it finishes them before it steps aside.
+    pub(super) fn continue_handover(&mut self, now: Now) {
+        let Some(office) = &mut self.office else { return };
+        let Some((heir, since)) = office.handover else { return };
+        let settled = || self.machine.accounts().values().all(|account| account.settled == account.issued);
+        if now.since(since) >= HANDOVER {
+            office.handover = None;
+            self.raft.raft.abort_leader_transfer();
+        } else if now.since(since) >= DRAIN || (self.proposals.is_empty() && settled()) {
+            self.raft.transfer_leader(raft_id(heir));
+        }
+    }
+
+    pub(super) fn abdicate(&mut self, now: Now) {
+        if let (Some(heir), Some(office)) = (self.heir(), &mut self.office) {
+            office.handover.get_or_insert((heir, now.steady));
+        }
+    }
+
+    /// Whether its node is stopping, and followers have another replica to go to.
+    pub fn is_bowing_out(&self, links: &Links) -> bool {
+        self.host.stopping && self.members().all().any(|node| links.is_up(node))
+    }
+
+    /// The best voter that could take over, if this replica leads.
+    pub(crate) fn heir(&self) -> Option<NodeId> {
+        let voters = self.members().voters.iter().copied();
+        voters
+            .filter(|&node| node != self.host.me && self.keeps_up(node))
+            .min_by_key(|&node| self.rank_of(node))
+    }
+}

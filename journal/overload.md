@@ -8,10 +8,24 @@ hits too. Useful work then falls to nothing.
 - *Always keep the queue short.* A client that pipelines a hundred thousand cold reads would get errors from a
   healthy cluster.
 - *Shed only at the memory limit.* The queue then stands at half a second, and nothing is on time.
-- *Two states.* A queue that has been long for 1.5 s switches shedding on. It is then held to 20 ms of work, until
+- *Two states.* A queue that has held over 150 ms of work for 2 s switches shedding on. It is then held to 20 ms, until
   nothing has been shed for a second.
 
-**Chosen:** two states, for both of a follower's queues: misses waiting for leaders, and commands waiting in a socket.
+**Chosen:** two states, for both of a follower's queues: misses waiting for leaders, and commands waiting to be read.
 
-The first 1.5 s of an overload are lost. And a follower cannot tell a render's third round from its first, so some of
-what it serves is wasted when a later round is shed.
+**What happened.** One region on two cores, offered twice its highest rate. The figure is renders on time, against that rate.
+
+| Attempt | Result | Why |
+|---|---|---|
+| Judge the input by whether its socket is ever emptied | 1% | It always was. TCP's window let through less than one read takes, while a second of commands waited in the client. |
+| Read a backlog at once, and stamp it | 1 to 2% | Shedding seldom started. The backlog sloshed between the two queues, and each dip reset the 2 s. |
+| Ignore dips; refuse what has waited 20 ms | | Never run alone: a render is 3 to 6 commands, and if each has an even chance, almost none completes. |
+| Serve some connections whole and refuse the others, 32 KiB a turn | about 40% once shedding is on | Refusing took most of each turn. |
+| The same, 256 KiB a turn | about 70% once shedding is on; **1% with routing clients** | See below. |
+
+A routed render needs both followers to favour the same client. They rank clients by address, which they agree on, and then
+by the order of connecting, which they do not; and in this test every client had the same address. That is the likely cause,
+but it was not confirmed. The first 2 to 4 s of an overload are lost in any case.
+
+The server cannot see which commands make one render. Keeping 80% probably needs the application to start fewer pages when
+it is told `OVERLOADED`. The benchmark does not, since it stands for load that does not yield.

@@ -2,10 +2,11 @@
 
 use liana_graph::{Millis, Now};
 
-use crate::overload::{Overload, SHORT_QUEUE};
+use crate::overload::{LONG_QUEUE, Overload, SHORT_QUEUE};
 
-/// A queue of this many reads is long; and one of this many is full, however briefly.
-const LONG: usize = 16_384;
+/// A queue of fewer reads than this is never long.
+const LONG: usize = 2048;
+/// One of this many is full, however briefly.
 const FULL: usize = 65_536;
 /// Enough to find out whether the leaders have recovered.
 const LEAST: usize = 64;
@@ -13,7 +14,6 @@ const LEAST: usize = 64;
 #[derive(Default)]
 pub struct Admission {
     overload: Overload,
-    long_since: Option<Millis>,
     /// As many reads as the leaders lately answered in the time that a short queue may take.
     short: usize,
     /// At the last tick: its time, and the reads waiting. And the reads let in since.
@@ -31,11 +31,12 @@ impl Admission {
 
     /// `round_trip` is to the farthest source, which needs that many more reads under way.
     pub fn tick(&mut self, waiting: usize, round_trip: Millis, now: Now) {
-        self.long_since = (waiting >= LONG).then(|| self.long_since.unwrap_or(now.steady));
-        self.overload.observe(self.long_since.map_or(0, |since| now.since(since)), now);
+        if waiting >= LONG.max(self.short * (LONG_QUEUE / SHORT_QUEUE) as usize) {
+            self.overload.note_long_queue(now);
+        }
         let (then, waited) = std::mem::replace(&mut self.ticked, (now.steady, waiting));
         let answered = (waited + std::mem::take(&mut self.admitted)).saturating_sub(waiting);
         let short = answered * (SHORT_QUEUE + round_trip) as usize / now.since(then).max(1) as usize;
-        self.short = (self.short + short) / 2;
+        self.short = (3 * self.short + short) / 4;
     }
 }

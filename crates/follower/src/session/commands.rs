@@ -21,6 +21,12 @@ impl Session {
             return self.ahead.get_or_insert((desk.now.steady, Vec::new())).1.extend_from_slice(bytes);
         }
         self.take_input(bytes, desk.now.steady, view, desk);
+    }
+
+    /// Like [`Session::receive`], but reads are answered with `OVERLOADED`, which takes little work.
+    pub fn refuse_reads(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
+        desk.shedding = true;
+        self.receive(bytes, view, desk);
         desk.shedding = false;
     }
 

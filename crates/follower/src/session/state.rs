@@ -10,7 +10,7 @@ use super::output::Output;
 use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
 use crate::job::{ClientId, Hole, Job, Read, Tally};
-use crate::overload::{Overload, SHORT_QUEUE};
+use crate::overload::{LONG_QUEUE, Overload, SHORT_QUEUE};
 
 /// With this many holes, a session takes no more commands.
 pub(super) const PAUSE_HOLES: usize = 32_768;
@@ -35,10 +35,16 @@ pub struct Desk {
 }
 
 impl Desk {
-    /// To be told before [`Session::receive`], with how long those bytes may have lain in their socket.
-    pub fn input_waited(&mut self, waited: Millis) {
-        self.overload.observe(waited, self.now);
-        self.shedding = waited > SHORT_QUEUE && self.overload.sheds(self.now);
+    pub fn is_overloaded(&self) -> bool {
+        self.overload.is_on(self.now)
+    }
+
+    /// Whether to refuse the reads in input that has waited that long.
+    pub fn sheds_input(&mut self, waited: Millis) -> bool {
+        if waited >= LONG_QUEUE {
+            self.overload.note_long_queue(self.now);
+        }
+        waited > SHORT_QUEUE && self.overload.sheds(self.now)
     }
 }
 

@@ -1,11 +1,13 @@
 //! One client of a worker, and what all of a worker's clients may hold between them.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use liana_follower::{ClientId, Session};
 use liana_graph::{Millis, Now};
 use slab::Slab;
 
+use super::intake::Intake;
 use crate::net::Socket;
 
 /// A connection that has not logged in by then is closed, however much it says.
@@ -15,11 +17,11 @@ const NOBODY: ClientId = 0;
 
 pub struct Client {
     pub id: ClientId,
+    pub host: Option<IpAddr>,
     pub socket: Socket,
     pub session: Session,
     pub stirred: bool,
-    /// Since when its socket has never been emptied, though its session wanted more.
-    pub behind_since: Option<Millis>,
+    pub intake: Intake,
     opened_at: Millis,
     /// When its socket was last ready for anything.
     pub active_at: Millis,
@@ -28,13 +30,14 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(id: ClientId, socket: Socket, session: Session, now: Now) -> Client {
+    pub fn new(id: ClientId, host: Option<IpAddr>, socket: Socket, session: Session, now: Now) -> Client {
         Client {
             id,
+            host,
             socket,
             session,
             stirred: false,
-            behind_since: None,
+            intake: Intake::default(),
             opened_at: now.steady,
             active_at: now.steady,
             held: 0,
@@ -59,7 +62,7 @@ impl Client {
 
     /// Frees its memory at once. It is then finished, and the worker removes it by the next tick.
     pub fn expel(&mut self) {
-        (self.id, self.session) = (NOBODY, Session::new(NOBODY));
+        (self.id, self.session, self.intake) = (NOBODY, Session::new(NOBODY), Intake::default());
         self.session.end_input();
         self.socket.shut();
     }
@@ -81,7 +84,7 @@ impl Budget {
     pub fn weigh(&mut self, clients: &mut Slab<Client>, place: usize) {
         let client = &mut clients[place];
         self.release(client);
-        client.held = client.session.bytes();
+        client.held = client.session.bytes() + client.intake.bytes();
         self.held += client.held;
         while self.held > self.limit {
             let (_, largest) = clients.iter_mut().max_by_key(|(_, client)| client.held).expect("one is held");

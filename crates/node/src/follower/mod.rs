@@ -4,6 +4,7 @@
 mod client;
 mod door;
 mod hub;
+mod intake;
 mod mail;
 mod worker;
 

@@ -14,6 +14,7 @@ use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
 
 use super::client::{Budget, Client};
+use super::intake::SHARE;
 use super::mail::Mail;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
@@ -22,6 +23,8 @@ use crate::plan::Plan;
 /// A client's id is `serial number, worker, place in that worker`.
 const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
+/// The input that one turn serves under overload: several milliseconds of work.
+const OVERLOADED_TURN: usize = 8 * SHARE;
 
 pub struct Worker<'a> {
     plan: &'a Plan,
@@ -128,7 +131,8 @@ impl<'a> Worker<'a> {
     }
 
     pub fn admit(&mut self, stream: TcpStream, from_outside: bool) {
-        let place = self.clients.vacant_entry();
+        let (place, host) =
+            (self.clients.vacant_entry(), stream.peer_addr().ok().map(|address| address.ip()));
         let tls = self.plan.options.identity.as_deref().filter(|_| from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
@@ -138,27 +142,34 @@ impl<'a> Worker<'a> {
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
         let terms =
             if from_outside { self.terms.clone() } else { Terms { users: None, ..*self.terms }.into() };
-        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
+        place.insert(Client::new(id, host, socket, Session::on_terms(id, terms), self.desk.now));
     }
 
-    /// Takes commands from the clients that have sent any.
+    /// Takes commands from the clients that have sent any, a share from each.
+    ///
+    /// Under overload they have one allowance between them, in an order of hosts that every follower agrees on.
+    /// A page needs all of its reads, so refusing half of every client's would spoil nearly every page.
     pub fn read(&mut self) {
+        let (now, overloaded) = (self.desk.now, self.desk.is_overloaded());
+        if overloaded {
+            self.stirred.sort_unstable_by_key(|&place| (self.clients[place].host, self.clients[place].id));
+        }
+        let mut allowance = OVERLOADED_TURN;
         for &place in &self.stirred {
-            let (Client { socket, session, behind_since, .. }, now) =
-                (&mut self.clients[place], self.desk.now);
-            let since = behind_since.take().unwrap_or(now.steady);
-            if session.wants_input() {
-                match socket.read(&mut self.scratch) {
-                    Ok([]) => {}
-                    Ok(bytes) => {
-                        self.desk.input_waited(now.since(since));
-                        session.receive(bytes, &read(self.view), &mut self.desk);
-                    }
-                    Err(_) => session.end_input(),
-                }
-                *behind_since = socket.is_readable().then_some(since);
-                self.budget.weigh(&mut self.clients, place);
+            let Client { socket, session, intake, .. } = &mut self.clients[place];
+            if !session.wants_input() {
+                intake.hold(now);
+                continue;
             }
+            if !overloaded {
+                allowance = SHARE;
+            }
+            let (bytes, view) = (intake.read(socket, &mut self.scratch, !overloaded, now), read(self.view));
+            if !bytes.is_empty() {
+                session.receive(bytes, &view, &mut self.desk);
+            }
+            intake.feed(session, &mut allowance, &view, &mut self.desk);
+            self.budget.weigh(&mut self.clients, place);
         }
     }
 
@@ -233,6 +244,7 @@ impl Client {
             self.session.resume(&read(view), desk);
         }
         let more_to_send = sent == length && !self.session.sendable().is_empty();
-        Ok(more_to_send || (self.socket.is_readable() && self.session.wants_input()))
+        let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;
+        Ok(more_to_send || (more_to_take && self.session.wants_input()))
     }
 }

@@ -9,4 +9,13 @@ for nodes in ${NODES:-100 300 1000}; do
     sleep 12
     scripts/measure/tiers.py idle "$scratch/dev/cluster.toml"
 done
-"$liana" verify --dir "$scratch/dev" --history "$scratch/history.jsonl" ${VERIFY_FLAGS:---seconds 45 --scenarios isolate-region}
+
+# Feed renders reach every follower, while `liana verify` judges four in each region.
+graph=("${address[@]}" --users 2000 --route --connections 1)
+ulimit -n "$(ulimit -Hn)"
+"$liana" bench load "${graph[@]}"
+"$liana" bench run "${graph[@]}" --rate 5000 --warm-up 5 --seconds 35 | grep -E '^(all|renders|answers|servers|  +the first)' &
+"$liana" verify --connect "127.0.0.1:$port" --dir "$scratch/dev" --history "$scratch/history.jsonl" \
+    --followers 4 --seconds 35 --scenarios isolate-region || failed=1
+wait $!
+exit "${failed:-0}"

@@ -21,7 +21,13 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
     let topology = ask(&mut socket, words!["TOPOLOGY"]).await?;
-    let nodes = fields(&topology).iter().map(node).collect::<anyhow::Result<_>>()?;
+    let mut nodes = fields(&topology).iter().map(node).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut taken = BTreeMap::new();
+    nodes.retain(|node| {
+        let count = taken.entry(node.region.clone()).or_insert(0);
+        *count += u64::from(node.client_address.is_some());
+        node.client_address.is_none() || options.followers.is_none_or(|most| *count <= most)
+    });
     let survive = match options.survive {
         Some(survive) => survive,
         None => survive(&ask(&mut socket, words!["INFO"]).await?)?,

@@ -57,6 +57,9 @@ pub struct Options {
     /// What the cluster is set up to survive [default: what INFO says].
     #[arg(long)]
     pub survive: Option<Survive>,
+    /// Load and watch only this many followers of each region, in a cluster too large for all.
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    pub followers: Option<u64>,
     /// For each follower: this many plain readers, as many with options, and twice as many writers.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub clients: u64,

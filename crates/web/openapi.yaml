@@ -9,6 +9,9 @@ info:
     `data` when they are UTF-8, and `data_base64` otherwise.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 
+# A cluster without passwords asks for none.
+security: [{}, {password: []}]
+
 paths:
   /v1/objects:
     post:
@@ -307,6 +310,9 @@ paths:
         <<: *errors
 
 components:
+  securitySchemes:
+    password: {type: http, scheme: bearer}
+
   parameters:
     session:
       name: session

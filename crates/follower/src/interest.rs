@@ -14,6 +14,8 @@ const FEW_SHARDS: usize = 256;
 const LINGER: Millis = 300_000;
 /// Closing a stream forgets its fills, and hits are not jobs. So each fill keeps it open this much longer.
 const LINGER_PER_FILL: Millis = 100;
+/// A shard that woke less than this long ago may well have no stream yet.
+const OPENING: Millis = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interest {
@@ -37,8 +39,15 @@ impl Interest {
 pub struct Awake {
     interest: Interest,
     catalog: ShardId,
-    /// When each last had a job, and how many fills it has had.
-    shards: BTreeMap<ShardId, (Millis, u64)>,
+    shards: BTreeMap<ShardId, Use>,
+}
+
+#[derive(Default)]
+struct Use {
+    /// `None` if it has been awake from the start.
+    woke_at: Option<Millis>,
+    last_job: Millis,
+    fills: u64,
 }
 
 impl Awake {
@@ -46,11 +55,21 @@ impl Awake {
         let catalog = topology.catalog_shard();
         let standing =
             topology.shards().filter(|&shard| interest == Interest::Everything || shard == catalog);
-        Awake { interest, catalog, shards: standing.map(|shard| (shard, (now.steady, 0))).collect() }
+        Awake {
+            interest,
+            catalog,
+            shards: standing.map(|shard| (shard, Use { last_job: now.steady, ..Use::default() })).collect(),
+        }
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + '_ {
         self.shards.keys().copied()
+    }
+
+    /// Those whose streams have had time to open.
+    pub fn expected(&self, now: Now) -> impl Iterator<Item = ShardId> + '_ {
+        let settled = move |used: &Use| used.woke_at.is_none_or(|at| now.since(at) >= OPENING);
+        self.shards.iter().filter(move |(_, used)| settled(used)).map(|(&shard, _)| shard)
     }
 
     pub fn contains(&self, shard: ShardId) -> bool {
@@ -64,21 +83,22 @@ impl Awake {
             return false;
         }
         let before = self.shards.len();
-        self.shards.entry(shard).or_default().0 = now.steady;
+        self.shards.entry(shard).or_insert(Use { woke_at: Some(now.steady), ..Use::default() }).last_job =
+            now.steady;
         self.shards.len() > before
     }
 
     #[inline]
     pub fn filled(&mut self, shard: ShardId) {
         if self.interest != Interest::Everything {
-            self.shards.entry(shard).and_modify(|(_, fills)| *fills += 1);
+            self.shards.entry(shard).and_modify(|used| used.fills += 1);
         }
     }
 
     /// Puts the shard to sleep if it is no longer worth a stream, and returns whether it did.
     pub fn doze(&mut self, shard: ShardId, now: Now) -> bool {
         let Interest::OnDemand { linger } = self.interest else { return false };
-        let idle = |&(at, fills): &(Millis, u64)| now.since(at) > linger + fills * LINGER_PER_FILL;
+        let idle = |used: &Use| now.since(used.last_job) > linger + used.fills * LINGER_PER_FILL;
         shard != self.catalog
             && self.shards.get(&shard).is_some_and(idle)
             && self.shards.remove(&shard).is_some()

@@ -9,7 +9,7 @@ use crate::view::View;
 pub fn of_shards(uplink: &Uplink, view: &View, now: Now) -> FollowerReport {
     let (topology, mut report) = (&view.topology, FollowerReport::default());
     let mut lags = vec![None; topology.regions().len()];
-    for (shard, source) in uplink.awake.shards().map(|shard| (shard, uplink.source(shard))) {
+    for (shard, source) in uplink.awake.expected(now).map(|shard| (shard, uplink.source(shard))) {
         let worst = &mut lags[usize::from(topology.home(shard))];
         *worst = Some(view.watermark(shard).lag(now)).max(*worst);
         report.unreadable += usize::from(source.peer().is_none());
@@ -17,7 +17,7 @@ pub fn of_shards(uplink: &Uplink, view: &View, now: Now) -> FollowerReport {
         report.unwritable += usize::from(source.route(now).is_none());
     }
     // If no stream that is wanted can be had, neither could the others.
-    if report.unreadable == uplink.awake.shards().count() {
+    if report.unreadable == uplink.awake.expected(now).count() {
         report.unreadable = topology.shards().len();
     }
     let homes = topology.regions().iter().zip(lags);

@@ -96,7 +96,7 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
             _ = child_changed.recv() => lab.mourn()?,
-            () = &mut readiness, if !lab.ready => lab.announce(),
+            () = &mut readiness, if !lab.ready => lab.announce(if args.secure { "https" } else { "http" }),
             Some(request) = requests.recv() => {
                 let outcome = lab.strike(&request.action);
                 request.answer(outcome);
@@ -125,7 +125,7 @@ struct Lab<'a> {
 }
 
 impl Lab<'_> {
-    fn announce(&mut self) {
+    fn announce(&mut self, scheme: &str) {
         self.ready = true;
         let ClusterSpec { nodes, regions, shards, .. } = &self.cluster;
         let nodes: Vec<_> = present(&self.cluster).into_iter().map(|node| &nodes[node]).collect();
@@ -135,7 +135,7 @@ impl Lab<'_> {
         };
         let clients = regions.iter().filter_map(first_follower).collect::<Vec<_>>().join(", ");
         let console = nodes.iter().find(|node| node.client.is_some()).map_or("", |node| &node.http);
-        let summary = format!("{} nodes, {shards} shards; console at http://{console}/", nodes.len());
+        let summary = format!("{} nodes, {shards} shards; console at {scheme}://{console}/", nodes.len());
         let _ = writeln!(io::stdout(), "ready: {summary}; clients: {clients}");
     }
 

@@ -54,19 +54,20 @@ of each pipelined reply and the certainty that nothing was sent twice, which sto
 
 ## What it found
 
-No violation, in nine runs of one to five minutes with 256 KiB caches: both `survive` modes, two to five regions, 239
-faults, 11.7 million reads and 0.6 million acknowledged writes. They shared a busy machine. To repeat one:
+No violation, in 13 runs of one to six minutes with 256 KiB caches: both `survive` modes, two to five regions, 355
+faults, 18 million reads and 0.9 million acknowledged writes. They shared a badly overloaded machine. To repeat one:
 `liana dev --dir D --follower-memory 256KiB --leader-memory 256KiB`, and `liana verify --dir D --seconds 330 --seed 4`.
 
 | Measured | Longest |
 |---|---|
-| Pause in writes, after a kill | 2.9 s |
-| After a pause or an isolation, or when the target cannot send | 3.2 s |
+| Pause in writes, after a kill | 3.7 s |
+| After a pause or an isolation, or when the target cannot send | 4.0 s |
 | When the target can send but not hear | 4.5 s |
-| Staleness after a heal | 2.0 s; 3.3 s after overlapping faults; 4.5 s after everything restarted at once |
-| Staleness without faults, p99 | 0.16 s |
+| Staleness after a heal | 3.3 s; 4.5 s after everything restarted at once |
+| Staleness without faults, p99 | 0.24 s |
 
-The two figures of 4.5 s are close to the limit of 5.
+Most pauses were 2 to 3 s. The two figures of 4.5 s are close to the limit of 5; both were measured before elections were
+shortened.
 
 The runs also showed two weaknesses in our own faults. Corruption always hit the small file that names a data folder's
 owner, so the node rebuilt itself without ever meeting a bad checksum; now it mostly spares small files. And losing one

@@ -11,6 +11,11 @@ region that is cut off must go on serving what it has.
 
 **Chosen:** the second. A healthy follower sends no probes.
 
+**That was wrong in one case.** A replica being rebuilt under load read its leader's messages seconds late, and took each
+commit index for news. It called itself current while 6 s behind. Followers left a good stream for it, and had none until it
+caught up; `liana verify` saw 137 reads fail. Now a commit index is dated by the replica's own clock, echoed by the leader, and a
+follower leaves a flowing stream only for a replica that is within one probe of it.
+
 After a gap that is too long to replay, the plan was to revalidate entries by version. That saves only bytes: the leader
 must read the head to learn the version, and the head is the fill. So the shard's entries are simply distrusted, by
 raising one counter, and the leader's bound on unfinished reads paces the refill.

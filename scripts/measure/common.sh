@@ -1,14 +1,14 @@
 # Sourced by the measurements. It starts the main job's cluster and loads it, as `make bench` does.
 #
 #   RATE                    the highest rate, if it is known already
-#   PORT                    the first of a thousand ports    17000
+#   PORT                    the first of a thousand ports    8000
 #   DEV_FLAGS, PEAK_FLAGS   more flags for `liana dev` and `liana bench peak`
 #   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/server.sh
 . scripts/graph.sh
-port=${PORT:-17000}
+port=${PORT:-8000}
 . scripts/job.sh
 
 # find_peak sets $peak.

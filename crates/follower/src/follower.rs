@@ -198,7 +198,7 @@ impl Follower {
             }
             Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
                 let source = &mut self.uplink.sources[usize::from(shard)];
-                source.offered(from, watermark, health, now);
+                source.offered(from, watermark, health, view.watermark(shard).version, now);
                 source.choose(
                     view.watermark(shard).version,
                     view.holdings(shard),

@@ -45,6 +45,9 @@ struct Offer {
     heard_at: Millis,
     /// Since when its health has been the same.
     since: Millis,
+    /// The follower's own watermark when it came, and whether it has reached what that was at the offer before.
+    own: Version,
+    keeps_up: bool,
 }
 
 /// The one path that a shard's writes take for now.
@@ -178,10 +181,11 @@ impl Source {
         }
     }
 
-    pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, now: Now) {
+    pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, own: Version, now: Now) {
+        let keeps_up = watermark >= self.offers.get(&from).map_or(own, |offer| offer.own);
         let earlier = self.offers.get(&from).filter(|offer| offer.health == health);
         let since = earlier.map_or(now.steady, |offer| offer.since);
-        self.offers.insert(from, Offer { watermark, health, heard_at: now.steady, since });
+        self.offers.insert(from, Offer { watermark, health, heard_at: now.steady, since, own, keeps_up });
     }
 
     pub fn tick(&mut self, links: &mut Links, now: Now) {
@@ -234,7 +238,10 @@ impl Source {
                 current
                     || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))
             }
-            Stream::Open { .. } if distance < self.distance() => current || (level && !self.is_flowing(now)),
+            // There is no stream until the new source has caught up with the old, so that must be a matter of moments.
+            Stream::Open { .. } if distance < self.distance() => {
+                (current && offer.keeps_up) || (level && !self.is_flowing(now))
+            }
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
             Stream::Open { .. } => {
                 let patience =

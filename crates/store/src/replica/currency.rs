@@ -1,13 +1,16 @@
 //! Whether a replica is keeping up, judged without comparing any two nodes' clocks.
+//!
+//! A commit index is not dated by its arrival, since it may have queued for seconds behind a long log. The
+//! leader sends it with the last reading of this replica's own clock that it has had, and it is no older than that.
 
 use liana_graph::{Millis, Now};
 
 /// A healthy group commits several times a second, even when idle.
-const STALE_AFTER: Millis = 1500;
+const STALE_AFTER: Millis = 1900;
 
 #[derive(Default)]
 pub struct Currency {
-    /// The highest commit index heard of, and when it was news.
+    /// The highest commit index heard of, and a time when it was the latest.
     latest: (u64, Millis),
     /// An earlier such pair, which the replica is working towards.
     goal: Option<(u64, Millis)>,
@@ -16,9 +19,9 @@ pub struct Currency {
 }
 
 impl Currency {
-    pub fn hear(&mut self, commit: u64, now: Now) {
+    pub fn hear(&mut self, commit: u64, at: Millis) {
         if commit > self.latest.0 {
-            self.latest = (commit, now.steady);
+            self.latest = (commit, at);
             self.goal.get_or_insert(self.latest);
         }
     }

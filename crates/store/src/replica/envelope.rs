@@ -38,7 +38,7 @@ pub fn typed(mut entry: Entry) -> Entry {
 }
 
 /// Returns `None` for the kinds that never cross the wire.
-pub fn wrap(message: Message, doubt: Option<u64>) -> Option<RaftMessage> {
+pub fn wrap(message: Message, doubt: Option<u64>, stamp: Option<u64>) -> Option<RaftMessage> {
     let kind = match KINDS.iter().find(|(_, other)| *other == message.msg_type)?.0 {
         Kind::Vote if message.context == CAMPAIGN_TRANSFER => Kind::HandoverVote,
         kind => kind,
@@ -46,7 +46,7 @@ pub fn wrap(message: Message, doubt: Option<u64>) -> Option<RaftMessage> {
     let Message { term, log_term, index, commit, commit_term, .. } = message;
     let reject = message.reject.then_some(message.reject_hint);
     let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-    Some(RaftMessage { kind, doubt, term, log_term, index, commit, commit_term, entries, reject })
+    Some(RaftMessage { kind, doubt, stamp, term, log_term, index, commit, commit_term, entries, reject })
 }
 
 pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {

@@ -22,7 +22,7 @@ impl Replica {
     pub(crate) fn flush(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
         self.log_proposals(context);
         if self.leads() {
-            self.currency.hear(self.raft.raft.raft_log.committed, context.now);
+            self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
         }
         let needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
         self.apply(context)?;
@@ -136,7 +136,13 @@ impl Replica {
             if message.msg_type == MessageType::MsgSnapshot {
                 self.begin_transfer(to, context.now);
             } else {
-                wrapped.extend(envelope::wrap(message, doubt).map(|message| (to, message)));
+                let stamp = match message.msg_type {
+                    MessageType::MsgAppend => {
+                        self.office.as_ref().and_then(|office| office.stamps.get(&to).copied())
+                    }
+                    _ => Some(context.now.steady),
+                };
+                wrapped.extend(envelope::wrap(message, doubt, stamp).map(|message| (to, message)));
             }
         }
         wrapped

@@ -79,6 +79,7 @@ impl Replica {
         for unsynced in &mut self.unsynced {
             unsynced.messages.retain(|(to, _)| *to != peer);
         }
+        self.office.as_mut().and_then(|office| office.stamps.remove(&peer));
         self.forget_progress(peer);
     }
 
@@ -143,6 +144,7 @@ impl Replica {
                     return;
                 };
                 office.hearing.hear(from);
+                office.stamps.extend(message.stamp.map(|stamp| (from, stamp)));
                 office.tick_due |= office.doubted.hear(from, &message);
                 if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
                     message.index = 0;
@@ -153,7 +155,9 @@ impl Replica {
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
             Kind::TimeoutNow if self.in_doubt || self.host.stopping => return,
-            Kind::Append if message.term >= term => self.currency.hear(message.commit, now),
+            Kind::Append if message.term >= term => {
+                message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
+            }
             _ => {}
         }
         self.step(envelope::unwrap(message, from, self.host.me));

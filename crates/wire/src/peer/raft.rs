@@ -25,6 +25,8 @@ pub struct RaftMessage {
     /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
     /// a promise.
     pub doubt: Option<u64>,
+    /// On an append: the last stamp that the leader had from the receiver. Otherwise: the sender's steady time.
+    pub stamp: Option<u64>,
     pub term: u64,
     pub log_term: u64,
     pub index: u64,

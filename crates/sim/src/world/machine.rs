@@ -84,7 +84,7 @@ impl Machine {
     pub fn start(&mut self, start: Start, plan: &Plan, outside: &mut Outside) -> Checked {
         outside.trace(self.me, format_args!("starts, {start:?}"));
         let (topology, nonce) = (self.file.clone(), outside.dice.roll(..));
-        (self.life, self.started_at) = (self.life + 1, outside.now());
+        (self.life, self.started_at, self.tick_due) = (self.life + 1, outside.now(), false);
         (self.powered, self.paused, self.read_only) = (true, false, start == Start::ReadOnly);
         self.mesh = Mesh::new(self.me);
         self.process = Some(match topology.node(self.me).role {

@@ -50,6 +50,7 @@ impl Follower {
             links: Links::new(topology.nodes().len()),
             sources: topology.shards().map(|shard| Source::new(topology, shard, me, sparing, now)).collect(),
             awake: Awake::new(interest, topology, now),
+            lost: BTreeSet::new(),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
@@ -126,11 +127,15 @@ impl Follower {
         match event {
             LinkEvent::Up => {
                 self.uplink.links.set_up(peer, true);
+                self.uplink.lost.remove(&peer);
                 gossip::greet(peer, &view.topology, &mut self.uplink.links);
                 self.uplink.each_source(|_, source, links| source.meet(peer, links));
             }
             LinkEvent::Down => {
                 self.uplink.links.set_up(peer, false);
+                let used =
+                    self.uplink.awake.shards().any(|shard| self.uplink.source(shard).peer() == Some(peer));
+                self.uplink.lost.extend(used.then_some(peer));
                 self.uplink.each_source(|shard, source, links| {
                     source.lose(peer, links, now);
                     view.leads[usize::from(shard)] = source.lead();

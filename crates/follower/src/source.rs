@@ -4,7 +4,7 @@
 //! probes the replicas that might be better, and moves when one proves to be. With nothing better, it
 //! keeps what it has, which is how a region that is cut off goes on serving.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::cluster::Topology;
 use liana_graph::filter::Filter;
@@ -154,9 +154,12 @@ impl Source {
         self.lead = lead;
     }
 
-    /// Starts to look for a stream, after a time in which none was wanted.
-    pub fn wake(&mut self, links: &mut Links, now: Now) {
-        (self.moved_at, self.routed_at) = (now.steady, now.steady);
+    /// Starts to look for a stream, after a time in which none was wanted. Near replicas that are known to be
+    /// `lost` get no head start.
+    pub fn wake(&mut self, lost: &BTreeSet<NodeId>, links: &mut Links, now: Now) {
+        let mut near = self.replicas.iter().take_while(|replica| replica.1 <= LEAVING);
+        let waited = if near.all(|replica| lost.contains(&replica.0)) { NEAR_OFFER } else { 0 };
+        (self.moved_at, self.routed_at) = (now.steady.saturating_sub(waited), now.steady);
         self.probe(links, now);
     }
 

@@ -1,5 +1,7 @@
 //! What the follower's parts share: the way to the leaders, and the way back to the sessions.
 
+use std::collections::BTreeSet;
+
 use liana_graph::command::Command;
 use liana_graph::{NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Links, Message, Proposal};
@@ -17,6 +19,8 @@ pub struct Uplink {
     pub links: Links,
     pub sources: Vec<Source>,
     pub awake: Awake,
+    /// The peers whose links broke while a stream was on them, and have not come back.
+    pub lost: BTreeSet<NodeId>,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
@@ -37,7 +41,7 @@ impl Uplink {
     #[inline]
     pub fn want(&mut self, shard: ShardId) {
         if self.awake.want(shard, self.now) {
-            self.sources[usize::from(shard)].wake(&mut self.links, self.now);
+            self.sources[usize::from(shard)].wake(&self.lost, &mut self.links, self.now);
         }
     }
 

@@ -43,7 +43,27 @@ found the gap at once: a voter that grants first, and stands a moment later. The
   only in a vote that needed all five. But this one needed just the three of them, and they split it each time.
 - **Fix.** Candidates give way whenever they have seen any doubt since they last had a leader.
 
-## One that was the simulator's
+## A sleeping shard waited for a replica that was known to be lost
+
+- **Seed** 21242, the only such in 25,000.
+- **Symptom.** With streams opened on demand, a follower's first write to a shard, 3 s after it lost its region's leader,
+  is not acknowledged by 5 s.
+- **Cause.** A shard that wakes asks only near replicas for half a second, even if their links broke long before.
+- **Fix.** The follower remembers the links that broke under a stream, and such replicas get no head start.
+
+## Moving to a nearer replica gave up on a healthy write
+
+- **Seed** 2674, the only such in 10,000.
+- **Symptom.** While a node is added to a healthy cluster, a write with an inverse ends in `UNKNOWN`.
+- **Cause.** A write on a route that the follower has left is waited for 1.2 s, to free the lane in a failover. This
+  route was sound, and the write just needed several round trips of 270 ms.
+- **Fix.** A route that was working when it was left gets 2.4 s.
+
+## Three that were the simulator's
+
+In seed 5821, two ranks stood together because one node ticked twice as fast: it had crashed with a tick due, and came
+back with two timers. In seed 17849, a greeting that was "lost" again and again arrived 5.6 s after the loss had ended,
+and displaced a good link; the delay from loss now stops at 3 s, which is still longer than a link lasts.
 
 With single losses only, seeds 2457 and 8203 failed promise 7. A leader woke from a pause, and its region was cut off
 0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. Promise 8 demands

@@ -73,6 +73,8 @@ pub struct Source {
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
     probed_at: Option<Millis>,
+    /// The route that was last left, if it was working, and was left only for a nearer one.
+    outdone: Option<Route>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
 }
@@ -91,6 +93,7 @@ impl Source {
             routed_at: now.steady,
             offers: BTreeMap::new(),
             probed_at: None,
+            outdone: None,
             sparing,
         }
     }
@@ -111,6 +114,10 @@ impl Source {
     pub fn route(&self, now: Now) -> Option<Route> {
         let route = Route { via: self.peer()?, term: self.lead?.term };
         (now.since(self.moved_at) < STALLED).then_some(route)
+    }
+
+    pub fn outdone(&self) -> Option<Route> {
+        self.outdone
     }
 
     /// For how long writes have had no route.
@@ -219,6 +226,7 @@ impl Source {
         let best =
             self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
         let Some(&(from, _)) = best else { return };
+        self.outdone = self.route(now).filter(|_| self.is_flowing(now));
         self.close(links, now);
         self.streams_opened += 1;
         self.stream = Stream::Opening { from, number: self.streams_opened };

@@ -21,6 +21,8 @@ const MAX_BYTES_IN_FLIGHT: usize = 2 << 20;
 const TIME_TO_COMMIT: Millis = 1400;
 /// How long a write on an abandoned route is waited for.
 const STRANDED: Millis = 1200;
+/// The same, on one that was working when it was left. A mirrored write may need several far round trips.
+const OUTDONE: Millis = 2400;
 /// A shard that has had no leader for this long is not about to get one, so its writes do not wait.
 const LONG_OUTAGE: Millis = 4000;
 /// How long a write may hold up the lane while the shard of its mirror has no leader.
@@ -134,8 +136,9 @@ impl Lane {
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         let route = uplink.source(self.shard).route(now);
         let abandoned = route.is_some() && route != self.route;
+        let patience = if uplink.source(self.shard).outdone() == self.route { OUTDONE } else { STRANDED };
         self.give_up_on(
-            |write| write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > STRANDED),
+            |write| write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > patience),
             uplink,
         );
         if self.in_flight.is_empty() {

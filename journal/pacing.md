@@ -22,7 +22,8 @@ figures are µs of CPU for each render. The machines were shared, and runs diffe
 With a client that batches every 0.5 ms by itself, a follower's rest gained nothing.
 
 **What it costs elsewhere.** A fixed rest would hold a lone client to a thousand misses a second. So a loop rests only
-while rests gather work, and tries again every 100 ms. A follower never rests for hits alone.
+while rests gather work, and tries again every 100 ms. A follower never rests for hits alone. A leader first
+needed eight messages in a turn to rest; three cut its CPU by a fifth at 10,000 renders/s, and changed nothing at 1,000.
 
 **Also tried, on the leader.**
 

@@ -34,7 +34,7 @@ pub struct Args {
     /// Memory for the caches, in KiB, MiB or GiB
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     memory: ByteSize,
-    /// A follower's serving threads, or a leader's threads that read the store
+    /// A follower's serving threads, or a leader's threads that read the store (at least three)
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: u16,
     /// How to write the log, on standard error. LIANA_LOG sets its level

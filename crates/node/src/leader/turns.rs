@@ -24,8 +24,10 @@ use crate::plan::Plan;
 /// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
 const BLOCK_CACHE_SHARE: usize = 8;
 const REPLAY_BYTES: usize = 32 << 20;
+/// They cost nothing while idle, and one that waits for the disk must not hold up every other miss.
+const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
-const BUSY_MESSAGES: usize = 8;
+const BUSY_MESSAGES: usize = 3;
 const BUSY_TURN: Duration = Duration::from_millis(1);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
@@ -81,7 +83,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     std::thread::scope(|scope| {
-        let crew = Crew::start(scope, &rocks, &waker, plan.options.threads);
+        let crew = Crew::start(scope, &rocks, &waker, plan.options.threads.max(LEAST_READERS));
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
         let (pacer, sync_pace) = (Pacer::new(BUSY_TURN, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
         let mut turns = Turns {

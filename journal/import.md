@@ -10,6 +10,7 @@ rows, each link with an inverse), then compares 1,528 objects and 550,974 counts
 | Cluster | Rows a second | Load on the machine's 32 cores |
 |---|---|---|
 | `liana serve` | 73,500 | 55 |
+| `liana serve`, a later build | 44,900 | 122 |
 | `liana dev`, five regions | 7,200 | 55 to 110 |
 
 Across regions the window is the limit, since a link with an inverse takes two commits. On Deezer, `--in-flight 32768`

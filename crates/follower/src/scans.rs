@@ -63,6 +63,7 @@ fn busy() -> Error {
 
 fn send(request: u64, job: &ScanJob, uplink: &mut Uplink) -> bool {
     let scan = job.request.scan;
+    uplink.want(scan.shard);
     let replica = job.request.replica.or(uplink.source(scan.shard).peer());
     replica.is_some_and(|node| uplink.links.send(node, &Message::Scan { request, scan }))
 }

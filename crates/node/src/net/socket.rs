@@ -69,13 +69,13 @@ impl Socket {
     }
 
     /// Returns no bytes if there are none for now, [`ErrorKind::UnexpectedEof`] at the end, and
-    /// [`ErrorKind::PermissionDenied`] if TLS fails.
+    /// [`ErrorKind::PermissionDenied`] if TLS fails. The bytes are always at the start of `scratch`.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
         let Some(tls) = &mut self.tls else { return self.wire.read(scratch) };
         if tls.closed {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        let (sealed, plain) = scratch.split_at_mut(SEALED);
+        let (plain, sealed) = scratch.split_at_mut(scratch.len() - SEALED);
         let count = tls.open(self.wire.read(sealed)?, plain)?;
         self.wire.readable |= tls.closed;
         Ok(&plain[..count])

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Latency against load, as CSV in the file CSV (default latency.csv). `scripts/measure/plot.py latency` draws it.
+# Latency against load, as CSV in the file CSV (default latency.csv). `scripts/measure/plot.py` draws it.
 . "$(dirname "$0")/common.sh"
 
 start_and_load

@@ -18,7 +18,7 @@ const OFFER_LASTS: Millis = 1000;
 const OPEN_WITHIN: Millis = 1500;
 /// After an election every replica wakes within a moment. A far one must be well for this long before
 /// it takes the place of a near one, whose stream would keep the cache warm and the misses local.
-const PATIENCE: Millis = 600;
+const PATIENCE: Millis = 1100;
 /// The same, while the near one is visibly catching up.
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
 /// How long to look for a sound replica before taking one whose disk may be old.

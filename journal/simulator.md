@@ -54,6 +54,11 @@ strikes did not help: the next 2,000 seeds missed it. A story catches it, and it
 The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
 real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
 
+## The longest run
+
+At commit a71dec3, `liana sim --seeds 0..40000` passed: 303 simulated hours (and 912 more with every machine paused),
+52 million items read, 12 million writes and 396,044 faults.
+
 ## What it does not reach
 
 Sockets, threads, RocksDB and the node's loop are imitated, not run. Steady clocks never drift. The limits on queues are

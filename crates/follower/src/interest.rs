@@ -27,6 +27,10 @@ pub enum Interest {
 }
 
 impl Interest {
+    pub fn is_on_demand(self) -> bool {
+        self != Interest::Everything
+    }
+
     pub fn fitting(topology: &Topology) -> Interest {
         match topology.shards().len() - 1 {
             ..=FEW_SHARDS => Interest::Everything,

@@ -27,6 +27,8 @@ const LAST_RESORT: Millis = 1500;
 /// are given this long to offer a stream, and this long to get over an election.
 const NEAR_OFFER: Millis = 500;
 const NEAR_ELECTION: Millis = STALLED + 800;
+/// Then each far one is tried for this long: time to dial it, and to see it well for [`PATIENCE`].
+const FAR_TURN: Millis = 2000;
 /// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with
 /// their caches intact, before it is deleted.
 const LEAVING: u64 = 1;
@@ -263,20 +265,30 @@ impl Source {
     }
 
     fn probe(&mut self, links: &mut Links, now: Now) {
-        let grace = if self.peer().is_some() { NEAR_ELECTION } else { NEAR_OFFER };
-        let hopeful =
-            self.stream == Stream::Absent || self.distance() <= LEAVING && self.health == Health::Current;
-        let nearer_than = if self.is_flowing(now) {
-            self.distance()
-        } else if self.sparing && hopeful && now.since(self.moved_at) < grace {
-            LEAVING + 1
-        } else {
-            u64::MAX
-        };
-        for &(node, _) in self.replicas.iter().filter(|replica| replica.1 < nearer_than) {
+        let nearer_than = if self.is_flowing(now) { self.distance() } else { u64::MAX };
+        let turn = self.far_turn(links, now);
+        let is_due = |&&(node, cost): &&(NodeId, u64)| !self.sparing || cost <= LEAVING || Some(node) == turn;
+        for &(node, _) in self.replicas.iter().filter(|replica| replica.1 < nearer_than).filter(is_due) {
             links.send(node, &Message::Probe { shard: self.shard });
             self.probed_at = Some(now.steady);
         }
+    }
+
+    /// The one far replica that a sparing follower may probe now. They take turns, nearest first.
+    fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
+        let (near, far) =
+            self.replicas.split_at(self.replicas.partition_point(|replica| replica.1 <= LEAVING));
+        let grace = match self.stream {
+            Stream::Open { .. } if self.health != Health::Current || self.distance() > LEAVING => 0,
+            Stream::Opening { .. } => return None,
+            _ if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.0)) => {
+                NEAR_ELECTION
+            }
+            Stream::Open { .. } => NEAR_ELECTION,
+            _ => NEAR_OFFER,
+        };
+        let waited = if grace == 0 { now.steady } else { now.since(self.moved_at).checked_sub(grace)? };
+        Some(far[((waited / FAR_TURN) as usize).checked_rem(far.len())?].0)
     }
 
     fn close(&mut self, links: &mut Links, now: Now) {

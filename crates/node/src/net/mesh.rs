@@ -25,10 +25,9 @@ use crate::plan::Plan;
 
 /// Connections that have not yet said who they are.
 const MAX_STRANGERS: usize = 4096;
-/// A follower keeps this many links however idle, since a failover is quicker with no need to dial.
-/// Beyond that, it closes those to other regions that have carried only pings for this long.
-const SPARE_LINKS: usize = 16;
-const IDLE: Millis = 10_000;
+/// In a large cluster, a follower closes a link to another region that has carried only pings for this
+/// long. In a small one it keeps them, since a failover is quicker with no need to dial.
+const IDLE: Millis = 5000;
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -168,7 +167,7 @@ impl Mesh {
             }
         }
         dead.into_iter().for_each(|key| self.close(key, "it fell silent"));
-        if self.listener.is_none() && self.connections.len() > SPARE_LINKS {
+        if self.listener.is_none() && liana_follower::Interest::fitting(&self.topology).is_on_demand() {
             self.close_idle(now);
         }
     }

@@ -13,9 +13,16 @@ rows, each link with an inverse), then compares 1,528 objects and 550,974 counts
 | `liana serve`, a later build | 44,900 | 122 |
 | `liana dev`, five regions | 7,200 | 55 to 110 |
 
-Across regions the window is the limit, since a link with an inverse takes two commits. On Deezer, `--in-flight 32768`
-gave 15,700 rows a second where 8,192 gave 5,400. The default stays at 8,192: on a cluster that takes 5,000 writes a
-second, the larger window would queue them past their five seconds.
+## How many writes at once
+
+Those figures are with a fixed window of 8,192 writes. Across regions that is the limit, since a link with an inverse
+takes two commits: on Deezer, 32,768 gave 15,700 rows a second where 8,192 gave 5,400.
+
+But no fixed window is right. With the machine busier, a restore into five regions with 32,768 stopped, twice.
+Writes queued past their five seconds and ended in `UNKNOWN`, and their retries kept the queue long: `liana status`
+showed no write succeeding, and 1,271 failing a second. So the window now starts at 1,024, grows while answers take
+under 1.5 s, and shrinks when they do not. The same restore, with the same limit and a load of about 200, then
+finished at 5,300 rows a second.
 
 ## Rows that name the same link
 

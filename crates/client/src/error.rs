@@ -21,7 +21,7 @@ pub enum Error {
     Overloaded(String),
     /// `UNKNOWN`: the write may take effect or not. For five minutes from the first attempt, it is safe to
     /// send it again with this key as its [`once`](crate::Write::once).
-    #[error("the write may or may not take effect: {reason}")]
+    #[error("the outcome is unknown: {reason}")]
     Unknown { reason: String, once: String },
     /// `NOAUTH`: the cluster wants a password.
     #[error("{0}")]

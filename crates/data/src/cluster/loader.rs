@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
 
 use liana_client::{Client, Id};
 use tokio::task::JoinSet;
@@ -9,11 +10,16 @@ use tokio::task::JoinSet;
 use crate::row::Row;
 
 const MAX_BYTES: usize = 16 << 20;
+/// A write has five seconds. Those that run out are sent again, and only lengthen the queue, so the window
+/// shrinks well before that: by half in a round trip. Otherwise it grows by half.
+const SLOW: Duration = Duration::from_millis(1500);
+const FIRST_WINDOW: f64 = 1024.0;
+const LEAST_WINDOW: f64 = 64.0;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct Window {
-    /// How many writes may be unanswered. More is faster across regions, and fewer is gentler
-    #[arg(long, value_name = "N", default_value_t = 8192, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    /// The most writes that may be unanswered. Fewer is gentler on a cluster that is in use
+    #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
 }
 
@@ -27,8 +33,10 @@ pub type Outcome<T> = (T, liana_client::Result<bool>);
 
 pub struct Loader<T> {
     client: Client,
-    window: usize,
-    sent: JoinSet<(Name, usize, Outcome<T>)>,
+    window: f64,
+    most: f64,
+    /// Each gives its name, its size and how long it took.
+    sent: JoinSet<(Name, usize, Duration, Outcome<T>)>,
     /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
     /// files give a link and its inverse on lines side by side.
     behind: HashMap<Name, VecDeque<Write<T>>>,
@@ -39,13 +47,14 @@ pub struct Loader<T> {
 
 impl<T: Send + 'static> Loader<T> {
     pub fn new(client: &Client, window: Window) -> Self {
-        let (client, window) = (client.clone(), window.in_flight as usize);
-        Loader { client, window, sent: JoinSet::new(), behind: HashMap::new(), rows: 0, bytes: 0 }
+        let (client, most) = (client.clone(), f64::from(window.in_flight));
+        let window = FIRST_WINDOW.min(most);
+        Loader { client, window, most, sent: JoinSet::new(), behind: HashMap::new(), rows: 0, bytes: 0 }
     }
 
     /// No row may be pushed until this gives `None`.
     pub async fn make_room(&mut self) -> Option<Outcome<T>> {
-        if self.rows >= self.window || self.bytes >= MAX_BYTES { self.next().await } else { None }
+        if self.rows >= self.window as usize || self.bytes >= MAX_BYTES { self.next().await } else { None }
     }
 
     pub fn push(&mut self, kind: String, row: Row, note: T) {
@@ -61,8 +70,9 @@ impl<T: Send + 'static> Loader<T> {
 
     /// `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, outcome) = self.sent.join_next().await?.expect("a write does not panic");
+        let (name, bytes, took, outcome) = self.sent.join_next().await?.expect("a write does not panic");
         (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
+        self.window = (self.window + if took < SLOW { 0.5 } else { -0.5 }).max(LEAST_WINDOW).min(self.most);
         match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
             Some(write) => self.send(write),
             None => _ = self.behind.remove(&name),
@@ -71,9 +81,12 @@ impl<T: Send + 'static> Loader<T> {
     }
 
     fn send(&mut self, (kind, row, note): Write<T>) {
-        let client = self.client.clone();
-        self.sent
-            .spawn(async move { (name(&row), row.data().len(), (note, write(&client, &kind, row).await)) });
+        let (client, name, bytes, began) =
+            (self.client.clone(), name(&row), row.data().len(), Instant::now());
+        self.sent.spawn(async move {
+            let outcome = (note, write(&client, &kind, row).await);
+            (name, bytes, began.elapsed(), outcome)
+        });
     }
 }
 

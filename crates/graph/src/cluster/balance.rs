@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use super::placement::{self, Group};
+use super::group::Group;
+use super::placement;
 use super::spec::Role;
 use super::topology::Topology;
 use crate::{NodeId, RegionId, ShardId};
@@ -25,7 +26,7 @@ pub fn groups(topology: &Topology) -> Vec<Group> {
     let seats: Vec<_> = (0..spec.regions.len() as RegionId).map(seats).collect();
     let group = |(shard, order): (usize, &Vec<RegionId>)| {
         let replicas = order.iter().flat_map(|&region| &seats[usize::from(region)][shard]);
-        Group::of(spec.survive, replicas.copied().collect())
+        placement::group(spec.survive, replicas.copied().collect())
     };
     orders.iter().enumerate().map(group).collect()
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::placement::Group;
+use super::group::Group;
 use crate::{NodeId, RegionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,9 @@
 
 mod balance;
 mod changes;
+mod checks;
 mod edit;
+mod group;
 mod placement;
 mod spec;
 #[cfg(test)]
@@ -10,8 +12,9 @@ mod tests;
 mod topology;
 
 pub use changes::{Changes, LogPosition, Placement};
+pub use checks::InvalidCluster;
 pub use edit::Edit;
-pub use placement::Group;
-pub use spec::{ClusterSpec, InvalidCluster, NodeSpec, Role, Survive};
+pub use group::Group;
+pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
 pub(crate) use topology::scramble;

@@ -1,21 +1,11 @@
 //! Which of a shard's replicas there are in each region, and which of them vote.
 
-use serde::{Deserialize, Serialize};
-
+use super::group::Group;
 use super::spec::{ClusterSpec, Survive};
 use crate::{NodeId, RegionId};
 
-/// A shard's Raft group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Group {
-    /// By rank: home first, then the nearest. The best-ranked healthy voter leads.
-    pub voters: Vec<NodeId>,
-    pub learners: Vec<NodeId>,
-}
-
-impl Group {
     /// `replicas` are by rank, and the first of them vote.
-    pub(super) fn of(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
+    pub(super) fn group(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
         let voters = match survive {
             Survive::Nothing => 1,
             // A region has at most two copies, so losing one leaves three of five. Five fail to fit
@@ -26,19 +16,6 @@ impl Group {
         let learners = replicas.split_off(voters);
         Group { voters: replicas, learners }
     }
-
-    pub fn replicas(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters.iter().chain(&self.learners).copied()
-    }
-
-    pub fn has(&self, node: NodeId) -> bool {
-        self.replicas().any(|replica| replica == node)
-    }
-
-    pub fn rank(&self, node: NodeId) -> Option<usize> {
-        self.voters.iter().position(|&voter| voter == node)
-    }
-}
 
 /// Every region, home first and then by nearness.
 pub(super) fn nearest(spec: &ClusterSpec, home: RegionId) -> Vec<RegionId> {
@@ -60,5 +37,5 @@ pub(super) fn first(spec: &ClusterSpec, leaders: &[Vec<NodeId>], shard: usize) -
         let nodes = &leaders[usize::from(region)];
         (0..copies(spec, region == home)).map(move |copy| nodes[(turn + copy) % nodes.len()])
     };
-    Group::of(spec.survive, nearest(spec, home).into_iter().flat_map(dealt).collect())
+    group(spec.survive, nearest(spec, home).into_iter().flat_map(dealt).collect())
 }

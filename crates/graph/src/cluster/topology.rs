@@ -3,8 +3,10 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{Changes, LogPosition, Placement};
-use super::placement::{self, Group};
-use super::spec::{ClusterSpec, InvalidCluster, NodeSpec};
+use super::group::Group;
+use super::placement;
+use super::checks::InvalidCluster;
+use super::spec::{ClusterSpec, NodeSpec};
 use crate::command::{Chore, Operation};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use super::balance;
 use super::changes::{Changes, LogPosition};
-use super::group::Group;
 use super::checks::{InvalidCluster, require};
+use super::group::Group;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use crate::{NodeId, RegionId, ShardId};

@@ -24,4 +24,3 @@ impl Group {
         self.voters.iter().position(|&voter| voter == node)
     }
 }
-

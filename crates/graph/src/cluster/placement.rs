@@ -4,18 +4,18 @@ use super::group::Group;
 use super::spec::{ClusterSpec, Survive};
 use crate::{NodeId, RegionId};
 
-    /// `replicas` are by rank, and the first of them vote.
-    pub(super) fn group(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
-        let voters = match survive {
-            Survive::Nothing => 1,
-            // A region has at most two copies, so losing one leaves three of five. Five fail to fit
-            // only with one copy in each region, and then losing one leaves two of three.
-            Survive::Region if replicas.len() >= 5 => 5,
-            Survive::Region | Survive::Node => 3,
-        };
-        let learners = replicas.split_off(voters);
-        Group { voters: replicas, learners }
-    }
+/// `replicas` are by rank, and the first of them vote.
+pub(super) fn group(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
+    let voters = match survive {
+        Survive::Nothing => 1,
+        // A region has at most two copies, so losing one leaves three of five. Five fail to fit
+        // only with one copy in each region, and then losing one leaves two of three.
+        Survive::Region if replicas.len() >= 5 => 5,
+        Survive::Region | Survive::Node => 3,
+    };
+    let learners = replicas.split_off(voters);
+    Group { voters: replicas, learners }
+}
 
 /// Every region, home first and then by nearness.
 pub(super) fn nearest(spec: &ClusterSpec, home: RegionId) -> Vec<RegionId> {

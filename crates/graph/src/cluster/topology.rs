@@ -3,9 +3,9 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{Changes, LogPosition, Placement};
+use super::checks::InvalidCluster;
 use super::group::Group;
 use super::placement;
-use super::checks::InvalidCluster;
 use super::spec::{ClusterSpec, NodeSpec};
 use crate::command::{Chore, Operation};
 use crate::{Id, Key, NodeId, RegionId, ShardId};

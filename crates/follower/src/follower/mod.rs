@@ -1,13 +1,14 @@
 //! Joins the parts, and hands each input to the one that it concerns. It runs in turns: any number of
 //! inputs, and then one [`Follower::flush`].
 
+mod inbound;
+
 use std::collections::BTreeSet;
 
-use liana_graph::command::Outcome;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_health::FollowerReport;
 use liana_wire::client::Code;
-use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent, gossip};
+use liana_wire::peer::{LinkEvent, Links, Message};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
@@ -44,7 +45,7 @@ impl Follower {
     /// `nonce` must be random, and new at every start.
     pub fn new(view: &View, interest: Interest, nonce: u64, now: Now) -> Follower {
         let (me, topology) = (view.me, &view.topology);
-        let sparing = interest != Interest::Everything;
+        let sparing = interest.is_on_demand();
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
@@ -125,23 +126,8 @@ impl Follower {
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
         self.uplink.now = now;
         match event {
-            LinkEvent::Up => {
-                self.uplink.links.set_up(peer, true);
-                self.uplink.lost.remove(&peer);
-                gossip::greet(peer, &view.topology, &mut self.uplink.links);
-                self.uplink.each_source(|_, source, links| source.meet(peer, links));
-            }
-            LinkEvent::Down => {
-                self.uplink.links.set_up(peer, false);
-                let used =
-                    self.uplink.awake.shards().any(|shard| self.uplink.source(shard).peer() == Some(peer));
-                self.uplink.lost.extend(used.then_some(peer));
-                self.uplink.each_source(|shard, source, links| {
-                    source.lose(peer, links, now);
-                    view.leads[usize::from(shard)] = source.lead();
-                });
-                self.writes.link_down(peer, &mut self.uplink);
-            }
+            LinkEvent::Up => self.link_up(peer, view),
+            LinkEvent::Down => self.link_down(peer, view, now),
             LinkEvent::Message(message) => self.receive(peer, message, view, now),
         }
     }
@@ -170,9 +156,8 @@ impl Follower {
     pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
         self.uplink.now = now;
         for shard in std::mem::take(&mut self.stirred) {
-            for read in
-                self.gates[usize::from(shard)].release(shard, &view.watermark(shard), &mut self.uplink, now)
-            {
+            let gate = &mut self.gates[usize::from(shard)];
+            for read in gate.release(shard, &view.watermark(shard), &mut self.uplink, now) {
                 self.read(read, view, now);
             }
         }
@@ -193,104 +178,5 @@ impl Follower {
             &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
             &mut self.uplink,
         );
-    }
-
-    fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
-        let shards = view.topology.shards();
-        match message {
-            Message::Stream { shard, event } if shards.contains(&shard) => {
-                self.hear(shard, from, event, view, now)
-            }
-            Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
-                let source = &mut self.uplink.sources[usize::from(shard)];
-                source.offered(from, watermark, health, view.watermark(shard).version, now);
-                source.choose(
-                    view.watermark(shard).version,
-                    view.holdings(shard),
-                    &mut self.uplink.links,
-                    now,
-                );
-            }
-            Message::Outcome { shard, request, outcome, .. }
-                if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
-            {
-                if let Outcome::Done(receipt) = &outcome {
-                    self.gates[usize::from(shard)].committed(
-                        request,
-                        receipt.watermark,
-                        &view.watermark(shard),
-                    );
-                    self.stirred.insert(shard);
-                }
-                self.writes.decided(shard, request, outcome, &mut self.uplink);
-            }
-            Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
-            other => {
-                if let Some(next) = gossip::hear(from, &other, &view.topology, &mut self.uplink.links) {
-                    view.topology = next.into();
-                    gossip::spread(&view.topology, &mut self.uplink.links);
-                    self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
-                }
-            }
-        }
-    }
-
-    fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
-        let (source, have) = (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
-        match event {
-            StreamEvent::Opened { stream, watermark, missed, health } => {
-                if watermark.version < have || !source.opened(from, stream, health, now) {
-                    return;
-                }
-                tracing::debug!(
-                    shard,
-                    from = view.topology.node(from).name,
-                    resumed = missed.is_some(),
-                    "opened a stream"
-                );
-                if missed.is_none() {
-                    view.distrust(shard);
-                    self.has_catalog &= shard != view.topology.catalog_shard();
-                }
-                view.advance(shard, watermark, &missed.unwrap_or_default(), now);
-                self.misses.resume(shard, &mut self.uplink);
-                self.stirred.insert(shard);
-            }
-            _ if source.peer() != Some(from) => {}
-            StreamEvent::Advance { follows, watermark, changes, health }
-                if follows == have && watermark.version > have =>
-            {
-                source.advanced(health, now);
-                let sleepy = source.is_ideal(now) && self.uplink.awake.doze(shard, now);
-                self.uplink.activity.changes += changes.len() as u64;
-                self.uplink.activity.watermarks += 1;
-                changes.last().inspect(|change| self.auditor.saw_change(change.key));
-                view.advance(shard, watermark, &changes, now);
-                if sleepy {
-                    source.sleep(&mut self.uplink.links, now);
-                    view.forget(shard);
-                }
-                self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
-            }
-            StreamEvent::Advance { .. } | StreamEvent::Closed => {
-                source.lose(from, &mut self.uplink.links, now)
-            }
-            StreamEvent::Lead(lead) => {
-                source.set_lead(lead);
-                view.leads[usize::from(shard)] = source.lead();
-                self.writes.stir();
-            }
-            StreamEvent::Fill { key, depth, state } => {
-                self.auditor.check(shard, key, &state, view, &mut self.uplink);
-                view.fill(shard, key, &state);
-                self.uplink.awake.filled(shard);
-                self.has_catalog |= key == Key::CATALOG;
-                self.misses.filled(key, depth, &state, &mut self.uplink);
-            }
-            StreamEvent::Answer { request, states } => {
-                self.misses.answered(request, &states, &mut self.uplink)
-            }
-            StreamEvent::Busy { key, request } => self.misses.shed(key, request),
-        }
     }
 }

@@ -3,6 +3,9 @@
 //! Either of two leaders may dial the other; a follower is never dialled. Silence means that a link is
 //! dead, because TCP's own timers back off for far longer than healing may take.
 
+mod connection;
+mod opening;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -10,42 +13,23 @@ use std::sync::Arc;
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
 use liana_keys::Identity;
-use liana_wire::buffer::discard;
-use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
-use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
+use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, SILENCE};
+use liana_wire::peer::{Hello, LinkEvent, Links, Message};
 use mio::event::Event;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use slab::Slab;
 
+use self::connection::Connection;
 use super::addresses::Resolver;
-use super::socket::{SCRATCH, Socket};
-use super::tls::Tls;
+use super::socket::SCRATCH;
 use crate::plan::Plan;
 
-/// Connections that have not yet said who they are.
-const MAX_STRANGERS: usize = 4096;
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
 const IDLE: Millis = 5000;
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
-
-struct Connection {
-    socket: Socket,
-    /// Known from the start if this end dialled.
-    peer: Option<NodeId>,
-    dialled: bool,
-    linked: bool,
-    /// The part of this end's greeting that has not gone yet.
-    greeting: Vec<u8>,
-    input: Vec<u8>,
-    opened_at: Millis,
-    heard_at: Millis,
-    /// When it last brought more than a ping.
-    used_at: Millis,
-    sent_at: Millis,
-}
 
 pub struct Mesh {
     topology: Arc<Topology>,
@@ -156,12 +140,11 @@ impl Mesh {
         let (mut dead, trips) = (Vec::new(), if self.identity.is_some() { 3 } else { 2 });
         for (key, connection) in &self.connections {
             let trip = connection.peer.map_or(SILENCE, |peer| self.topology.distance(self.me, peer));
-            if now.since(connection.heard_at)
-                > if connection.linked { SILENCE } else { GREET_WITHIN + trips * trip }
-            {
+            let patience = if connection.linked { SILENCE } else { GREET_WITHIN + trips * trip };
+            if now.since(connection.heard_at) > patience {
                 dead.push(key);
-            } else if let Some(peer) =
-                connection.peer.filter(|_| connection.linked && now.since(connection.sent_at) >= PING_AFTER)
+            } else if let Some(peer) = connection.link()
+                && now.since(connection.sent_at) >= PING_AFTER
             {
                 links.send(peer, &Message::Ping);
             }
@@ -183,56 +166,6 @@ impl Mesh {
         }
     }
 
-    fn accept(&mut self, now: Now) {
-        while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
-            if self.connections.len() < self.by_peer.len() + MAX_STRANGERS {
-                self.add(stream, None, now);
-            }
-        }
-    }
-
-    fn dial(&mut self, peer: NodeId, now: Now) {
-        if self.by_peer.contains_key(&peer)
-            || self.dialled_at.get(&peer).is_some_and(|&at| now.since(at) < REDIAL_AFTER)
-        {
-            return;
-        }
-        self.dialled_at.insert(peer, now.steady);
-        let address =
-            self.topology.node(peer).peer.as_ref().and_then(|address| self.resolver.resolve(address));
-        if let Some(Ok(stream)) = address.map(TcpStream::connect) {
-            self.add(stream, Some(peer), now);
-        }
-    }
-
-    fn add(&mut self, stream: TcpStream, peer: Option<NodeId>, now: Now) {
-        let place = self.connections.vacant_entry();
-        let greeting = peer.map_or(String::new(), |peer| self.hello.line(&self.topology, peer));
-        let tls = self.identity.as_ref().map(|identity| match peer {
-            Some(peer) => Tls::dial(identity, &self.topology.node(peer).name, &greeting),
-            None => Tls::accept_peer(identity),
-        });
-        let token = Token(LISTENER + 1 + place.key());
-        let Ok(socket) = tls.transpose().and_then(|tls| Socket::register(stream, tls, &self.registry, token))
-        else {
-            return;
-        };
-        self.by_peer.extend(peer.map(|peer| (peer, place.key())));
-        let (dialled, at) = (peer.is_some(), now.steady);
-        place.insert(Connection {
-            socket,
-            peer,
-            dialled,
-            linked: false,
-            greeting: greeting.into(),
-            input: Vec::new(),
-            opened_at: at,
-            heard_at: at,
-            used_at: at,
-            sent_at: at,
-        });
-    }
-
     fn read(&mut self, key: usize, now: Now) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let bytes = match connection.socket.read(&mut self.scratch) {
@@ -247,64 +180,7 @@ impl Mesh {
         } else if !connection.linked {
             self.greet(key, now)?;
         }
-        let Connection { input, used_at, linked: true, peer: Some(peer), .. } = &mut self.connections[key]
-        else {
-            return Ok(());
-        };
-        let mut rest = &input[..];
-        while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
-            if !matches!(message, Message::Ping) {
-                *used_at = now.steady;
-            }
-            self.events.push((*peer, LinkEvent::Message(message)));
-        }
-        let taken = input.len() - rest.len();
-        discard(input, taken);
-        Ok(())
-    }
-
-    /// Makes the connection the peer's link, if its greeting has come and is welcome.
-    fn greet(&mut self, key: usize, now: Now) -> io::Result<()> {
-        let connection = &mut self.connections[key];
-        let end = connection.input.iter().take(Hello::MAX_LINE).position(|&byte| byte == b'\n');
-        let Some(end) = end.or((connection.input.len() >= Hello::MAX_LINE).then_some(0)) else {
-            return Ok(());
-        };
-        let (line, expected): (Vec<u8>, _) = (connection.input.drain(..=end).collect(), connection.peer);
-        let peer = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
-        let name = &self.topology.node(peer).name;
-        if expected.is_some_and(|expected| expected != peer) {
-            return Err(self.refuse(format!("{name} answered at another node's address")));
-        }
-        if !self.connections[key].socket.may_be(name) {
-            return Err(self.refuse(format!("it says that it is {name}, and has another node's certificate")));
-        }
-        if let Some(&other) = self.by_peer.get(&peer).filter(|&&other| other != key) {
-            // When both dial at once, both ends must keep the same connection: the lower node's.
-            let Connection { dialled, opened_at, .. } = self.connections[other];
-            if dialled && self.me < peer && now.since(opened_at) < SILENCE {
-                return Err(io::Error::other("both ends dialled"));
-            }
-            self.close(other, "it dialled again");
-        }
-        let connection = &mut self.connections[key];
-        if !connection.dialled {
-            connection.greeting = self.hello.line(&self.topology, peer).into_bytes();
-        }
-        (connection.peer, connection.linked, connection.heard_at) = (Some(peer), true, now.steady);
-        self.by_peer.insert(peer, key);
-        self.events.push((peer, LinkEvent::Up));
-        tracing::info!(peer = self.topology.node(peer).name, "link up");
-        Ok(())
-    }
-
-    /// A misconfigured peer dials ten times a second, and is logged once.
-    fn refuse(&mut self, reason: String) -> io::Error {
-        if reason != self.last_refusal {
-            tracing::warn!("refused a peer: {reason}");
-        }
-        self.last_refusal.clone_from(&reason);
-        io::Error::other(reason)
+        self.connections[key].take_messages(&mut self.events, now)
     }
 
     fn close(&mut self, key: usize, reason: &str) {
@@ -314,18 +190,5 @@ impl Mesh {
             self.events.push((peer, LinkEvent::Down));
             tracing::info!(peer = self.topology.node(peer).name, reason, "link down");
         }
-    }
-}
-
-impl Connection {
-    fn write(&mut self, links: &mut Links, now: Now) -> io::Result<()> {
-        self.greeting.drain(..self.socket.write(&self.greeting)?);
-        let Some(peer) = self.peer.filter(|_| self.linked && self.greeting.is_empty()) else { return Ok(()) };
-        let sent = self.socket.write(links.pending(peer))?;
-        if sent > 0 {
-            self.sent_at = now.steady;
-            links.consume(peer, sent);
-        }
-        if links.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }
     }
 }

@@ -1,0 +1,149 @@
+//! What a follower does with what its links bring.
+
+use liana_graph::change::Change;
+use liana_graph::command::Outcome;
+use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
+use liana_wire::peer::{Message, StreamEvent, gossip};
+
+use super::Follower;
+use crate::view::View;
+
+impl Follower {
+    pub(super) fn link_up(&mut self, peer: NodeId, view: &View) {
+        self.uplink.links.set_up(peer, true);
+        self.uplink.lost.remove(&peer);
+        gossip::greet(peer, &view.topology, &mut self.uplink.links);
+        self.uplink.each_source(|_, source, links| source.meet(peer, links));
+    }
+
+    pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View, now: Now) {
+        self.uplink.links.set_up(peer, false);
+        if self.uplink.awake.shards().any(|shard| self.uplink.source(shard).peer() == Some(peer)) {
+            self.uplink.lost.insert(peer);
+        }
+        self.uplink.each_source(|shard, source, links| {
+            source.lose(peer, links, now);
+            view.leads[usize::from(shard)] = source.lead();
+        });
+        self.writes.link_down(peer, &mut self.uplink);
+    }
+
+    pub(super) fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
+        let shards = view.topology.shards();
+        match message {
+            Message::Stream { shard, event } if shards.contains(&shard) => {
+                self.hear(shard, from, event, view, now)
+            }
+            Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
+                let (source, own) =
+                    (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
+                source.offered(from, watermark, health, own, now);
+                source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
+            }
+            Message::Outcome { shard, request, outcome, .. }
+                if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
+            {
+                self.decided(shard, request, outcome, view)
+            }
+            Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
+            other => self.hear_gossip(from, &other, view),
+        }
+    }
+
+    fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
+        let (source, have) = (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
+        match event {
+            StreamEvent::Opened { stream, watermark, missed, health } => {
+                if watermark.version >= have && source.opened(from, stream, health, now) {
+                    let (from, resumed) = (&view.topology.node(from).name, missed.is_some());
+                    tracing::debug!(shard, from, resumed, "opened a stream");
+                    self.opened(shard, watermark, missed, view, now);
+                }
+            }
+            _ if source.peer() != Some(from) => {}
+            StreamEvent::Advance { follows, watermark, changes, health }
+                if follows == have && watermark.version > have =>
+            {
+                source.advanced(health, now);
+                self.advanced(shard, watermark, &changes, view, now);
+            }
+            StreamEvent::Advance { .. } | StreamEvent::Closed => {
+                source.lose(from, &mut self.uplink.links, now)
+            }
+            StreamEvent::Lead(lead) => {
+                source.set_lead(lead);
+                view.leads[usize::from(shard)] = source.lead();
+                self.writes.stir();
+            }
+            StreamEvent::Fill { key, depth, state } => {
+                self.auditor.check(shard, key, &state, view, &mut self.uplink);
+                view.fill(shard, key, &state);
+                self.uplink.awake.filled(shard);
+                self.has_catalog |= key == Key::CATALOG;
+                self.misses.filled(key, depth, &state, &mut self.uplink);
+            }
+            StreamEvent::Answer { request, states } => {
+                self.misses.answered(request, &states, &mut self.uplink)
+            }
+            StreamEvent::Busy { key, request } => self.misses.shed(key, request),
+        }
+    }
+
+    /// `missed` is `None` if the new source no longer has every change since this follower's watermark.
+    fn opened(
+        &mut self,
+        shard: ShardId,
+        watermark: Watermark,
+        missed: Option<Vec<Change>>,
+        view: &mut View,
+        now: Now,
+    ) {
+        if missed.is_none() {
+            view.distrust(shard);
+            self.has_catalog &= shard != view.topology.catalog_shard();
+        }
+        view.advance(shard, watermark, &missed.unwrap_or_default(), now);
+        self.misses.resume(shard, &mut self.uplink);
+        self.stirred.insert(shard);
+    }
+
+    fn advanced(
+        &mut self,
+        shard: ShardId,
+        watermark: Watermark,
+        changes: &[Change],
+        view: &mut View,
+        now: Now,
+    ) {
+        self.uplink.activity.changes += changes.len() as u64;
+        self.uplink.activity.watermarks += 1;
+        if let Some(change) = changes.last() {
+            self.auditor.saw_change(change.key);
+        }
+        view.advance(shard, watermark, changes, now);
+        let source = &mut self.uplink.sources[usize::from(shard)];
+        if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {
+            source.sleep(&mut self.uplink.links, now);
+            view.forget(shard);
+        }
+        if self.gates[usize::from(shard)].len() > 0 {
+            self.stirred.insert(shard);
+        }
+    }
+
+    /// Any command that was committed, a write too, serves as a barrier for the reads that came before it.
+    fn decided(&mut self, shard: ShardId, request: u64, outcome: Outcome, view: &View) {
+        if let Outcome::Done(receipt) = &outcome {
+            self.gates[usize::from(shard)].committed(request, receipt.watermark, &view.watermark(shard));
+            self.stirred.insert(shard);
+        }
+        self.writes.decided(shard, request, outcome, &mut self.uplink);
+    }
+
+    fn hear_gossip(&mut self, from: NodeId, message: &Message, view: &mut View) {
+        let Some(next) = gossip::hear(from, message, &view.topology, &mut self.uplink.links) else { return };
+        view.topology = next.into();
+        gossip::spread(&view.topology, &mut self.uplink.links);
+        self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
+    }
+}

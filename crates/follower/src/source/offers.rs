@@ -1,0 +1,63 @@
+//! Weighs the replicas' answers to probes, and takes up the best.
+
+use liana_graph::filter::Filter;
+use liana_graph::{Millis, NodeId, Now, Version};
+use liana_wire::peer::{Health, Links, Message};
+
+use super::{Offer, Replica, Source, Stream};
+
+/// After an election every replica wakes within a moment. A far one must be well for this long before
+/// it takes the place of a near one, whose stream would keep the cache warm and the misses local.
+const PATIENCE: Millis = 1100;
+/// The same, while the near one is visibly catching up.
+const PATIENCE_WITH_PROGRESS: Millis = 1600;
+/// How long to look for a sound replica before taking one whose disk may be old.
+const LAST_RESORT: Millis = 1500;
+
+impl Source {
+    pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, own: Version, now: Now) {
+        let keeps_up = watermark >= self.offers.get(&from).map_or(own, |offer| offer.own);
+        let earlier = self.offers.get(&from).filter(|offer| offer.health == health);
+        let since = earlier.map_or(now.steady, |offer| offer.since);
+        self.offers.insert(from, Offer { watermark, health, heard_at: now.steady, since, own, keeps_up });
+    }
+
+    /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
+    pub fn choose(&mut self, watermark: Version, holdings: &Filter, links: &mut Links, now: Now) {
+        let worthy = |&&Replica { node, cost }: &&Replica| {
+            let offer = self.offers.get(&node).filter(|_| Some(node) != self.peer());
+            offer.is_some_and(|offer| self.is_worth_taking(offer, cost, watermark, now))
+        };
+        let current = |replica: &&Replica| self.offers[&replica.node].health == Health::Current;
+        let best =
+            self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
+        let Some(&Replica { node: from, .. }) = best else { return };
+        self.outdone = self.route(now).filter(|_| self.is_flowing(now));
+        self.close(links, now);
+        self.streams_opened += 1;
+        let (shard, stream, holdings) = (self.shard, self.streams_opened, holdings.clone());
+        self.stream = Stream::Opening { from, number: stream };
+        links.send(from, &Message::Subscribe { shard, stream, from: watermark, holdings });
+    }
+
+    fn is_worth_taking(&self, offer: &Offer, cost: u64, watermark: Version, now: Now) -> bool {
+        let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
+        match self.stream {
+            Stream::Opening { .. } => false,
+            Stream::Absent => {
+                current
+                    || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))
+            }
+            // There is no stream until the new source has caught up with the old, so that must be a matter of moments.
+            Stream::Open { .. } if cost < self.cost() => {
+                (current && offer.keeps_up) || (level && !self.is_flowing(now))
+            }
+            Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
+            Stream::Open { .. } => {
+                let patience =
+                    if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
+                cost == self.cost() || (current && now.since(offer.since) >= patience)
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Which replicas are asked whether they can offer a stream, and when.
+
+use std::collections::BTreeSet;
+
+use liana_graph::{Millis, NodeId, Now};
+use liana_wire::peer::{Health, Links, Message};
+
+use super::{LEAVING, Replica, STALLED, Source, Stream};
+
+/// In a large cluster, hundreds of followers would dial every far leader at once. So there, near replicas
+/// are given this long to offer a stream, and this long to get over an election.
+const NEAR_OFFER: Millis = 500;
+const NEAR_ELECTION: Millis = STALLED + 800;
+/// Then each far one is tried for this long: time to dial it, and to see it well for long enough to take its offer.
+const FAR_TURN: Millis = 2000;
+
+impl Source {
+    /// Starts to look for a stream, after a time in which none was wanted. Near replicas that are known to be
+    /// `lost` get no head start.
+    pub fn wake(&mut self, lost: &BTreeSet<NodeId>, links: &mut Links, now: Now) {
+        let waited =
+            if self.near().iter().all(|replica| lost.contains(&replica.node)) { NEAR_OFFER } else { 0 };
+        (self.moved_at, self.routed_at) = (now.steady.saturating_sub(waited), now.steady);
+        self.probe(links, now);
+    }
+
+    /// A probe that waited for the link need not wait for the next round.
+    pub fn meet(&mut self, peer: NodeId, links: &mut Links) {
+        if self.stream == Stream::Absent && self.replicas[0].node == peer {
+            links.send(peer, &Message::Probe { shard: self.shard });
+        }
+    }
+
+    pub(super) fn probe(&mut self, links: &mut Links, now: Now) {
+        let nearer_than = if self.is_flowing(now) { self.cost() } else { u64::MAX };
+        let turn = self.far_turn(links, now);
+        let is_due =
+            |&&Replica { node, cost }: &&Replica| !self.sparing || cost <= LEAVING || Some(node) == turn;
+        for &Replica { node, .. } in
+            self.replicas.iter().filter(|replica| replica.cost < nearer_than).filter(is_due)
+        {
+            links.send(node, &Message::Probe { shard: self.shard });
+            self.probed_at = Some(now.steady);
+        }
+    }
+
+    /// The one far replica that a sparing follower may probe now. They take turns, nearest first.
+    fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
+        let (near, far) = self.replicas.split_at(self.near().len());
+        let grace = match self.stream {
+            Stream::Open { .. } if self.health != Health::Current || self.cost() > LEAVING => 0,
+            Stream::Opening { .. } => return None,
+            _ if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) => {
+                NEAR_ELECTION
+            }
+            Stream::Open { .. } => NEAR_ELECTION,
+            _ => NEAR_OFFER,
+        };
+        let waited = if grace == 0 { now.steady } else { now.since(self.moved_at).checked_sub(grace)? };
+        let turn = ((waited / FAR_TURN) as usize).checked_rem(far.len())?;
+        Some(far[turn].node)
+    }
+}

@@ -1,0 +1,98 @@
+//! From a dial to a link.
+
+use std::io;
+
+use liana_graph::{NodeId, Now};
+use liana_wire::peer::LinkEvent;
+use liana_wire::peer::timing::{REDIAL_AFTER, SILENCE};
+use mio::Token;
+use mio::net::{TcpListener, TcpStream};
+
+use super::connection::Connection;
+use super::{LISTENER, Mesh};
+use crate::net::socket::Socket;
+use crate::net::tls::Tls;
+
+/// Connections that have not yet said who they are.
+const MAX_STRANGERS: usize = 4096;
+
+impl Mesh {
+    pub(super) fn accept(&mut self, now: Now) {
+        while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
+            if self.connections.len() < self.by_peer.len() + MAX_STRANGERS {
+                self.add(stream, None, now);
+            }
+        }
+    }
+
+    pub(super) fn dial(&mut self, peer: NodeId, now: Now) {
+        if self.by_peer.contains_key(&peer)
+            || self.dialled_at.get(&peer).is_some_and(|&at| now.since(at) < REDIAL_AFTER)
+        {
+            return;
+        }
+        self.dialled_at.insert(peer, now.steady);
+        let address =
+            self.topology.node(peer).peer.as_ref().and_then(|address| self.resolver.resolve(address));
+        if let Some(Ok(stream)) = address.map(TcpStream::connect) {
+            self.add(stream, Some(peer), now);
+        }
+    }
+
+    fn add(&mut self, stream: TcpStream, peer: Option<NodeId>, now: Now) {
+        let place = self.connections.vacant_entry();
+        let greeting = peer.map_or(String::new(), |peer| self.hello.line(&self.topology, peer));
+        let tls = self.identity.as_ref().map(|identity| match peer {
+            Some(peer) => Tls::dial(identity, &self.topology.node(peer).name, &greeting),
+            None => Tls::accept_peer(identity),
+        });
+        let token = Token(LISTENER + 1 + place.key());
+        let Ok(socket) = tls.transpose().and_then(|tls| Socket::register(stream, tls, &self.registry, token))
+        else {
+            return;
+        };
+        self.by_peer.extend(peer.map(|peer| (peer, place.key())));
+        place.insert(Connection::new(socket, peer, greeting, now));
+    }
+
+    /// Makes the connection the peer's link, if its greeting has come and is welcome.
+    pub(super) fn greet(&mut self, key: usize, now: Now) -> io::Result<()> {
+        let connection = &mut self.connections[key];
+        let Some(line) = connection.take_line() else { return Ok(()) };
+        let expected = connection.peer;
+        let peer = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
+        let name = &self.topology.node(peer).name;
+        if expected.is_some_and(|expected| expected != peer) {
+            return Err(self.refuse(format!("{name} answered at another node's address")));
+        }
+        if !self.connections[key].socket.may_be(name) {
+            return Err(self.refuse(format!("it says that it is {name}, and has another node's certificate")));
+        }
+        if let Some(&other) = self.by_peer.get(&peer).filter(|&&other| other != key) {
+            // When both dial at once, both ends must keep the same connection: the lower node's.
+            let Connection { dialled, opened_at, .. } = self.connections[other];
+            if dialled && self.me < peer && now.since(opened_at) < SILENCE {
+                return Err(io::Error::other("both ends dialled"));
+            }
+            self.close(other, "it dialled again");
+        }
+        let connection = &mut self.connections[key];
+        if !connection.dialled {
+            connection.greeting = self.hello.line(&self.topology, peer).into_bytes();
+        }
+        (connection.peer, connection.linked, connection.heard_at) = (Some(peer), true, now.steady);
+        self.by_peer.insert(peer, key);
+        self.events.push((peer, LinkEvent::Up));
+        tracing::info!(peer = self.topology.node(peer).name, "link up");
+        Ok(())
+    }
+
+    /// A misconfigured peer dials ten times a second, and is logged once.
+    pub(super) fn refuse(&mut self, reason: String) -> io::Error {
+        if reason != self.last_refusal {
+            tracing::warn!("refused a peer: {reason}");
+        }
+        self.last_refusal.clone_from(&reason);
+        io::Error::other(reason)
+    }
+}

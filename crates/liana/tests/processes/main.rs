@@ -13,6 +13,7 @@ mod harness;
 mod import;
 mod init;
 mod limits;
+mod links;
 mod promises;
 mod reshape;
 mod rust_client;

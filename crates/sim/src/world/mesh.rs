@@ -1,5 +1,5 @@
 //! One process's links. It keeps the rules of the real node's mesh: who dials, which connection wins
-//! when both do, and how long silence may last.
+//! when there are two, and how long silence may last.
 
 use std::collections::BTreeMap;
 
@@ -134,7 +134,8 @@ impl Mesh {
 
     fn greet(&mut self, connection: Connection, peer: NodeId, outside: &mut Outside) {
         let wins = |own: &End| own.dialled && self.me < peer && outside.now() - own.opened_at < SILENCE * MS;
-        if self.ends[usize::from(peer)].as_ref().is_some_and(wins) {
+        let is_later = |link: &End| link.linked && link.connection > connection;
+        if self.ends[usize::from(peer)].as_ref().is_some_and(|end| wins(end) || is_later(end)) {
             return self.post(connection, peer, Payload::Close, outside);
         }
         self.close(peer, outside);

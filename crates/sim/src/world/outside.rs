@@ -173,9 +173,7 @@ impl Outside {
         let mut delay = backoff + latency + self.dice.roll(..=latency / 16 + self.weather.jitter);
         let mut timeout = RETRANSMISSION + 2 * latency;
         while self.weather.loss_percent > 0 && self.dice.roll(..100) < self.weather.loss_percent {
-            // By this long the link has been given up. Any longer, and loss would strike well after it has ended.
-            (delay, timeout) =
-                ((delay + timeout).min(LONGEST_BACKOFF.max(delay)), (2 * timeout).min(LONGEST_BACKOFF));
+            (delay, timeout) = (delay + timeout, (2 * timeout).min(LONGEST_BACKOFF));
         }
         let clear_at =
             &mut self.connections[packet.connection].clear_at[usize::from(packet.from < packet.to)];

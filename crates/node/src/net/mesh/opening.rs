@@ -69,11 +69,7 @@ impl Mesh {
             return Err(self.refuse(format!("it says that it is {name}, and has another node's certificate")));
         }
         if let Some(&other) = self.by_peer.get(&peer).filter(|&&other| other != key) {
-            // When both dial at once, both ends must keep the same connection: the lower node's.
-            let Connection { dialled, opened_at, .. } = self.connections[other];
-            if dialled && self.me < peer && now.since(opened_at) < SILENCE {
-                return Err(io::Error::other("both ends dialled"));
-            }
+            self.may_displace(key, other, peer, now).map_err(io::Error::other)?;
             self.close(other, "it dialled again");
         }
         let connection = &mut self.connections[key];
@@ -84,6 +80,20 @@ impl Mesh {
         self.by_peer.insert(peer, key);
         self.events.push((peer, LinkEvent::Up));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
+        Ok(())
+    }
+
+    /// Whether a connection that has just greeted may take the place of the `other` one with that peer.
+    fn may_displace(&self, key: usize, other: usize, peer: NodeId, now: Now) -> Result<(), &'static str> {
+        let Connection { dialled, linked, opened_at, .. } = self.connections[other];
+        // When both dial at once, both ends must keep the same connection: the lower node's.
+        if dialled && self.me < peer && now.since(opened_at) < SILENCE {
+            return Err("both ends dialled");
+        }
+        // TCP goes on trying to deliver a greeting long after its sender has given up, and has dialled again.
+        if linked && opened_at > self.connections[key].opened_at {
+            return Err("a later dial has made the link");
+        }
         Ok(())
     }
 

@@ -18,7 +18,7 @@ mod violation;
 
 pub use cli::{Args, run};
 pub use cluster::{Ailment, Cluster};
-pub use scenario::{Tally, simulate};
+pub use scenario::{Operator, Tally, newcomer, simulate};
 pub use violation::{Checked, Promise, Violation};
 
 /// Virtual time, from the start of a run.

@@ -13,5 +13,6 @@ mod storm;
 mod tally;
 mod traffic;
 
+pub use operator::{Operator, newcomer};
 pub use run::simulate;
 pub use tally::Tally;

@@ -32,7 +32,8 @@ struct Inquiry {
 }
 
 impl Operator {
-    pub fn new(mut dice: Dice, cluster: &Cluster) -> Operator {
+    pub fn new(seed: u64, cluster: &Cluster) -> Operator {
+        let mut dice = Dice::new(seed);
         let (at_once, started) = (dice.pick(&[1, 2, 99]), cluster.world.topology().nodes().len() as NodeId);
         Operator { orders: Vec::new(), whims: 0, dice, at_once, rests_until: 0, inquiry: None, started }
     }

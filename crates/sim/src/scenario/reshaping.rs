@@ -14,7 +14,7 @@ const DONE_WITHIN: Micros = 180 * SECOND;
 const QUIET: Micros = 6 * SECOND;
 
 pub fn reshape(stage: &mut Stage) -> Checked {
-    let mut operator = Operator::new(stage.dice.fork(), &stage.cluster);
+    let mut operator = Operator::new(stage.dice.roll(..), &stage.cluster);
     let (shape, trial) = (stage.cluster.world.topology().clone(), stage.dice.roll(..6));
     if trial == 0 && shape.spec().survive != Survive::Nothing {
         let lost = stage.dice.pick(&stage.cluster.world.tier(Role::Leader));

@@ -7,4 +7,5 @@ mod disks;
 mod elections;
 mod logs;
 mod replay;
+mod shapes;
 mod writes;

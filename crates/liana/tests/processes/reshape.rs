@@ -1,6 +1,8 @@
 //! The runbook's tasks, on real processes, while `liana verify` checks every promise.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::time::{Duration, SystemTime};
 
 use liana_client::item;
@@ -160,6 +162,47 @@ fn a_home_moves_and_a_region_is_drained_and_a_retry_still_meets_its_first_attemp
     assert!(homes(&mut db).iter().all(|home| home == "d"));
     assert_eq!(add(&mut db), first);
     await_health(&site);
+}
+
+#[test]
+fn a_secure_cluster_takes_a_new_leader_from_an_admin_alone() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 1 --secure");
+    dev.fault("add a leader --replace a-leader-1");
+    let settings = fs::read_to_string(site.path(Dev::DIR).join("client.env")).unwrap();
+    let [_, authority, _, admin, _] = settings.split('\'').collect::<Vec<_>>()[..] else {
+        panic!("{settings}")
+    };
+    let writer = site.run(&format!("keys --keys {}/cluster.keys user app --role write", Dev::DIR));
+    dev.fault("kill a-follower-1");
+    dev.fault("start a-follower-1");
+    let resume = |password: &str| {
+        let environment = [("LIANA_CA", authority), ("LIANA_PASSWORD", password.trim())];
+        let mut command =
+            site.spawn_with(&format!("reshape resume --connect {}", site.address()), &environment);
+        (command.wait().success(), command.output())
+    };
+    eventually(
+        "a writer is refused",
+        || matches!(resume(&writer), (false, said) if said.contains("role admin")),
+    );
+    assert!(resume(admin).0);
+    eventually("the old leader stops", || !exists(dev.pid("a-leader-1")));
+}
+
+#[test]
+fn another_protocol_or_format_is_refused_by_name() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 1");
+    let mut peer = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
+    peer.write_all(b"LIANA/9 whatever comes\n").unwrap();
+    eventually("it says why", || {
+        dev.log("a-leader-1").contains("it speaks LIANA/9, and this program speaks")
+    });
+
+    fs::create_dir(site.path("data")).unwrap();
+    fs::write(site.path("data/identity.toml"), "format = 9\nand = 'more'\n").unwrap();
+    assert!(site.fail(&format!("serve --data data --port {}", site.port + 20)).contains("is in format 9"));
 }
 
 #[test]

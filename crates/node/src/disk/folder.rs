@@ -55,6 +55,14 @@ impl Identity {
         )
     }
 
+    /// Of another release's identity, which must not be taken for a damaged one, only this number is understood.
+    fn other_format(folder: &Path) -> Option<i64> {
+        let mut table: toml::Table = fs::read_to_string(folder.join(IDENTITY)).ok()?.parse().ok()?;
+        let format = table.insert("format".into(), FORMAT.into())?.as_integer()?;
+        let is_ours = table.try_into().is_ok_and(|mended: Identity| mended.checksum == mended.sum());
+        (format != i64::from(FORMAT) && !is_ours).then_some(format)
+    }
+
     fn read(folder: &Path) -> Option<Identity> {
         let identity: Identity = toml::from_str(&fs::read_to_string(folder.join(IDENTITY)).ok()?).ok()?;
         (identity.checksum == identity.sum()).then_some(identity)
@@ -69,10 +77,12 @@ impl DataFolder {
     /// Says whether the node may use the folder, and changes nothing.
     pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
         let (mine, shown) = (Identity::new(topology, me), path.display());
-        let Some(Identity { format, cluster, node, layout, .. }) = Identity::read(path) else {
+        if let Some(format) = Identity::other_format(path) {
+            bail!("{shown} is in format {format}, and this program reads format {FORMAT}");
+        }
+        let Some(Identity { cluster, node, layout, .. }) = Identity::read(path) else {
             return check_unmarked(path, topology);
         };
-        ensure!(format == FORMAT, "{shown} is in format {format}, and this program reads format {FORMAT}");
         ensure!(
             cluster == mine.cluster,
             "{shown} belongs to {node} of another cluster, {cluster}; choose another --data"

@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 use super::envelope::typed;
 use crate::disk::{Area, DiskError, Draft, Engine, Result, Space, decode, keys};
 
+/// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take
+/// in, while applying a log would hold up the fills of that node's other replicas.
+const MAX_REPLAY: usize = 256 << 10;
+
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Header {
     term: u64,
@@ -193,9 +197,10 @@ impl Storage for Log {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        purpose: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        if low <= self.header.base.0 {
+        let for_empty_peer = low == 1 && self.applied.0 > 0 && purpose.can_async();
+        if low <= self.header.base.0 || (for_empty_peer && self.bytes > MAX_REPLAY) {
             return Err(StorageError::Compacted.into());
         }
         let (mut entries, mut size, max_size) = (Vec::new(), 0, max_size.into().unwrap_or(u64::MAX));

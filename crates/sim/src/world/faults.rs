@@ -36,6 +36,13 @@ impl World {
         self.strike(node, "is gone for good").0.scrapped = true;
     }
 
+    /// What SIGTERM does first.
+    pub fn warn(&mut self, node: NodeId) {
+        if let Some(Process::Leader(process)) = &mut self.strike(node, "is about to stop").0.process {
+            process.leader.begin_stopping();
+        }
+    }
+
     pub fn pause(&mut self, node: NodeId) {
         self.strike(node, "is paused").0.paused = true;
     }

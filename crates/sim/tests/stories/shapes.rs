@@ -64,3 +64,28 @@ fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked 
     }
     Ok(())
 }
+
+#[test]
+fn leaders_that_hand_over_before_they_stop_fail_no_write_and_hold_none_up_for_an_election() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let keep_writing = |cluster: &mut Cluster, time: Micros| {
+        let end = cluster.world.now() + time;
+        for region in [HOME, NEAR, FAR].into_iter().cycle().take(999) {
+            let began = cluster.world.now();
+            if began < end {
+                save(cluster, region.follower, put(id, began))?;
+                assert!(cluster.world.now() - began < SECOND, "the write at {began} us was slow");
+            }
+        }
+        Checked::Ok(())
+    };
+    for region in [HOME, NEAR, FAR] {
+        cluster.world.warn(region.leader);
+        keep_writing(&mut cluster, 2 * SECOND)?;
+        cluster.world.kill(region.leader);
+        keep_writing(&mut cluster, 2 * SECOND)?;
+        cluster.world.start(region.leader)?;
+        keep_writing(&mut cluster, 5 * SECOND)?;
+    }
+    cluster.await_well()
+}

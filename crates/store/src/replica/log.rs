@@ -252,3 +252,25 @@ pub fn snapshot_at((index, term): (u64, u64), members: ConfState) -> Snapshot {
     metadata.set_conf_state(members);
     snapshot
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::MemoryEngine;
+    use crate::machine::{self, Members};
+
+    #[test]
+    fn a_log_with_two_changes_of_the_group_knows_after_a_restart_that_the_first_is_committed() {
+        let engine: Arc<dyn Engine> = Arc::new(MemoryEngine::default());
+        let open = || Log::open(engine.clone(), 0, ConfState::default(), (0, 0)).unwrap();
+        let entry = |index| {
+            let entry =
+                machine::Entry { members: (index % 2 == 0).then(Members::default), ..Default::default() };
+            Entry { index, term: 1, data: postcard::to_stdvec(&entry).unwrap().into(), ..Entry::default() }
+        };
+        let mut draft = Draft::new(engine.clone());
+        open().append((1..=5).map(entry).collect(), &mut draft);
+        draft.write().unwrap();
+        assert_eq!(open().initial_state().unwrap().hard_state.commit, 2);
+    }
+}

@@ -65,11 +65,15 @@ impl Replica {
 
     /// Whether the peer's word counts, and it has nearly all of this leader's log.
     pub(super) fn keeps_up(&self, node: NodeId) -> bool {
-        let (Some(office), Some(peer)) = (&self.office, self.raft.raft.prs().get(raft_id(node))) else {
-            return false;
-        };
-        let level = peer.state == ProgressState::Replicate && peer.matched >= office.commits[0];
-        node == self.host.me || (level && !office.doubted.has(node))
+        let is_trusted = self.office.as_ref().is_some_and(|office| !office.doubted.has(node));
+        is_trusted && (node == self.host.me || self.is_level(node))
+    }
+
+    pub(super) fn is_level(&self, node: NodeId) -> bool {
+        let known = self.office.as_ref().zip(self.raft.raft.prs().get(raft_id(node)));
+        known.is_some_and(|(office, peer)| {
+            peer.state == ProgressState::Replicate && peer.matched >= office.commits[0]
+        })
     }
 
     /// The machine has applied a change of the group, which was `old`.

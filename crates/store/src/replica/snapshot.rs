@@ -24,6 +24,7 @@ const CATCH_UP: Millis = 30_000;
 impl Replica {
     pub(super) fn begin_transfer(&mut self, to: NodeId, now: Now) {
         if let Some(office) = &mut self.office {
+            office.snapshot_bytes.remove(&to);
             office.transfers.insert(to, Outgoing::new(self.host.nonce.wrapping_add(now.steady), now));
             tracing::info!(self.shard, to, "sending a snapshot");
         }
@@ -44,6 +45,7 @@ impl Replica {
                     transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
                 chunks.push((to, chunk));
                 total += size;
+                *office.snapshot_bytes.entry(to).or_default() += size;
                 office.keep_log_until = context.now.steady + CATCH_UP;
             }
         }
@@ -51,6 +53,15 @@ impl Replica {
             self.send(to, GroupMessage::Snapshot(chunk), context.links);
         }
         Ok(total)
+    }
+
+    /// The size of the largest snapshot whose receiver has yet to catch up from the log.
+    pub(super) fn snapshot_awaiting_log(&mut self, now: Now) -> Option<usize> {
+        let mut sizes = std::mem::take(&mut self.office.as_mut()?.snapshot_bytes);
+        sizes.retain(|&peer, _| self.members().has(peer) && !self.is_level(peer));
+        let office = self.office.as_mut().filter(|office| now.steady < office.keep_log_until)?;
+        office.snapshot_bytes = sizes;
+        office.snapshot_bytes.values().copied().max()
     }
 
     pub(super) fn chunks_received(&mut self, from: NodeId, id: u64, chunks: Option<u64>, now: Now) {

@@ -64,6 +64,8 @@ pub struct Office {
     pub transfers: BTreeMap<NodeId, Outgoing>,
     /// A peer is catching up from a snapshot, and will need the log after it.
     pub keep_log_until: Millis,
+    /// How much of a snapshot each such peer has been sent, until it has caught up.
+    pub snapshot_bytes: BTreeMap<NodeId, usize>,
     /// The change of the group that the next entry must carry, and the index of the last entry that carried one.
     pub regroup: Option<Members>,
     pub regrouped_at: u64,

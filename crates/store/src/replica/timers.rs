@@ -3,7 +3,9 @@
 use liana_graph::{Millis, Now};
 use raft::ProgressState;
 
+use super::envelope::raft_id;
 use super::state::{Context, Replica};
+use crate::settings::Settings;
 
 /// How often the store must be ticked.
 pub const TICK: Millis = 100;
@@ -11,7 +13,7 @@ pub const TICK: Millis = 100;
 const IDLE: Millis = 150;
 /// A leader that cannot commit stops adding ticks, so that its log does not grow.
 const MAX_UNCOMMITTED_FOR_TICK: u64 = 16;
-/// While a peer catches up from a snapshot, the log may grow to this many times its size.
+/// While a peer catches up from a snapshot, the log may grow to this many times its size, and the snapshot's besides.
 const CATCH_UP_FACTOR: usize = 8;
 
 impl Replica {
@@ -44,14 +46,23 @@ impl Replica {
         }
     }
 
+    /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. But a
+    /// log that has outgrown the snapshot is not worth keeping.
     fn truncate(&mut self, context: &mut Context) {
-        let catching_up =
-            self.office.as_ref().is_some_and(|office| context.now.steady < office.keep_log_until);
-        let (factor, settings) = (if catching_up { CATCH_UP_FACTOR } else { 1 }, &self.host.settings);
-        self.raft.mut_store().truncate(
-            settings.log_entries * factor,
-            settings.log_bytes * factor,
-            context.draft,
-        );
+        let Settings { log_entries, log_bytes, .. } = self.host.settings;
+        let (entries, bytes) = match self.snapshot_awaiting_log(context.now) {
+            Some(snapshot) => (usize::MAX / 2, log_bytes * CATCH_UP_FACTOR + snapshot),
+            None => (self.longest_lag(context).clamp(log_entries, log_entries * CATCH_UP_FACTOR), log_bytes),
+        };
+        self.raft.mut_store().truncate(entries, bytes, context.draft);
+    }
+
+    /// How many entries a peer that is linked to this leader may still lack. A new leader must not truncate them away
+    /// while the first answers of its term are on their way.
+    fn longest_lag(&self, context: &Context) -> usize {
+        let raft = &self.raft.raft;
+        let peers = self.members().all().filter(|&peer| self.leads() && context.links.is_up(peer));
+        let matched = peers.filter_map(|peer| Some(raft.prs().get(raft_id(peer))?.matched));
+        matched.min().map_or(0, |least| raft.raft_log.last_index().saturating_sub(least) as usize)
     }
 }

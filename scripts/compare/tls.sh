@@ -1,27 +1,39 @@
 #!/usr/bin/env bash
-# What TLS and passwords cost the main job. One cluster is started with them and without, in turn, and offered the
-# same fixed rate; the figure is renders a second for each busy server core.
+# What TLS and passwords cost the main job. Two clusters, one with them and one without, are offered the same fixed
+# rate at the same time, so that they meet the same noise. The figure is renders a second for each busy server core.
 #
-#   RATE   renders/s over all regions   1,500 for each core
+#   RATE   renders/s over all regions, for each cluster   1,000 for each core
 . "$(dirname "$0")/common.sh"
 . scripts/graph.sh
-. scripts/job.sh
+
+# bench plain|secure ARGUMENTS...
+bench() (
+    address=127.0.0.1:$port
+    if [ "$1" = secure ]; then
+        . "$scratch/secure/client.env"
+        address=127.0.0.1:$((port + 100))
+    fi
+    "$liana" bench "${@:2}" --address "$address" "${graph[@]}"
+)
 
 measure() {
-    "$liana" bench run "${load[@]}" --rate "${RATE:-$((1500 * cores))}" --warm-up 6 --seconds 8 >"$scratch/report"
-    record "$1" "$(awk '$1 == "all" { rate = $2; on_time = $3 } $1 == "servers:" { cores = $6 }
-        END { printf "%.0f renders/s/core: %d renders/s on %s cores, %s on time", rate / cores, rate, cores, on_time }' "$scratch/report")"
-    stop_server
+    bench "$1" run --rate "${RATE:-$((1000 * cores))}" --threads 1 --connections 2 --warm-up 4 --seconds 8 | awk '
+        $1 == "all" { rate = $2; on_time = $3 }
+        $1 == "servers:" { cores = $6 }
+        END { printf "%.0f renders/s/core: %d renders/s on %s cores, %s on time", rate / cores, rate, cores, on_time }'
 }
 
-start_and_load
-stop_server
+memory=(--follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB")
+start_server dev --dir "$scratch/plain" --port "$port" "${memory[@]}"
+peers+=("$server")
+start_server dev --dir "$scratch/secure" --port $((port + 100)) "${memory[@]}" --secure
+for cluster in plain secure; do bench $cluster load; done
+
 for _ in $(seq "$runs"); do
-    start_cluster >/dev/null
-    measure plain
-    DEV_FLAGS="${DEV_FLAGS:-} --secure" start_cluster >/dev/null
-    . "$scratch/dev/client.env"
-    measure secure
-    unset LIANA_CA LIANA_PASSWORD
+    measure plain >"$scratch/plain-line" &
+    secure=$(measure secure)
+    wait $!
+    record plain "$(cat "$scratch/plain-line")"
+    record secure "$secure"
 done
 ratio secure plain

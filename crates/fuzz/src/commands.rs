@@ -1,6 +1,6 @@
 //! Makes commands from the protocol's grammar, and spoils them word by word.
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{Edit, NodeSpec, Topology};
 use liana_graph::token::Token;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -51,6 +51,9 @@ pub const OTHERS: &[&str] = &[
     "INFO",
     "TOPOLOGY",
     "LOCATE id",
+    "SHAPE.GET",
+    "SHAPE.SET shape",
+    "SHARD.ARRIVED n n",
     "SHARD.PIN n",
     "SHARD.DRAIN n n",
     "SHARD.RESERVE n id",
@@ -94,6 +97,7 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "type" if random.random_ratio(1, 50) => "undefined".into(),
         "type" => pick(random, &["a", "b", "f", "l", "m"]).into(),
         "name" => format!("n{}", random.random_range(0..5)),
+        "shape" => return next_shape(random, topology),
         "pin" => random.random_range(0..60).to_string(),
         "cursor" if random.random() => "0".into(),
         "cursor" => [(); 4].map(|()| number(random).to_string()).join(":"),
@@ -108,6 +112,30 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         keyword => keyword.into(),
     };
     text.into_bytes()
+}
+
+/// With a node more or less, and perhaps with nonsense in its placement.
+fn next_shape(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
+    let like = pick(random, topology.nodes());
+    let own = |address: Option<String>| address.map(|_| "new:1".into());
+    let new = NodeSpec {
+        name: "new".into(),
+        http: "new:2".into(),
+        peer: own(like.peer),
+        client: own(like.client),
+        ..like
+    };
+    let edits = [Edit::Add(new), Edit::Remove(random.random_range(0..topology.nodes().len()) as u16)];
+    let edited = topology.edited(&edits[..random.random_range(1..3)]).ok().flatten();
+    let mut shape = edited.as_ref().unwrap_or(topology).encode();
+    for _ in 0..random.random_range(0..3) {
+        let numbers: Vec<_> = (1..shape.len())
+            .filter(|&at| shape[at].is_ascii_digit() && b":[,".contains(&shape[at - 1]))
+            .collect();
+        let at = pick(random, &numbers);
+        shape.splice(at..=at, number(random).to_string().into_bytes());
+    }
+    shape
 }
 
 /// Anyone can make one with the right checksum, for shards and versions that never were.

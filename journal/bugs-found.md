@@ -69,3 +69,65 @@ With single losses only, seeds 2457 and 8203 failed promise 7. A leader woke fro
 0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. Promise 8 demands
 just that. The simulator had struck too early, because it took the replica's word that it was current: after a pause, a
 replica takes the old messages in its sockets for news, for up to 1.5 s. It now also asks the true history.
+
+# Bugs that bad input, bad disks and bad clients found
+
+`make fuzz` hands mutated commands to a real session, follower and leader, and mutated copies of a cluster's own messages
+to three leaders and a follower at work. It fails on a panic, a hang, a malformed or missing reply, or an input that
+allocates over 32 MiB. It is not guided by coverage. Its last run:
+
+FIGURES
+
+The command and token fuzzers found nothing. The tests in `crates/liana/tests/processes` break disks and clocks from
+outside, with a preloaded library and a small tmpfs.
+
+## Every snapshot killed its receiver
+
+- **Found** by the first round of the peer fuzzer, before it had spoiled a message: it wipes a leader to get samples.
+- **Cause.** A snapshot is applied before it is synced, and raft-rs panics when told of that. No replica that had
+  fallen behind the log could ever have been rebuilt.
+- **Fix.** The applied index is set directly until the sync has caught up with it.
+
+## Three that took a peer's false message
+
+- An `OBJ.ADD` sent to the catalog's shard looked for an id there for ever, on every replica, and being in the log would
+  have done so after every restart. It is now refused as sent to the wrong shard.
+- A snapshot that claimed term 0 matched an entry that the log lacked, and raft-rs panicked. It is dropped.
+- A snapshot with more duties settled than issued panicked a `clamp`.
+
+## Small commands that rewrite a megabyte
+
+- **Found** by reading, and then shown: 3,000 pipelined merges into one 1 MB object, or 8,000 retypes of a 64 KiB link.
+- **Symptom.** One message outgrew the wire's limit and broke the link. Every write was `UNKNOWN`, another client's too,
+  and the process reached 1.5 GB.
+- **Cause.** Every queue counted a command by its own size, and a merge is 70 bytes.
+- **Fix.** The state machine counts the stored bytes that an entry goes through, and refuses its other writes past 16 MiB;
+  that depends on the log alone, so replicas agree. A replica applies about that much in a turn. The other client's write
+  now takes 0.06 to 0.22 s. Such a pipeline sees some `OVERLOADED`, and `UNAVAILABLE` where a later write went ahead.
+
+## One `READ` could hold a thread for seconds
+
+- **Found** by reading. When an entry proves too short for a second item, the reply is begun again. With 300 such lists
+  behind 90 large objects that took 2.2 to 3.6 s, in which the follower answered nobody and lost its link.
+- **Fix.** The second attempt defers every list that is named twice, so there is no third. It takes 0.3 s.
+
+## A new disk that was full was "damaged", again and again
+
+- **Symptom.** A store that could not be created looked damaged when opened read-only, was set aside, and was tried anew:
+  487 lines about damage, and a new folder each time, within the moment that the test lasted.
+- **Fix.** The node waits until the disk takes writes.
+
+Two more were mended from reading, before their tests first ran: a log line that could not be written, as on a full disk,
+would have panicked; and a lone server now reads its tables for a second before it starts, so that it refuses to start on a
+small damaged store. In a large one, and in a cluster, damage in a table is noticed only when that block is read or compacted.
+
+## Clients that did not read delayed those that did
+
+- **Found** when the test of such clients failed on a very busy machine: the follower's thread stood still for 4.4 s, in
+  which it made 48 MiB of replies for a client that never read. I first blamed the disk; the leader's log showed that it
+  was the follower that had fallen silent.
+- **Cause.** A session made 32 MiB of replies ahead, so that a client which sends a whole pipeline before it reads is not
+  left stuck. Even 11 KB of commands got that much.
+- **Fix.** With under 64 KiB of commands waiting, the client is not stuck sending, so only 1 MiB is made ahead; and large
+  items are not batched. Behind each of 50 such clients, another's `PING` took a median of 24 to 30 ms (worst 403); now 0.9
+  (worst 15). Peak memory fell from 750 MB to 130.

@@ -83,16 +83,19 @@ outside, with a preloaded library and a small tmpfs.
 
 ## Every snapshot killed its receiver
 
-- **Found** by the first round of the peer fuzzer, before it had spoiled a message: it wipes a leader to get samples.
+- **Found** by the peer fuzzer's first rounds. The snapshot was an honest one: each round wipes a leader, to get samples.
 - **Cause.** A snapshot is applied before it is synced, and raft-rs panics when told of that. No replica that had
   fallen behind the log could ever have been rebuilt.
 - **Fix.** The applied index is set directly until the sync has caught up with it.
 
-## Three that took a peer's false message
+## Five that took a peer's false message
 
 - An `OBJ.ADD` sent to the catalog's shard looked for an id there for ever, on every replica, and being in the log would
   have done so after every restart. It is now refused as sent to the wrong shard.
 - A snapshot that claimed term 0 matched an entry that the log lacked, and raft-rs panicked. It is dropped.
+- So is one with the index 2^64-1, which took 4.6 million inputs to find.
+- A snapshot of the catalog that named a later epoch than its shape's had that shape adopted, and announced, on every turn
+  for ever. It now counts as damage. That took 8.1 million.
 - A snapshot with more duties settled than issued panicked a `clamp`.
 
 ## Small commands that rewrite a megabyte

@@ -2,6 +2,7 @@
 
 mod commands;
 mod control;
+mod login;
 mod output;
 mod reads;
 mod sampler;

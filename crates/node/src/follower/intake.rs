@@ -36,10 +36,12 @@ impl Intake {
         &mut self,
         socket: &mut Socket,
         scratch: &'a mut [u8],
+        session: &Session,
         at_once: bool,
         now: Now,
     ) -> &'a [u8] {
-        while !self.ended && self.bytes < MAX_BYTES {
+        let room = if session.is_stranger() { SHARE } else { MAX_BYTES };
+        while !self.ended && self.bytes < room {
             match socket.read(scratch).map(<[u8]>::len) {
                 Ok(0) => break,
                 Ok(length @ ..=SHARE) if at_once && self.backlog.is_empty() => {

@@ -164,7 +164,8 @@ impl<'a> Worker<'a> {
             if !overloaded {
                 allowance = SHARE;
             }
-            let (bytes, view) = (intake.read(socket, &mut self.scratch, !overloaded, now), read(self.view));
+            let (bytes, view) =
+                (intake.read(socket, &mut self.scratch, session, !overloaded, now), read(self.view));
             if !bytes.is_empty() {
                 session.receive(bytes, &view, &mut self.desk);
             }

@@ -7,6 +7,9 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use crate::machine;
 
+/// No honest term or index comes near this, and below it Raft's sums cannot overflow.
+pub const MAX_COUNTER: u64 = 1 << 62;
+
 const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),
     (Kind::AppendResponse, MessageType::MsgAppendResponse),

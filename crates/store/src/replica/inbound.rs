@@ -7,13 +7,10 @@ use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
 use raft::Progress;
 use raft::eraftpb::{Message, MessageType};
 
-use super::envelope::{self, raft_id};
+use super::envelope::{self, MAX_COUNTER, raft_id};
 use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
 use crate::disk::Result;
 use crate::event::Ticket;
-
-/// No honest term or index comes near this, and below it Raft's sums cannot overflow.
-const MAX_COUNTER: u64 = 1 << 62;
 
 impl Replica {
     /// Takes a command for the next entry, if this replica leads, and in `term` if that is given.

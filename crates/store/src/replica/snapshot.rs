@@ -9,7 +9,7 @@ use liana_wire::peer::raft::{Chunk, GroupMessage};
 use raft::SnapshotStatus;
 use raft::eraftpb::{Message, MessageType};
 
-use super::envelope::raft_id;
+use super::envelope::{MAX_COUNTER, raft_id};
 use super::log::snapshot_at;
 use super::roster;
 use super::state::{Context, Replica};
@@ -111,8 +111,9 @@ impl Replica {
                 .collect(),
         })?;
         let whole = last.then(|| Machine::open(&**engine, spare, &self.host.topology)).transpose()?;
-        // Raft takes a term of 0 to match an entry that it lacks, and panics.
-        if let Some(whole) = whole.filter(|whole| (1..=term).contains(&whole.applied().1)) {
+        // Raft panics at a huge index, and at a term of 0, which it takes to match an entry that it lacks.
+        let is_plausible = |(index, of_term)| index < MAX_COUNTER && (1..=term).contains(&of_term);
+        if let Some(whole) = whole.filter(|whole| is_plausible(whole.applied())) {
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
             message.set_snapshot(snapshot_at(whole.applied(), roster::state(whole.members())));

@@ -21,7 +21,11 @@ impl Store {
         let Some(catalog) = catalog.filter(|catalog| catalog.shape_epoch() > self.topology().epoch()) else {
             return Ok(None);
         };
-        self.draft.get(catalog.area().shape())?.map(|bytes| decode(&bytes)).transpose()
+        // A shape of any other epoch would be adopted again on every turn.
+        match self.draft.get(catalog.area().shape())?.map(|bytes| decode(&bytes)).transpose()? {
+            Some(shape) if shape.epoch() == catalog.shape_epoch() => Ok(Some(shape)),
+            _ => Err(DiskError::Damaged("the catalog's shape is not of the epoch that it names".into())),
+        }
     }
 
     /// Opens the replicas that the shape adds, and deletes those that it lets go. The shape is saved in the same

@@ -29,3 +29,7 @@ but it was not confirmed. The first 2 to 4 s of an overload are lost in any case
 
 The server cannot see which commands make one render. Keeping 80% probably needs the application to start fewer pages when
 it is told `OVERLOADED`. The benchmark does not, since it stands for load that does not yield.
+
+**Writes** had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and
+answered about 550,000 attempts with `UNKNOWN` while loading 1.3 million: the work was done, too late, and then done again. A
+follower now narrows its window when writes take over 1.8 s, so the excess waits there and is refused with `OVERLOADED`.

@@ -15,7 +15,6 @@ use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-const MAX_IN_FLIGHT: usize = 8192;
 const MAX_BYTES_IN_FLIGHT: usize = 2 << 20;
 /// A write is refused rather than sent with less time than this left, since a refusal is a clear answer.
 const TIME_TO_COMMIT: Millis = 1400;
@@ -63,7 +62,13 @@ impl Lane {
         self.queue.push_back(write);
     }
 
-    pub fn send(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+    /// How many writes in flight have run out of time.
+    pub fn overdue(&self, now: Now) -> usize {
+        self.in_flight.values().filter(|write| write.deadline() <= now.steady).count()
+    }
+
+    /// Keeps at most `window` writes in flight.
+    pub fn send(&mut self, window: usize, view: &View, uplink: &mut Uplink, now: Now) {
         let Some(route) = uplink.source(self.shard).route(now) else {
             if uplink.source(self.shard).outage(now) > LONG_OUTAGE {
                 self.queue
@@ -76,7 +81,7 @@ impl Lane {
             return;
         }
         self.route = Some(route);
-        while self.in_flight.len() < MAX_IN_FLIGHT
+        while self.in_flight.len() < window
             && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT
             && !uplink.links.is_congested(route.via)
         {

@@ -6,15 +6,17 @@
 
 mod lane;
 mod pending;
+mod window;
 
 use std::collections::BTreeSet;
 
 use liana_graph::command::{Outcome, Receipt};
-use liana_graph::{NodeId, Now, ShardId};
+use liana_graph::{Millis, NodeId, Now, ShardId};
 use liana_wire::client::{Code, Place};
 
 use self::lane::Lane;
 use self::pending::Pending;
+use self::window::Window;
 use crate::job::Write;
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -30,6 +32,7 @@ pub struct Writes {
     /// The lanes that may have something to send.
     due: BTreeSet<ShardId>,
     committed: Vec<(Pending, Receipt)>,
+    window: Window,
     /// Spreads new objects over their home's shards.
     added: u64,
     /// As of the last tick, plus what has come since.
@@ -44,6 +47,7 @@ impl Writes {
             busy: BTreeSet::new(),
             due: BTreeSet::new(),
             committed: Vec::new(),
+            window: Window::default(),
             added: seed,
             load: (0, 0),
         }
@@ -85,24 +89,27 @@ impl Writes {
         self.busy.retain(|&shard| !self.lanes[usize::from(shard)].is_empty());
         for &shard in &self.busy {
             let lane = &mut self.lanes[usize::from(shard)];
+            (0..lane.overdue(now)).for_each(|_| self.window.note(Millis::MAX, self.load.0));
             lane.tick(view, uplink, now);
             self.load =
                 lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));
             self.due.insert(shard);
         }
         for (write, _) in self.committed.extract_if(.., |(write, _)| write.deadline() <= now.steady) {
+            self.window.note(now.since(write.sent_at), self.load.0);
             write.give_up(uplink);
         }
     }
 
     pub fn flush(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         for shard in std::mem::take(&mut self.due) {
-            self.lanes[usize::from(shard)].send(view, uplink, now);
+            self.lanes[usize::from(shard)].send(self.window.share(self.busy.len()), view, uplink, now);
         }
         let visible = |(write, _): &mut (Pending, Receipt), receipt: Receipt| {
             write.marks(&receipt).all(|(shard, version)| view.watermark(shard).version >= version)
         };
         for (write, receipt) in self.committed.extract_if(.., |entry| visible(entry, entry.1)) {
+            self.window.note(now.since(write.sent_at), self.load.0);
             write.acknowledge(&receipt, &view.topology, uplink);
         }
         // Newest first, so that one message for each shard covers the rest.

@@ -9,13 +9,14 @@ use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
-    DBCompactionStyle, DBCompressionType, DBRecoveryMode, ErrorKind, LogLevel, Options, ReadOptions,
+    DBCompactionStyle, DBCompressionType, DBRecoveryMode, Env, ErrorKind, LogLevel, Options, ReadOptions,
     Snapshot, WriteBatch,
 };
 
 /// Enough for the indexes and filters of a small store, however little memory the node was given.
 const LEAST_CACHE: usize = 16 << 20;
 const INSPECTION: Duration = Duration::from_secs(1);
+const SLOW_WRITE: Duration = Duration::from_millis(40);
 const GRAPH_BUFFER: usize = 32 << 20;
 const LOG_BUFFER: usize = 4 << 20;
 
@@ -38,6 +39,10 @@ impl Rocks {
         options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
         options.set_max_total_wal_size(256 << 20);
         options.set_max_background_jobs(4);
+        // Compaction can wait for an idle core, and a miss cannot.
+        let mut env = Env::new().map_err(classify)?;
+        env.lower_thread_pool_cpu_priority();
+        options.set_env(&env);
         // Only the turn thread writes.
         options.set_allow_concurrent_memtable_write(false);
         options.set_log_level(LogLevel::Warn);
@@ -166,7 +171,15 @@ impl Engine for Rocks {
                 None => write.delete_cf(handle(&self.0, *space), key),
             }
         }
-        self.0.write(write).map_err(classify)
+        let began = Instant::now();
+        self.0.write(write).map_err(classify)?;
+        if began.elapsed() > SLOW_WRITE {
+            tracing::warn!(
+                ms = began.elapsed().as_millis(),
+                "a write to the store was slow, and held up misses"
+            );
+        }
+        Ok(())
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {

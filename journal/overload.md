@@ -32,4 +32,6 @@ it is told `OVERLOADED`. The benchmark does not, since it stands for load that d
 
 **Writes** had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and
 answered about 550,000 attempts with `UNKNOWN` while loading 1.3 million: the work was done, too late, and then done again. A
-follower now narrows its window when writes take over 1.8 s, so the excess waits there and is refused with `OVERLOADED`.
+follower now narrows its window when writes take over 1.8 s, so the excess waits there and is refused with `OVERLOADED`. That
+halved the `UNKNOWN`s and loaded 13% faster, in one run of each. It did not end them: the first window, 16,384 for each follower,
+is already more than that machine can do in time, and a narrower one would slow a deep pipeline on a healthy cluster.

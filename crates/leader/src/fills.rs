@@ -4,6 +4,7 @@
 //! down the streams, so the fill is brought up to date with them before it follows. That is why an old
 //! version can never arrive after a newer change, even at a follower that ignored the change.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use liana_cache::{Cache, Stay};
 use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
-use liana_graph::{Key, Map, NodeId, ShardId};
+use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
 use liana_store::{Replica, Store};
 use liana_wire::peer::{Links, Message, StreamEvent};
 use smallvec::SmallVec;
@@ -23,6 +24,9 @@ use crate::streams::{Outlet, Streams};
 /// With this many reads of the store unfinished, further misses are shed.
 const MAX_READS: usize = 16_384;
 const MAX_SLOW_READS: usize = 256;
+/// Slow answers are begun this many at a time, and dropped once their follower must have given up on them.
+const SLOW_AT_ONCE: usize = 4;
+const STILL_WANTED: Millis = 4600;
 /// A fill that falls this many changes behind is given up.
 const MAX_MISSED: usize = 8192;
 /// The follower keeps a fill for longer than the leader could, so a leader that kept them all would hold only
@@ -53,6 +57,8 @@ pub struct Fills {
     pub rosters: Rosters,
     pending: Map<Key, Pending>,
     queued: Vec<Job>,
+    /// Slow answers that wait their turn, and since when.
+    held_back: VecDeque<(Millis, Job)>,
     /// How many quick and slow reads are unfinished.
     reading: [usize; 2],
     pub asked: u64,
@@ -67,6 +73,7 @@ impl Fills {
             rosters: Rosters::new(heat),
             pending: Map::default(),
             queued: Vec::new(),
+            held_back: VecDeque::new(),
             reading: [0; 2],
             asked: 0,
             store_reads: 0,
@@ -132,7 +139,8 @@ impl Fills {
     }
 
     /// Must come straight after the store's flush: the reads see the store as it is then.
-    pub fn start_reads(&mut self, store: &Store) -> Vec<ItemReads> {
+    pub fn start_reads(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
+        self.ration_slow_answers(now);
         let mut batches: Vec<ItemReads> = Vec::new();
         let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
         self.queued.sort_by_key(Job::is_slow);
@@ -166,6 +174,19 @@ impl Fills {
                 Task::Roster { number, .. } => {
                     self.rosters.walked(key, number, states.as_ref().and_then(|s| s.first()))
                 }
+            }
+        }
+    }
+
+    fn ration_slow_answers(&mut self, now: Now) {
+        let slow = self.queued.extract_if(.., |job| matches!(job.task, Task::Answer { .. }) && job.is_slow());
+        self.held_back.extend(slow.map(|job| (now.steady, job)));
+        let [_, unfinished] = &mut self.reading;
+        while *unfinished - self.held_back.len() < SLOW_AT_ONCE {
+            match self.held_back.pop_front() {
+                Some((since, job)) if now.since(since) < STILL_WANTED => self.queued.push(job),
+                Some(_) => *unfinished -= 1,
+                None => break,
             }
         }
     }

@@ -153,7 +153,7 @@ impl Leader {
         streams.flush(&mut out, now);
         self.router.store.committed_shape()?.map_or(Ok(()), |next| self.adopt(next))?;
         self.mirrors.deliver(&mut self.router, now)?;
-        let items = self.fills.start_reads(&self.router.store).into_iter().map(ReadBatch::Items);
+        let items = self.fills.start_reads(&self.router.store, now).into_iter().map(ReadBatch::Items);
         Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
     }
 

@@ -1,5 +1,6 @@
 //! Reads items from a snapshot of the engine, on any thread.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +14,9 @@ use crate::disk::{Area, Read, Result, Space, decode, keys};
 /// The store as it was at the end of one turn.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<dyn Read>);
+
+/// For some offsets in a list, the position that each comes after.
+type Starts = BTreeMap<u64, Position>;
 
 /// Links on their way into a state.
 #[derive(Default)]
@@ -53,11 +57,12 @@ impl Reader {
     pub fn answer(&self, area: Area, key: Key, queries: &[Query]) -> Result<Vec<Bytes>> {
         let head = self.head(area, key)?;
         let (list, mut states, mut room) = (List::decode(&head), Vec::new(), MAX_ANSWER);
+        let starts = self.starts(area, key, &list, queries)?;
         for query in queries {
             let mut found = Found::default();
             match query.select(&list) {
                 Some(selection) => selection.links().for_each(|link| found.push(link)),
-                None => self.search(area, key, query, &mut found, room)?,
+                None => self.search(area, key, query, &starts, &mut found, room)?,
             }
             let Some(left) = room.checked_sub(found.bytes.len()) else { return Ok(Vec::new()) };
             room = left;
@@ -78,20 +83,48 @@ impl Reader {
         Ok(ids)
     }
 
+    /// An offset is found only by counting links, so one walk finds all that the queries name.
+    fn starts(&self, area: Area, key: Key, list: &List, queries: &[Query]) -> Result<Starts> {
+        let offsets = queries.iter().filter_map(|query| match *query {
+            Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
+            _ => None,
+        });
+        let mut starts: Starts = offsets.map(|offset| (offset, Position::TOP)).collect();
+        let (mut sought, mut passed) = (starts.iter_mut().peekable(), 0);
+        if sought.peek().is_some() {
+            self.rows(area, key, Position::TOP, |link| {
+                passed += 1;
+                if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
+                    *start = link.position;
+                }
+                sought.peek().is_some()
+            })?;
+        }
+        Ok(starts)
+    }
+
     /// Stops early once `found` is larger than `room`.
-    fn search(&self, area: Area, key: Key, query: &Query, found: &mut Found, room: usize) -> Result<()> {
-        let (position, low, mut skip, limit) = match *query {
-            Query::Range { offset, limit } => (Position::TOP, 0, offset, limit),
-            Query::After { position, low, limit } => (position, low, 0, limit),
+    fn search(
+        &self,
+        area: Area,
+        key: Key,
+        query: &Query,
+        starts: &Starts,
+        found: &mut Found,
+        room: usize,
+    ) -> Result<()> {
+        let (position, low, limit) = match *query {
+            Query::Range { offset: 0, limit } => (Position::TOP, 0, limit),
+            Query::Range { offset, limit } => (starts[&offset], 0, limit),
+            Query::After { position, low, limit } => (position, low, limit),
             Query::Pick(ref ids) => return self.pick(area, key, ids, found),
             Query::Object | Query::Count => return Ok(()),
         };
         self.rows(area, key, position, |link| {
-            match skip.checked_sub(1) {
-                Some(left) => skip = left,
-                None if link.position.time >= low => found.push(link),
-                None => return false,
+            if link.position.time < low {
+                return false;
             }
+            found.push(link);
             found.count < limit && found.bytes.len() <= room
         })
     }

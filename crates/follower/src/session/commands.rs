@@ -6,7 +6,7 @@ use liana_wire::buffer::discard;
 use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
-use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, Session};
+use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{
     Answer, Content, Job, Need, READ_TIME, Read, ScanJob, WRITE_TIME, Work, Write, error_reply,
 };
@@ -139,6 +139,7 @@ impl Session {
             return false;
         }
         if self.output.holes() > PAUSE_HOLES
+            || self.output.unanswered_writes() > PAUSE_WRITES
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
             return false;
@@ -169,7 +170,7 @@ impl Session {
     }
 
     fn write(&mut self, request: Box<WriteRequest>, desk: &mut Desk) {
-        let hole = self.output.hole();
+        let hole = self.output.hole_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. }) {
             self.defines.insert(hole);
         } else if request.session.is_none() {

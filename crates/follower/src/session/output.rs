@@ -19,6 +19,8 @@ struct Gap {
     at: Offset,
     /// Where its command's reply starts, and that command's first hole.
     command: (Offset, Hole),
+    /// The size of the write that it is for.
+    written: usize,
     bytes: Option<Vec<u8>>,
 }
 
@@ -33,6 +35,7 @@ pub struct Output {
     /// How many gaps at the front are filled, and the bytes in all the filled ones.
     filled: usize,
     filled_bytes: usize,
+    unanswered_writes: usize,
     command: (Offset, Hole),
     ready: Vec<u8>,
     sent: usize,
@@ -57,16 +60,33 @@ impl Output {
     }
 
     pub fn hole(&mut self) -> Hole {
-        self.gaps.push_back(Gap { at: self.base + self.held.len(), command: self.command, bytes: None });
+        self.hole_for_write(0)
+    }
+
+    pub fn hole_for_write(&mut self, written: usize) -> Hole {
+        self.unanswered_writes += written;
+        self.gaps.push_back(Gap {
+            at: self.base + self.held.len(),
+            command: self.command,
+            written,
+            bytes: None,
+        });
         self.next_hole() - 1
     }
 
     pub fn fill(&mut self, hole: Hole, bytes: Vec<u8>) {
         self.filled_bytes += bytes.len();
-        self.gaps[(hole - self.first_hole) as usize].bytes = Some(bytes);
+        let gap = &mut self.gaps[(hole - self.first_hole) as usize];
+        gap.bytes = Some(bytes);
+        self.unanswered_writes -= gap.written;
         while self.gaps.get(self.filled).is_some_and(|gap| gap.bytes.is_some()) {
             self.filled += 1;
         }
+    }
+
+    /// In bytes.
+    pub fn unanswered_writes(&self) -> usize {
+        self.unanswered_writes
     }
 
     /// Counts from the first that is still open.

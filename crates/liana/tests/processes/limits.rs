@@ -181,3 +181,27 @@ fn a_paused_follower_costs_its_leader_bounded_memory_and_is_right_when_it_wakes(
     dev.fault("resume a-follower-2");
     sleeper.comes_to_see(1, "last");
 }
+
+#[test]
+fn a_thousand_deep_offsets_in_one_read_cost_one_walk_of_the_list() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE likes");
+    db.load((1..=150_000).map(|n| format!("LINK.ADD 1 likes {n} TIME {n}")));
+    let offsets = (0..1000).map(|n| 149_999 - n / 2 * 150);
+    let items: String = offsets.clone().map(|offset| format!(" RANGE 1 likes {offset} 1")).collect();
+    let answers: Vec<List> = db.call(&format!("READ{items}"));
+    assert!(answers.iter().map(|(_, _, links)| links[0].0).eq(offsets.map(|offset| 150_000 - offset)));
+}
+
+#[test]
+fn a_pipeline_of_large_writes_to_a_far_shard_is_slowed_down_and_not_refused() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a", "b"], 200, "--survive nothing --followers 1");
+    let (id, ..) = dev.client("a").write("OBJ.ADD large x HOME b");
+    let mut pipeline = redis::pipe();
+    (0..48).for_each(|_| _ = pipeline.cmd("OBJ.UPDATE").arg(id).arg(vec![0u8; 1 << 20]));
+    let mut client = connect(&site.address());
+    client.write_all(&[pipeline.get_packed_pipeline(), b"QUIT\r\n".into()].concat()).unwrap();
+    assert_eq!(last_words(client).matches("*3\r\n:1\r\n").count(), 48);
+}

@@ -35,6 +35,12 @@ pub(crate) struct Read {
     pub deadline: Millis,
 }
 
+impl Read {
+    pub fn queries(&self) -> Vec<Query> {
+        self.parts.iter().map(|part| part.1.clone()).collect()
+    }
+}
+
 pub(crate) struct Write {
     pub client: ClientId,
     pub hole: Hole,

@@ -9,6 +9,7 @@
 
 mod activity;
 mod auditor;
+mod detours;
 mod follower;
 mod interest;
 mod job;

@@ -7,8 +7,9 @@ use liana_graph::{NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Links, Message, Proposal};
 
 use crate::activity::Activity;
+use crate::detours::Detours;
 use crate::interest::Awake;
-use crate::job::{Answer, ClientId, Content, Tally};
+use crate::job::{Answer, ClientId, Content, Read, Tally};
 use crate::source::Source;
 
 /// Once this much has been answered in a turn, further reads wait for the next tick.
@@ -21,6 +22,7 @@ pub struct Uplink {
     pub awake: Awake,
     /// The peers whose links broke while a stream was on them, and have not come back.
     pub lost: BTreeSet<NodeId>,
+    pub detours: Detours,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
@@ -43,6 +45,18 @@ impl Uplink {
         if self.awake.want(shard, self.now) {
             self.sources[usize::from(shard)].wake(&self.lost, &mut self.links, self.now);
         }
+    }
+
+    /// Whether the shard's stream came from another region, and is lost.
+    pub fn is_stranded(&self, shard: ShardId) -> bool {
+        self.detours.has(shard) && self.source(shard).is_long_lost(self.now)
+    }
+
+    /// A near replica that may answer the read, while its shard is stranded.
+    pub fn stand_in(&self, read: &Read) -> Option<NodeId> {
+        let (replica, watermark) =
+            self.is_stranded(read.shard).then(|| self.source(read.shard).best_near_offer())??;
+        self.detours.allows(read, watermark).then_some(replica)
     }
 
     pub fn hurry(&mut self, shard: ShardId, version: Version) {

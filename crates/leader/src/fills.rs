@@ -13,7 +13,7 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
 use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
-use liana_store::{Replica, Store};
+use liana_store::Store;
 use liana_wire::peer::{Links, Message, StreamEvent};
 use smallvec::SmallVec;
 
@@ -112,6 +112,17 @@ impl Fills {
         }
     }
 
+    pub fn consult(
+        &mut self,
+        shard: ShardId,
+        (follower, request): (NodeId, u64),
+        key: Key,
+        queries: Vec<Query>,
+    ) {
+        self.asked += 1;
+        self.enqueue(Job { shard, key, task: Task::Consult { follower, request, queries, watermark: 0 } });
+    }
+
     /// Merged changes and rosters need the item's state, though no follower may be missing it.
     pub fn keep_cached(&mut self, shard: ShardId, key: Key) {
         if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
@@ -144,12 +155,16 @@ impl Fills {
         let mut batches: Vec<ItemReads> = Vec::new();
         let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
         self.queued.sort_by_key(Job::is_slow);
-        for job in self.queued.drain(..) {
-            let Some(area) = store.replica(job.shard).map(Replica::area) else {
+        for mut job in self.queued.drain(..) {
+            let Some(replica) = store.replica(job.shard) else {
                 // It has moved away since, and its stream has closed.
                 self.reading[usize::from(job.is_slow())] -= 1;
                 continue;
             };
+            if let Task::Consult { watermark, .. } = &mut job.task {
+                *watermark = replica.watermark().version;
+            }
+            let area = replica.area();
             match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),
                 None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),
@@ -171,6 +186,11 @@ impl Fills {
                     replies.answer(follower, (key, request), states, &self.cache)
                 }
                 Task::Answer { .. } => {}
+                Task::Consult { follower, request, watermark, .. } => {
+                    if let Some(states) = states.filter(|_| !links.is_congested(follower)) {
+                        links.send(follower, &Message::Consulted { request, watermark, states });
+                    }
+                }
                 Task::Roster { number, .. } => {
                     self.rosters.walked(key, number, states.as_ref().and_then(|s| s.first()))
                 }
@@ -179,7 +199,8 @@ impl Fills {
     }
 
     fn ration_slow_answers(&mut self, now: Now) {
-        let slow = self.queued.extract_if(.., |job| matches!(job.task, Task::Answer { .. }) && job.is_slow());
+        let slow =
+            self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster { .. }));
         self.held_back.extend(slow.map(|job| (now.steady, job)));
         let [_, unfinished] = &mut self.reading;
         while *unfinished - self.held_back.len() < SLOW_AT_ONCE {

@@ -237,6 +237,9 @@ impl Leader {
                     );
                 }
             }
+            Message::Consult { request, key, queries } => {
+                self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries)
+            }
             Message::Propose(proposal) => self.router.propose(from, proposal),
             Message::Outcome { shard, origin, request, outcome } => {
                 self.router.pass_back(shard, origin, request, outcome)
@@ -245,7 +248,11 @@ impl Leader {
             Message::Epoch(_) | Message::Shape(_) => {
                 gossip::hear(from, &message, &self.topology, links).map_or(Ok(()), |next| self.adopt(next))?
             }
-            Message::Ping | Message::Offer { .. } | Message::Stream { .. } | Message::Scanned { .. } => {}
+            Message::Ping
+            | Message::Offer { .. }
+            | Message::Stream { .. }
+            | Message::Scanned { .. }
+            | Message::Consulted { .. } => {}
         }
         Ok(())
     }

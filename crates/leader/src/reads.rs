@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use liana_graph::query::Query;
-use liana_graph::{Key, NodeId, ShardId};
+use liana_graph::{Key, NodeId, ShardId, Version};
 use liana_store::Reader;
 use liana_store::disk::{Area, Result};
 
@@ -30,9 +30,26 @@ pub(crate) struct Job {
 }
 
 pub(crate) enum Task {
-    Fill { number: u64, depth: u64 },
-    Answer { follower: NodeId, request: u64, queries: Vec<Query> },
-    Roster { number: u64, bytes: usize },
+    Fill {
+        number: u64,
+        depth: u64,
+    },
+    Answer {
+        follower: NodeId,
+        request: u64,
+        queries: Vec<Query>,
+    },
+    /// Its watermark is set when it begins.
+    Consult {
+        follower: NodeId,
+        request: u64,
+        queries: Vec<Query>,
+        watermark: Version,
+    },
+    Roster {
+        number: u64,
+        bytes: usize,
+    },
 }
 
 pub struct ItemReads {
@@ -51,8 +68,13 @@ impl Job {
             Query::Pick(ref ids) => 10 * ids.len() as u64,
             Query::Object | Query::Count => 0,
         };
-        matches!(self.task, Task::Roster { .. })
-            || matches!(&self.task, Task::Answer { queries, .. } if queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK)
+        match &self.task {
+            Task::Fill { .. } => false,
+            Task::Answer { queries, .. } | Task::Consult { queries, .. } => {
+                queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK
+            }
+            Task::Roster { .. } => true,
+        }
     }
 }
 
@@ -82,7 +104,12 @@ impl ItemReads {
                 Task::Roster { bytes, .. } => {
                     Some(vec![self.reader.ids(area, job.key, *bytes)?.encode().into()])
                 }
-                Task::Answer { queries, .. } => Some(self.reader.answer(area, job.key, queries)?),
+                Task::Consult { .. } if job.key.is_object() => {
+                    Some(vec![self.reader.fill(area, job.key, 0)?])
+                }
+                Task::Answer { queries, .. } | Task::Consult { queries, .. } => {
+                    Some(self.reader.answer(area, job.key, queries)?)
+                }
             };
             bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
             results.push((job, states));

@@ -45,6 +45,9 @@ impl Follower {
             {
                 self.decided(shard, request, outcome, view)
             }
+            Message::Consulted { request, watermark, states } => {
+                self.misses.consulted(request, (watermark, &states), view, &mut self.uplink)
+            }
             Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
             other => self.hear_gossip(from, &other, view),
         }
@@ -77,6 +80,7 @@ impl Follower {
             }
             StreamEvent::Fill { key, depth, state } => {
                 self.auditor.check(shard, key, &state, view, &mut self.uplink);
+                self.uplink.detours.note_state(shard, key, &state);
                 view.fill(shard, key, &state);
                 self.uplink.awake.filled(shard);
                 self.has_catalog |= key == Key::CATALOG;
@@ -98,6 +102,9 @@ impl Follower {
         view: &mut View,
         now: Now,
     ) {
+        let is_near = self.uplink.source(shard).is_near();
+        self.uplink.detours.opened(shard, is_near, view.watermark(shard).version);
+        self.uplink.detours.note_ids(shard, missed.iter().flatten().map(|change| change.key.id));
         if missed.is_none() {
             view.distrust(shard);
             self.has_catalog &= shard != view.topology.catalog_shard();
@@ -120,6 +127,7 @@ impl Follower {
         if let Some(change) = changes.last() {
             self.auditor.saw_change(change.key);
         }
+        self.uplink.detours.note_ids(shard, changes.iter().map(|change| change.key.id));
         view.advance(shard, watermark, changes, now);
         let source = &mut self.uplink.sources[usize::from(shard)];
         if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {

@@ -12,6 +12,7 @@ use liana_wire::peer::{LinkEvent, Links, Message};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
+use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
 use crate::job::{Answer, Job, Read, Tally, Work};
 use crate::reads::{Admission, Gate, Misses};
@@ -52,6 +53,7 @@ impl Follower {
             sources: topology.shards().map(|shard| Source::new(topology, shard, me, sparing, now)).collect(),
             awake: Awake::new(interest, topology, now),
             lost: BTreeSet::new(),
+            detours: Detours::default(),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),

@@ -9,11 +9,12 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Now, ShardId};
+use liana_graph::{Key, Map, Now, ShardId, Version};
 use liana_wire::client::Code;
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
+use super::consults::Consults;
 use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -37,14 +38,15 @@ struct Fetch {
 pub struct Misses {
     fetches: Map<Key, Fetch>,
     asks: BTreeMap<u64, (Progress, Read)>,
-    /// Put off to the next tick, because too much was answered in one turn.
+    consults: Consults,
+    /// Put off to the next tick, because too much was answered in one turn, or to go another way.
     deferred: Vec<Read>,
     waiting: usize,
 }
 
 impl Misses {
     pub fn len(&self) -> usize {
-        self.waiting + self.asks.len() + self.deferred.len()
+        self.waiting + self.asks.len() + self.consults.len() + self.deferred.len()
     }
 
     /// The read must have passed its gate.
@@ -63,8 +65,13 @@ impl Misses {
 
     pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) {
         if let Some((_, read)) = self.asks.remove(&request) {
+            states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));
             read.answer_each(states, uplink);
         }
+    }
+
+    pub fn consulted(&mut self, request: u64, answer: (Version, &[Bytes]), view: &View, uplink: &mut Uplink) {
+        self.deferred.extend(self.consults.answered(request, answer, view, uplink));
     }
 
     pub fn shed(&mut self, key: Key, request: Option<u64>) {
@@ -84,11 +91,17 @@ impl Misses {
         self.fetches.retain(|_, fetch| {
             let before = fetch.readers.len();
             fetch.readers.retain(|read| !expire(read, fetch.progress, uplink, now));
+            if uplink.is_stranded(fetch.shard) {
+                self.deferred.extend(fetch.readers.drain(..));
+            }
             self.waiting -= before - fetch.readers.len();
             !fetch.readers.is_empty()
         });
         self.fetches.shrink_to(1024);
         self.asks.retain(|_, (progress, read)| !expire(read, *progress, uplink, now));
+        let stranded = self.asks.extract_if(.., |_, (_, read)| uplink.is_stranded(read.shard));
+        self.deferred
+            .extend(stranded.map(|(_, (_, read))| read).chain(self.consults.take_stale(uplink, now)));
         self.resend(uplink, |_, progress| progress == Progress::Shed);
         for read in std::mem::take(&mut self.deferred) {
             if !expire(&read, Progress::Shed, uplink, now) {
@@ -111,6 +124,9 @@ impl Misses {
     }
 
     fn fetch(&mut self, depth: u64, read: Read, uplink: &mut Uplink) {
+        if let Some(replica) = uplink.stand_in(&read) {
+            return self.consults.send(replica, read, uplink);
+        }
         self.waiting += 1;
         match self.fetches.entry(read.key) {
             Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
@@ -127,8 +143,10 @@ impl Misses {
     }
 
     fn ask(&mut self, read: Read, uplink: &mut Uplink) {
-        let (request, queries) =
-            (uplink.next_request(), read.parts.iter().map(|part| part.1.clone()).collect());
+        if let Some(replica) = uplink.stand_in(&read) {
+            return self.consults.send(replica, read, uplink);
+        }
+        let (request, queries) = (uplink.next_request(), read.queries());
         let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
         self.asks.insert(request, (progress, read));
     }

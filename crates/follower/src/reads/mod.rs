@@ -2,6 +2,7 @@
 //! shard's watermark is fresh enough for it, and then goes to [`Misses`] if the cache still lacks it.
 
 mod admission;
+mod consults;
 mod gate;
 mod misses;
 mod replies;

@@ -17,6 +17,7 @@ use liana_wire::peer::{Health, Lead, Links, Message};
 const STALLED: Millis = 1500;
 const PROBE_EVERY: Millis = 200;
 const OFFER_LASTS: Millis = 1000;
+const LONG_LOST: Millis = 1100;
 const OPEN_WITHIN: Millis = 1500;
 /// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with
 /// their caches intact, before it is deleted.
@@ -121,6 +122,22 @@ impl Source {
     /// For how long writes have had no route.
     pub fn outage(&self, now: Now) -> Millis {
         if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
+    }
+
+    /// Whether it has been without a stream for longer than a change of source takes.
+    pub fn is_long_lost(&self, now: Now) -> bool {
+        self.peer().is_none() && self.outage(now) > LONG_LOST
+    }
+
+    /// Whether the stream comes from the follower's own region.
+    pub fn is_near(&self) -> bool {
+        self.cost() <= LEAVING
+    }
+
+    /// The near replica that has come furthest, and how far.
+    pub fn best_near_offer(&self) -> Option<(NodeId, Version)> {
+        let offer = |replica: &Replica| Some((replica.node, self.offers.get(&replica.node)?.watermark));
+        self.near().iter().filter_map(offer).max_by_key(|offer| offer.1)
     }
 
     /// A replica that says it cannot write to its disk.

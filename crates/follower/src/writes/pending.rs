@@ -62,6 +62,13 @@ impl Pending {
     }
 
     pub fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
+        let ids = match self.write.request.operation {
+            Operation::Add { .. } => [Some(receipt.result), None],
+            Operation::Object { id, .. } => [Some(id), None],
+            Operation::Link { id1, id2, .. } => [Some(id1), Some(id2)],
+            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => [None; 2],
+        };
+        ids.into_iter().flatten().for_each(|id| uplink.detours.note_ids(topology.shard_of(id), [id]));
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
         if matches!(self.write.request.operation, Operation::Define { .. }) {

@@ -50,3 +50,29 @@ fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
     assert!(log_length(&cluster, HOME.leader) <= 60);
     Ok(())
 }
+
+/// The follower streams from another region while its own leader is stalled, and so is ahead of it when the WAN fails.
+#[test]
+fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_no_client_has_seen_newer() -> Checked {
+    let (mut cluster, _) = begin(three_regions())?;
+    let ids: Vec<_> = cluster.ids_on(SHARD).take(3).collect();
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
+    let [unchanged, unseen, written] = ids[..] else { unreachable!() };
+    cluster.run_for(SECOND)?;
+
+    cluster.world.cut(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(unseen, "during"))?;
+    save(&mut cluster, FAR.follower, put(written, "during"))?;
+    cluster.world.isolate(&FAR.nodes());
+
+    assert_eq!(gist(cluster.read(FAR.follower, get(unchanged))?), "before");
+    assert_eq!(gist(cluster.read(FAR.follower, get(unseen))?), "before");
+    assert_eq!(gist(cluster.read(FAR.follower, get(written))?), "UNAVAILABLE");
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(unchanged))?), "UNAVAILABLE");
+
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(unseen))?), "during");
+    cluster.audit()
+}

@@ -86,6 +86,19 @@ pub enum Message {
     /// The epoch of the sender's shape.
     Epoch(u64),
     Shape(Bytes),
+
+    /// Asks a replica about an item, with no stream. A question that is shed gets no answer.
+    Consult {
+        request: u64,
+        key: Key,
+        queries: Vec<Query>,
+    },
+    /// An object's state, or for a list what an `Answer` would hold, as of the replica's `watermark`.
+    Consulted {
+        request: u64,
+        watermark: Version,
+        states: Vec<Bytes>,
+    },
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an

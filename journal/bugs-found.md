@@ -66,8 +66,8 @@ back with two timers. In seed 17849, a greeting that was "lost" again and again 
 and displaced a good link; the delay from loss now stops at 3 s, which is still longer than a link lasts.
 
 With single losses only, seeds 2457 and 8203 failed promise 7. A leader woke from a pause, and its region was cut off
-0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. Promise 8 demands
-just that. The simulator had struck too early, because it took the replica's word that it was current: after a pause, a
+0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. We thought that
+promise 8 demanded just that (it does not: see below). The simulator had struck too early, because it took the replica's word that it was current: after a pause, a
 replica takes the old messages in its sockets for news, for up to 1.5 s. It now also asks the true history.
 
 # Bugs that bad input, bad disks and bad clients found
@@ -140,3 +140,39 @@ small damaged store. In a large one, and in a cluster, damage in a table is noti
 - **Fix.** With under 64 KiB of commands waiting, the client is not stuck sending, so only 1 MiB is made ahead; and large
   items are not batched. Behind each of 50 such clients, another's `PING` took a median of 24 to 30 ms (worst 403); now 0.9
   (worst 15). Peak memory fell from 750 MB to 130.
+
+# Bugs that the audit found
+
+These came from [attacks on real processes](audit.md). None gave a wrong answer.
+
+## A region that lost the WAN in two steps stopped answering misses
+
+- **Symptom.** Cut Singapore from Virginia, and 3 to 6 s later from everyone. Until the heal, a fifth to a quarter of
+  cold reads there failed, on new connections, of objects that had not changed. All of them failed if the region was
+  cut off within 0.3 s of its leader's return from a crash or a pause. That breaks promise 7.
+- **Cause.** While its own replica was stalled, the follower had streamed from another region, and so got ahead. A
+  watermark never falls, so it would take nothing from its replica. `liana verify` and the simulator judge promise 7
+  only for a single loss after a calm.
+- **Options.** Letting the watermark fall breaks promise 8 for every open connection. Staying with a stalled replica
+  breaks promise 4.
+- **Fix.** While it streams from afar, the follower notes in a Bloom filter the ids that it shows or writes at newer
+  versions. If it then has no stream for 1.1 s, it asks its own replica about any other id, and does not cache the answer.
+  No such read fails now. The first ones wait up to 2.6 s, until the far link is given up.
+- **Left.** An id in the filter that is not cached is `UNAVAILABLE`, even to a connection that never read it.
+
+## One read could occupy a leader for over a minute
+
+- **Symptom.** A `READ` of 1,000 offsets in a list of a million links failed. For the next minute `liana check` could
+  read no page from that leader. Ordinary misses, which have their own threads, were not touched.
+- **Cause.** Each offset was counted from the top of the list, and the work went on after the follower had given up.
+- **Fix.** One walk finds all of a read's offsets, and that `READ` takes 0.2 s. Slow reads begin four at a time, and
+  one that has waited 4.6 s is dropped.
+
+## A pipeline of large writes was refused by an idle cluster
+
+- **Symptom.** Of 2,000 links of 64 KiB, pipelined from Singapore to one list, 1,680 got `OVERLOADED`. So did 20 of 200
+  objects of 1 MiB.
+- **Cause.** A connection was held back by the count of its unanswered commands, and not by their size. They expired in
+  the shard's lane, which carries 2 MiB a round trip.
+- **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
+  7.8 s, against 4.3 s for 180.

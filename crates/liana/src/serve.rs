@@ -32,7 +32,7 @@ pub struct Args {
     #[arg(long, value_name = "IP", requires = "cluster")]
     bind: Option<IpAddr>,
     /// Memory for the caches, in KiB, MiB or GiB
-    #[arg(long, value_name = "SIZE", default_value = "1GiB")]
+    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = cache_size)]
     memory: ByteSize,
     /// A follower's serving threads, or a leader's threads that read the store (at least three)
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
@@ -103,6 +103,13 @@ fn start_log(format: LogFormat) {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
+}
+
+fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|size| *size <= ByteSize::tib(1))
+        .ok_or("it must be a size such as 512MiB, up to 1TiB")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {

@@ -48,9 +48,12 @@ impl Consults {
     }
 
     /// Gives back the reads whose time is up, or whose shard has a stream again.
-    pub fn take_stale(&mut self, uplink: &Uplink, now: Now) -> impl Iterator<Item = Read> {
+    pub fn take_stale(&mut self, uplink: &Uplink, now: Now) -> impl Iterator<Item = Read> + use<> {
         let is_stale =
-            move |_: &u64, read: &mut Read| read.deadline <= now.steady || !uplink.is_stranded(read.shard);
-        self.0.extract_if(.., is_stale).map(|(_, read)| read)
+            |(_, read): &(u64, Read)| read.deadline <= now.steady || !uplink.is_stranded(read.shard);
+        let (stale, waiting): (BTreeMap<_, _>, _) =
+            std::mem::take(&mut self.0).into_iter().partition(is_stale);
+        self.0 = waiting;
+        stale.into_values()
     }
 }

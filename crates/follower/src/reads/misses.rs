@@ -99,9 +99,11 @@ impl Misses {
         });
         self.fetches.shrink_to(1024);
         self.asks.retain(|_, (progress, read)| !expire(read, *progress, uplink, now));
-        let stranded = self.asks.extract_if(.., |_, (_, read)| uplink.is_stranded(read.shard));
-        self.deferred
-            .extend(stranded.map(|(_, (_, read))| read).chain(self.consults.take_stale(uplink, now)));
+        let stranded = self.asks.iter().filter(|(_, (_, read))| uplink.is_stranded(read.shard));
+        for request in stranded.map(|(&request, _)| request).collect::<Vec<_>>() {
+            self.deferred.extend(self.asks.remove(&request).map(|(_, read)| read));
+        }
+        self.deferred.extend(self.consults.take_stale(uplink, now));
         self.resend(uplink, |_, progress| progress == Progress::Shed);
         for read in std::mem::take(&mut self.deferred) {
             if !expire(&read, Progress::Shed, uplink, now) {

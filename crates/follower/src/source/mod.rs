@@ -76,6 +76,8 @@ pub struct Source {
     outdone: Option<Route>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
+    /// It has slept, and has had no stream since. So its own watermark is no measure of how stale an offer is.
+    waking: bool,
 }
 
 impl Source {
@@ -94,6 +96,7 @@ impl Source {
             probed_at: None,
             outdone: None,
             sparing,
+            waking: false,
         }
     }
 
@@ -154,7 +157,7 @@ impl Source {
     pub fn opened(&mut self, from: NodeId, number: u64, health: Health, now: Now) -> bool {
         let awaited = self.stream == Stream::Opening { from, number };
         if awaited {
-            (self.stream, self.awaited) = (Stream::Open { from }, 0);
+            (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, false);
             self.advanced(health, now);
         }
         awaited

@@ -13,6 +13,8 @@ const PATIENCE: Millis = 1100;
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
 /// How long to look for a sound replica before taking one whose disk may be old.
 const LAST_RESORT: Millis = 1500;
+/// The same for a shard that wakes, before taking any that is not current. It may have to dial a far one.
+const LAST_RESORT_ON_WAKING: Millis = 2500;
 
 impl Source {
     pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, own: Version, now: Now) {
@@ -44,6 +46,9 @@ impl Source {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
+            Stream::Absent if self.waking => {
+                current || (level && now.since(self.moved_at) >= LAST_RESORT_ON_WAKING)
+            }
             Stream::Absent => {
                 current
                     || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))

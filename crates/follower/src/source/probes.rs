@@ -21,6 +21,7 @@ impl Source {
         let waited =
             if self.near().iter().all(|replica| lost.contains(&replica.node)) { NEAR_OFFER } else { 0 };
         (self.moved_at, self.routed_at) = (now.steady.saturating_sub(waited), now.steady);
+        self.waking = true;
         self.probe(links, now);
     }
 
@@ -47,16 +48,22 @@ impl Source {
     /// The one far replica that a sparing follower may probe now. They take turns, nearest first.
     fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
         let (near, far) = self.replicas.split_at(self.near().len());
-        let grace = match self.stream {
-            Stream::Open { .. } if self.health != Health::Current || self.cost() > LEAVING => 0,
-            Stream::Opening { .. } => return None,
-            _ if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) => {
-                NEAR_ELECTION
-            }
-            Stream::Open { .. } => NEAR_ELECTION,
-            _ => NEAR_OFFER,
+        let quiet = now.since(self.moved_at);
+        let is_unwell = |replica: &Replica| {
+            self.offers.get(&replica.node).is_some_and(|offer| offer.health != Health::Current)
         };
-        let waited = if grace == 0 { now.steady } else { now.since(self.moved_at).checked_sub(grace)? };
+        let waited = match self.stream {
+            Stream::Opening { .. } => return None,
+            Stream::Open { .. } if self.health != Health::Current || self.cost() > LEAVING => now.steady,
+            Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION)?,
+            Stream::Absent if self.waking && near.iter().any(is_unwell) => quiet,
+            Stream::Absent
+                if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) =>
+            {
+                quiet.checked_sub(NEAR_ELECTION)?
+            }
+            Stream::Absent => quiet.checked_sub(NEAR_OFFER)?,
+        };
         let turn = ((waited / FAR_TURN) as usize).checked_rem(far.len())?;
         Some(far[turn].node)
     }

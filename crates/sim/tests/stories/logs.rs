@@ -1,7 +1,8 @@
+use liana_follower::Interest;
 use liana_graph::NodeId;
 use liana_sim::{Checked, Cluster, SECOND};
-use liana_wire::peer::Message;
 use liana_wire::peer::raft::GroupMessage;
+use liana_wire::peer::{Health, Message};
 
 use crate::cast::*;
 
@@ -32,6 +33,31 @@ fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snaps
     assert!(cluster.world.wiretap().into_iter().filter(is_chunk).count() > 10);
     cluster.await_well()?;
     cluster.audit()
+}
+
+#[test]
+fn a_shard_that_wakes_passes_over_a_near_replica_that_is_behind_unless_there_is_no_other() -> Checked {
+    for (healed, expected) in [(true, "during"), (false, "before")] {
+        let mut plan = three_regions();
+        plan.interest = Interest::OnDemand { linger: 5000 };
+        let store = &mut plan.leader.store;
+        (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 64, 200);
+        let (mut cluster, id) = begin(plan)?;
+        save(&mut cluster, HOME.follower, put(id, "before"))?;
+        cluster.run_for(10 * SECOND)?;
+
+        cluster.world.isolate(&FAR.nodes());
+        for other in cluster.ids_on(SHARD).take(100) {
+            save(&mut cluster, HOME.follower, put(other, "during"))?;
+        }
+        if healed {
+            cluster.world.heal()?;
+        }
+        cluster.run_for(6 * SECOND)?;
+        assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Behind));
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), expected);
+    }
+    Ok(())
 }
 
 #[test]

@@ -151,10 +151,10 @@ impl Arena {
         at
     }
 
-    /// The entry that holds a byte chosen by `lot`.
-    pub fn any_entry(&self, lot: u64) -> Option<Entry<'_>> {
-        let segment = &self.segments[(lot as u32 as usize).checked_rem(self.segments.len())?];
-        let (byte, mut end) = (((lot >> 32) as usize).checked_rem(segment.len())?, 0);
+    /// The entry that holds a byte chosen by `random`.
+    pub fn any_entry(&self, random: u64) -> Option<Entry<'_>> {
+        let segment = &self.segments[(random as u32 as usize).checked_rem(self.segments.len())?];
+        let (byte, mut end) = (((random >> 32) as usize).checked_rem(segment.len())?, 0);
         loop {
             let entry = Entry::decode(&segment[end..]);
             end += entry.size();

@@ -114,9 +114,9 @@ impl Cache {
         (entry.generation == self.generations[usize::from(shard)]).then_some(entry.state)
     }
 
-    /// A key chosen by `lot`. Its entry may be dead, or no longer trusted.
-    pub fn any_key(&self, lot: u64) -> Option<Key> {
-        self.arena.any_entry(lot).map(|entry| entry.key)
+    /// A key chosen by `random`. Its entry may be dead, or no longer trusted.
+    pub fn any_key(&self, random: u64) -> Option<Key> {
+        self.arena.any_entry(random).map(|entry| entry.key)
     }
 
     pub fn entries(&self) -> usize {

@@ -87,8 +87,8 @@ impl Awake {
             return false;
         }
         let before = self.shards.len();
-        self.shards.entry(shard).or_insert(Use { woke_at: Some(now.steady), ..Use::default() }).last_job =
-            now.steady;
+        let woken = Use { woke_at: Some(now.steady), ..Use::default() };
+        self.shards.entry(shard).or_insert(woken).last_job = now.steady;
         self.shards.len() > before
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
-use liana_graph::{NodeId, Now, ShardId};
+use liana_graph::{Key, NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
@@ -12,7 +12,7 @@ use liana_wire::peer::{Health, LinkEvent, Links, Message, gossip};
 use crate::fills::{Fills, Replies};
 use crate::mirrors::Mirrors;
 use crate::reads::{ReadBatch, ReadResults};
-use crate::report;
+use crate::report::{self, Stats};
 use crate::routing::Router;
 use crate::scans::Scans;
 use crate::streams::{Applicant, Outlet, Streams};
@@ -30,19 +30,6 @@ pub struct Settings {
 impl Settings {
     /// As many as a merged change has links.
     pub const HEAT: u64 = 64;
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Stats {
-    pub fills: u64,
-    pub store_reads: u64,
-    pub cache_bytes: usize,
-    pub cache_entries: usize,
-    pub replicas: usize,
-    pub replicas_current: usize,
-    pub replicas_leading: usize,
-    pub snapshots_installed: u64,
-    pub snapshots_sending: usize,
 }
 
 pub struct Leader {
@@ -215,27 +202,10 @@ impl Leader {
             }
             Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
             Message::Fetch { key, depth } => {
-                let shard = self.topology.shard_of(key.id);
-                if self.streams.has(shard, from) {
-                    self.fills.fetch(
-                        from,
-                        key,
-                        depth,
-                        &mut Replies { shard, streams: &mut self.streams, links },
-                    );
-                }
+                self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
             }
             Message::Ask { request, key, queries } => {
-                let shard = self.topology.shard_of(key.id);
-                if self.streams.has(shard, from) {
-                    self.fills.ask(
-                        from,
-                        request,
-                        key,
-                        queries,
-                        &mut Replies { shard, streams: &mut self.streams, links },
-                    );
-                }
+                self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
             }
             Message::Consult { request, key, queries } => {
                 self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries)
@@ -255,6 +225,16 @@ impl Leader {
             | Message::Consulted { .. } => {}
         }
         Ok(())
+    }
+
+    /// A miss is answered on the stream of its shard, so a follower that has none is not served.
+    #[inline]
+    fn serve(&mut self, follower: NodeId, key: Key, answer: impl FnOnce(&mut Fills, &mut Replies)) {
+        let shard = self.topology.shard_of(key.id);
+        if self.streams.has(shard, follower) {
+            let (streams, links) = (&mut self.streams, &mut self.router.links);
+            answer(&mut self.fills, &mut Replies { shard, streams, links });
+        }
     }
 
     /// The cache and the streams learn of a change in one step, so a fill from the cache is always

@@ -19,5 +19,6 @@ mod routing;
 mod scans;
 mod streams;
 
-pub use leader::{Leader, Settings, Stats};
+pub use leader::{Leader, Settings};
 pub use reads::{ReadBatch, ReadResults};
+pub use report::Stats;

@@ -59,12 +59,8 @@ impl Mirrors {
             let account = account(router, pair);
             // Settling can wait for the beat, when it shares an entry with the tick.
             if beat && leads && channel.confirmed > account.settled {
-                _ = router.store.propose(
-                    pair.0,
-                    None,
-                    None,
-                    Command::Settle { to: pair.1, through: channel.confirmed },
-                );
+                let settle = Command::Settle { to: pair.1, through: channel.confirmed };
+                _ = router.store.propose(pair.0, None, None, settle);
             }
             (leads && account.settled < account.issued) || !channel.writers.is_empty()
         });
@@ -125,10 +121,9 @@ impl Channel {
             bytes += duty.size();
             duties.push(duty);
         }
-        let (request, command) = (
-            u64::from(self.attempt) << 16 | u64::from(pair.0),
-            Command::Mirror { from: pair.0, first, duties },
-        );
+        // The outcome finds its way back to this channel, and this attempt, by the request's number.
+        let request = u64::from(self.attempt) << 16 | u64::from(pair.0);
+        let command = Command::Mirror { from: pair.0, first, duties };
         self.route(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, router, now);
         Ok(())
     }

@@ -1,10 +1,23 @@
-//! How a replica stands, for the operator.
+//! How a leader and its replicas stand, for the operator.
 
 use liana_graph::Now;
 use liana_graph::cluster::Topology;
 use liana_health::{Condition, ReplicaReport};
 use liana_store::Replica;
 use liana_wire::peer::Health;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub fills: u64,
+    pub store_reads: u64,
+    pub cache_bytes: usize,
+    pub cache_entries: usize,
+    pub replicas: usize,
+    pub replicas_current: usize,
+    pub replicas_leading: usize,
+    pub snapshots_installed: u64,
+    pub snapshots_sending: usize,
+}
 
 pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaReport {
     let shard = replica.shard();

@@ -79,7 +79,10 @@ impl Rosters {
     /// `ids` is the walk's filter, or `None` if it was shed.
     pub fn walked(&mut self, key: Key, walk: u64, ids: Option<&Bytes>) {
         let Some(roster) = self.rosters.get_mut(&key).filter(|it| it.walk == Some(walk)) else { return };
-        let Some(ids) = ids else { return drop(self.rosters.remove(&key)) };
+        let Some(ids) = ids else {
+            self.rosters.remove(&key);
+            return;
+        };
         roster.ids.absorb(ids);
         roster.walk = None;
     }

@@ -9,14 +9,14 @@ use liana_graph::list::List;
 use liana_graph::{Key, Millis, Now, ShardId};
 use liana_wire::peer::Message;
 
-use crate::lot;
+use crate::random;
 use crate::uplink::Uplink;
 use crate::view::View;
 
 const EVERY: Millis = 500;
 
 pub struct Auditor {
-    lot: u64,
+    random: u64,
     asked_at: Millis,
     awaited: Option<Key>,
     /// Patching is where an entry can go wrong, so every other audit is of one that has just changed.
@@ -27,7 +27,7 @@ pub struct Auditor {
 
 impl Auditor {
     pub fn new(seed: u64, now: Now) -> Auditor {
-        Auditor { lot: seed, asked_at: now.steady, awaited: None, changed: None, audits: 0, mismatches: 0 }
+        Auditor { random: seed, asked_at: now.steady, awaited: None, changed: None, audits: 0, mismatches: 0 }
     }
 
     pub fn saw_change(&mut self, key: Key) {
@@ -39,10 +39,10 @@ impl Auditor {
         if now.since(self.asked_at) < EVERY {
             return;
         }
-        (self.asked_at, self.lot, self.audits) = (now.steady, lot::next(self.lot), self.audits + 1);
+        (self.asked_at, self.random, self.audits) = (now.steady, random::next(self.random), self.audits + 1);
         let cached = |key: Key| Some((key, view.cache.peek(view.topology.shard_of(key.id), key)?));
         let changed = self.changed.take_if(|_| self.audits.is_multiple_of(2)).and_then(cached);
-        let Some((key, state)) = changed.or_else(|| view.cache.any_key(self.lot).and_then(cached)) else {
+        let Some((key, state)) = changed.or_else(|| view.cache.any_key(self.random).and_then(cached)) else {
             return;
         };
         // As deep as the entry, which the fill will replace.

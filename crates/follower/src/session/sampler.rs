@@ -14,7 +14,7 @@ pub struct Sampler {
     skip: u64,
     /// One command in about 2^rarity is taken.
     rarity: u32,
-    lot: u64,
+    random: u64,
     samples: Vec<(Key, u64)>,
 }
 
@@ -39,15 +39,15 @@ impl Sampler {
     /// The gaps are random, or a client that repeats itself could always be caught at the same place.
     #[cold]
     fn take(&mut self, request: &ReadRequest) {
-        self.lot = crate::lot::next(self.lot);
+        self.random = crate::random::next(self.random);
         let (items, gap) = (request.items.len() as u64, 1 << self.rarity);
         if self.samples.len() < MOST {
-            self.samples.push((request.items[(self.lot >> 40) as usize % items as usize].0, gap * items));
+            self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
         }
         if self.samples.len() >= 2 * WANTED && self.samples.len().is_multiple_of(WANTED) {
             self.rarity = (self.rarity + 1).min(20);
         }
-        self.skip = self.lot % ((2 << self.rarity) - 1);
+        self.skip = self.random % ((2 << self.rarity) - 1);
     }
 }
 

@@ -93,11 +93,8 @@ impl Lane {
                 }
                 Some(_) => return self.queue.push_front(write),
                 None => {
-                    let request = uplink.propose(
-                        self.shard,
-                        Some(route.term),
-                        write.command(view.watermark(self.shard)),
-                    );
+                    let command = write.command(view.watermark(self.shard));
+                    let request = uplink.propose(self.shard, Some(route.term), command);
                     write.sent_at = now.steady;
                     self.bytes_in_flight += write.size();
                     self.in_flight.insert(request, write);
@@ -147,24 +144,22 @@ impl Lane {
             uplink,
         );
         if self.in_flight.is_empty() {
-            std::mem::take(&mut self.refused)
-                .into_values()
-                .rev()
-                .for_each(|write| self.queue.push_front(write));
+            while let Some((_, write)) = self.refused.pop_last() {
+                self.queue.push_front(write);
+            }
         }
+        self.refuse_late(route.is_some() && !abandoned, view, uplink, now);
+    }
+
+    /// Fails the writes that are no longer worth sending. `routed` is whether the lane has a route that works.
+    fn refuse_late(&mut self, routed: bool, view: &View, uplink: &mut Uplink, now: Now) {
         let too_late = |write: &Pending| write.deadline() <= now.steady + TIME_TO_COMMIT;
         let (late, refused): (BTreeMap<_, _>, _) =
             std::mem::take(&mut self.refused).into_iter().partition(|(_, write)| too_late(write));
         let (also_late, queue): (VecDeque<_>, _) = self.queue.drain(..).partition(too_late);
         (self.refused, self.queue) = (refused, queue);
         for write in late.into_values().chain(also_late) {
-            let error = match route {
-                Some(_) if !abandoned => Code::Overloaded.because(format!(
-                    "shard {} has more writes than it can take; try again later",
-                    self.shard
-                )),
-                _ => no_leader(self.shard, view, uplink),
-            };
+            let error = if routed { too_busy(self.shard) } else { no_leader(self.shard, view, uplink) };
             write.fail(&error, uplink);
         }
     }
@@ -188,6 +183,10 @@ impl Lane {
             self.refused.remove(&request).expect("it was just listed").fail(&error, uplink);
         }
     }
+}
+
+fn too_busy(shard: ShardId) -> Error {
+    Code::Overloaded.because(format!("shard {shard} has more writes than it can take; try again later"))
 }
 
 fn no_leader(shard: ShardId, view: &View, uplink: &Uplink) -> Error {

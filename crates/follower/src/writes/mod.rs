@@ -35,8 +35,9 @@ pub struct Writes {
     window: Window,
     /// Spreads new objects over their home's shards.
     added: u64,
-    /// As of the last tick, plus what has come since.
-    load: (usize, usize),
+    /// How many writes are unanswered, and their size: as of the last tick, plus what has come since.
+    count: usize,
+    bytes: usize,
 }
 
 impl Writes {
@@ -49,7 +50,8 @@ impl Writes {
             committed: Vec::new(),
             window: Window::default(),
             added: seed,
-            load: (0, 0),
+            count: 0,
+            bytes: 0,
         }
     }
 
@@ -57,13 +59,14 @@ impl Writes {
         let shards = view.topology.shards_for(&write.request.operation);
         let (shard, far) = shards.unwrap_or_else(|| (self.place(&write, view), None));
         let write = Pending::new(write, shard, far);
-        if self.load.0 >= MAX_WRITES || self.load.1 >= MAX_BYTES {
+        if self.count >= MAX_WRITES || self.bytes >= MAX_BYTES {
             return write.fail(
                 &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
                 uplink,
             );
         }
-        self.load = (self.load.0 + 1, self.load.1 + write.size());
+        self.count += 1;
+        self.bytes += write.size();
         std::iter::once(shard).chain(far).for_each(|shard| uplink.want(shard));
         self.lanes[usize::from(shard)].push(write);
         self.busy.insert(shard);
@@ -85,18 +88,20 @@ impl Writes {
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        self.load = (self.committed.len(), 0);
+        (self.count, self.bytes) = (self.committed.len(), 0);
         self.busy.retain(|&shard| !self.lanes[usize::from(shard)].is_empty());
         for &shard in &self.busy {
             let lane = &mut self.lanes[usize::from(shard)];
-            (0..lane.overdue(now)).for_each(|_| self.window.note(Millis::MAX, self.load.0));
+            (0..lane.overdue(now)).for_each(|_| self.window.note(Millis::MAX, self.count));
             lane.tick(view, uplink, now);
-            self.load =
-                lane.writes().fold(self.load, |(count, bytes), write| (count + 1, bytes + write.size()));
+            for write in lane.writes() {
+                self.count += 1;
+                self.bytes += write.size();
+            }
             self.due.insert(shard);
         }
         for (write, _) in self.committed.extract_if(.., |(write, _)| write.deadline() <= now.steady) {
-            self.window.note(now.since(write.sent_at), self.load.0);
+            self.window.note(now.since(write.sent_at), self.count);
             write.give_up(uplink);
         }
     }
@@ -105,11 +110,11 @@ impl Writes {
         for shard in std::mem::take(&mut self.due) {
             self.lanes[usize::from(shard)].send(self.window.share(self.busy.len()), view, uplink, now);
         }
-        let visible = |(write, _): &mut (Pending, Receipt), receipt: Receipt| {
-            write.marks(&receipt).all(|(shard, version)| view.watermark(shard).version >= version)
+        let is_visible = |(write, receipt): &mut (Pending, Receipt)| {
+            write.marks(receipt).all(|(shard, version)| view.watermark(shard).version >= version)
         };
-        for (write, receipt) in self.committed.extract_if(.., |entry| visible(entry, entry.1)) {
-            self.window.note(now.since(write.sent_at), self.load.0);
+        for (write, receipt) in self.committed.extract_if(.., is_visible) {
+            self.window.note(now.since(write.sent_at), self.count);
             write.acknowledge(&receipt, &view.topology, uplink);
         }
         // Newest first, so that one message for each shard covers the rest.

@@ -51,7 +51,8 @@ pub struct Stream {
     heat: u64,
     hot: bool,
     /// Subscribers have been looked at for all the changes up to this version, and last at this time.
-    offered: (Version, Millis),
+    offered: Version,
+    offered_at: Millis,
     pausing: bool,
 }
 
@@ -66,7 +67,8 @@ impl Stream {
             counts: Map::default(),
             heat,
             hot: false,
-            offered: (0, 0),
+            offered: 0,
+            offered_at: 0,
             pausing: false,
         }
     }
@@ -102,12 +104,8 @@ impl Stream {
             if missed.is_none() {
                 holdings.clear();
             }
-            send(
-                past,
-                follower,
-                StreamEvent::Opened { stream: number, watermark, missed, health },
-                out.links,
-            );
+            let opened = StreamEvent::Opened { stream: number, watermark, missed, health };
+            send(past, follower, opened, out.links);
             send(past, follower, StreamEvent::Lead(lead), out.links);
             let subscriber =
                 Subscriber { told: watermark.version, awaits: 0, holdings, depth: 0, answers: Vec::new() };
@@ -134,56 +132,60 @@ impl Stream {
             self.tell_all(out);
         }
         if self.resume(out, now) && !self.is_patient() {
-            let awaiting = self.subscribers.iter_mut().filter(|(_, it)| it.awaits > it.told);
-            awaiting.for_each(|(&follower, it)| it.tell(follower, &self.past, out));
+            for (&follower, subscriber) in &mut self.subscribers {
+                if subscriber.awaits > subscriber.told {
+                    subscriber.tell(follower, &self.past, out);
+                }
+            }
         }
     }
 
     /// Tells those who have a reason to be told, unless it is too soon. Returns whether it was.
     pub fn resume(&mut self, out: &mut Outlet, now: Now) -> bool {
-        if self.hot && now.since(self.offered.1) < PAUSE {
+        if self.hot && now.since(self.offered_at) < PAUSE {
             return self.pausing;
         }
-        for (&follower, it) in &mut self.subscribers {
-            let concerned = || self.past.since(it.told.max(self.offered.0), &it.holdings).next().is_some();
-            if it.awaits > it.told || !it.answers.is_empty() || concerned() {
-                it.tell(follower, &self.past, out);
+        for (&follower, subscriber) in &mut self.subscribers {
+            let unseen = subscriber.told.max(self.offered);
+            let concerned = || self.past.since(unseen, &subscriber.holdings).next().is_some();
+            if subscriber.awaits > subscriber.told || !subscriber.answers.is_empty() || concerned() {
+                subscriber.tell(follower, &self.past, out);
             }
         }
-        (self.offered, self.pausing) = ((self.past.watermark.version, now.steady), false);
+        (self.offered, self.offered_at, self.pausing) = (self.past.watermark.version, now.steady, false);
         false
     }
 
     pub fn awaits(&mut self, follower: NodeId, version: Version, out: &mut Outlet) {
         let patient = self.is_patient();
-        let Some(it) = self.subscribers.get_mut(&follower).filter(|it| it.told < version) else { return };
-        it.awaits = it.awaits.max(version);
-        if patient { self.pausing = true } else { it.tell(follower, &self.past, out) }
+        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
+        if subscriber.told >= version {
+            return;
+        }
+        subscriber.awaits = subscriber.awaits.max(version);
+        if patient { self.pausing = true } else { subscriber.tell(follower, &self.past, out) }
     }
 
     pub fn fill(&mut self, follower: NodeId, mark: Mark, fill: (Key, u64, &[u8]), out: &mut Outlet) {
-        let (Some(it), (key, depth, state)) = (self.subscribers.get_mut(&follower), fill) else { return };
-        it.tell(follower, &self.past, out);
-        it.holdings.insert(mark);
+        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
+        let (key, depth, state) = fill;
+        subscriber.tell(follower, &self.past, out);
+        subscriber.holdings.insert(mark);
         if self.hot && self.counts.get(&key).is_some_and(|&count| count > 1) {
-            it.depth = it.depth.max(depth);
+            subscriber.depth = subscriber.depth.max(depth);
         }
-        send(
-            &self.past,
-            follower,
-            StreamEvent::Fill { key, depth, state: page(key, state, depth) },
-            out.links,
-        );
+        let fill = StreamEvent::Fill { key, depth, state: page(key, state, depth) };
+        send(&self.past, follower, fill, out.links);
     }
 
     pub fn answer(&mut self, follower: NodeId, answer: StreamEvent, out: &mut Outlet) {
         let patient = self.is_patient();
-        let Some(it) = self.subscribers.get_mut(&follower) else { return };
-        it.answers.push(answer);
-        if patient && it.answers.len() < MAX_HELD_ANSWERS {
+        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
+        subscriber.answers.push(answer);
+        if patient && subscriber.answers.len() < MAX_HELD_ANSWERS {
             self.pausing = true
         } else {
-            it.tell(follower, &self.past, out)
+            subscriber.tell(follower, &self.past, out)
         }
     }
 
@@ -207,7 +209,7 @@ impl Stream {
         let hot: Vec<_> = self.counts.drain().filter(|item| item.1 > self.heat).map(|item| item.0).collect();
         self.counts.shrink_to(256);
         if std::mem::replace(&mut self.hot, !hot.is_empty()) && hot.is_empty() {
-            self.subscribers.values_mut().for_each(|it| it.depth = 0);
+            self.subscribers.values_mut().for_each(|subscriber| subscriber.depth = 0);
         }
         hot
     }
@@ -218,7 +220,9 @@ impl Stream {
     }
 
     fn tell_all(&mut self, out: &mut Outlet) {
-        self.subscribers.iter_mut().for_each(|(&follower, it)| it.tell(follower, &self.past, out));
+        for (&follower, subscriber) in &mut self.subscribers {
+            subscriber.tell(follower, &self.past, out);
+        }
         self.past.trim(self.replay_bytes);
     }
 
@@ -233,12 +237,8 @@ impl Subscriber {
         let Past { watermark, health, .. } = *past;
         if self.told < watermark.version {
             let changes = past.merged(self.told, &self.holdings, self.depth, out.cache);
-            send(
-                past,
-                follower,
-                StreamEvent::Advance { follows: self.told, watermark, changes, health },
-                out.links,
-            );
+            let advance = StreamEvent::Advance { follows: self.told, watermark, changes, health };
+            send(past, follower, advance, out.links);
             self.told = watermark.version;
         }
         self.answers.drain(..).for_each(|answer| send(past, follower, answer, out.links));

@@ -89,7 +89,7 @@ fn await_writes(lost: &[NodeId], writable: &[ShardId], stage: &mut Stage) -> Che
                 "{follower} cannot write to shard {shard} without {lost:?}"
             );
             let operation =
-                stage.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not stage out"));
+                stage.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not run out"));
             let write = cluster.model.ledger.enter(operation, false).expect("its data is new");
             let client = cluster.connect(*follower);
             let ticket = cluster.send_write(client, write, None);

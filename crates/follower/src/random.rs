@@ -2,6 +2,6 @@
 
 use std::hash::BuildHasher;
 
-pub fn next(lot: u64) -> u64 {
-    foldhash::quality::FixedState::default().hash_one(lot)
+pub fn next(last: u64) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(last)
 }

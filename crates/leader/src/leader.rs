@@ -15,22 +15,8 @@ use crate::reads::{ReadBatch, ReadResults};
 use crate::report::{self, Stats};
 use crate::routing::Router;
 use crate::scans::Scans;
+use crate::settings::Settings;
 use crate::streams::{Applicant, Outlet, Streams};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Settings {
-    pub cache_bytes: usize,
-    /// For recent changes, from which a follower that was away for a moment can resume.
-    pub replay_bytes: usize,
-    /// An item is hot with more changes than this in a tick, or more searches for a link in a second.
-    pub heat: u64,
-    pub store: liana_store::Settings,
-}
-
-impl Settings {
-    /// As many as a merged change has links.
-    pub const HEAT: u64 = 64;
-}
 
 pub struct Leader {
     topology: Arc<Topology>,

@@ -17,8 +17,10 @@ mod report;
 mod rosters;
 mod routing;
 mod scans;
+mod settings;
 mod streams;
 
-pub use leader::{Leader, Settings};
+pub use leader::Leader;
 pub use reads::{ReadBatch, ReadResults};
 pub use report::Stats;
+pub use settings::Settings;

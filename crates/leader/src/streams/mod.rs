@@ -21,7 +21,7 @@ use liana_wire::peer::{Lead, Links, StreamEvent};
 
 pub use self::stream::Applicant;
 use self::stream::Stream;
-use crate::leader::Settings;
+use crate::settings::Settings;
 
 /// What telling takes: the way to the followers, and the states that merged changes come to.
 pub struct Outlet<'a> {

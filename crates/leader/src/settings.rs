@@ -1,0 +1,16 @@
+//! A leader's limits.
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub cache_bytes: usize,
+    /// For recent changes, from which a follower that was away for a moment can resume.
+    pub replay_bytes: usize,
+    /// An item is hot with more changes than this in a tick, or more searches for a link in a second.
+    pub heat: u64,
+    pub store: liana_store::Settings,
+}
+
+impl Settings {
+    /// As many as a merged change has links.
+    pub const HEAT: u64 = 64;
+}

@@ -3,7 +3,8 @@
 A seed stands for a different run whenever the server or the simulator changes, so each seed here is only a record. The
 stories in `crates/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
 
-None of them gave a wrong answer or lost a write. All were about time.
+None of them gave a wrong answer or lost a write. All were about time. Those that [reading](#bugs-that-a-second-reading-found)
+and [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found) found come after.
 
 ## A command could wait longer than five seconds
 
@@ -59,16 +60,46 @@ found the gap at once: a voter that grants first, and stands a moment later. The
   route was sound, and the write just needed several round trips of 270 ms.
 - **Fix.** A route that was working when it was left gets 2.4 s.
 
-## Three that were the simulator's
+## Three that were blamed on the simulator
 
-In seed 5821, two ranks stood together because one node ticked twice as fast: it had crashed with a tick due, and came
-back with two timers. In seed 17849, a greeting that was "lost" again and again arrived 5.6 s after the loss had ended,
-and displaced a good link; the delay from loss now stops at 3 s, which is still longer than a link lasts.
+Three times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
+who had written neither the simulator nor the server. Two stood, and one had hidden a bug.
 
-With single losses only, seeds 2457 and 8203 failed promise 7. A leader woke from a pause, and its region was cut off
-0.3 s later, before it had caught up; its follower, which was ahead of it, could not answer misses. We thought that
-promise 8 demanded just that (it does not: see below). The simulator had struck too early, because it took the replica's word that it was current: after a pause, a
-replica takes the old messages in its sockets for news, for up to 1.5 s. It now also asks the true history.
+| Seed | Failure, and the change | Verdict |
+|---|---|---|
+| 5821 | Two ranks stood together because one node ticked twice as fast. It had crashed with a tick due, and came back with two timers. Now it comes back with one. | The test was wrong. No timer outlives a real process, and no check was touched. |
+| 2457, 8203 | A leader woke from a pause, and its region was cut off 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had taken the replica's word that it was current; now it also asks the true history. | The test was wrong: promise 8 demands that refusal, and outranks 7. The replacement is as strict as the contract, since it still strikes while a replica is up to a second behind. That a replica could call itself current so wrongly was [mended too](choosing-a-source.md). |
+| 17849 | A greeting that was lost again and again arrived 5.6 s after the loss had ended, and displaced a good link. The delay from loss was capped at 3 s. | The server was wrong; see below. The cap is gone. |
+
+The same check went through every other change to the simulator, to `liana verify` and to the process tests. No limit, timing,
+workload or seed had been loosened. A storm has at most 14 faults where it once had 16, but that came with harder faults,
+and no failure is on record behind it.
+
+# Bugs that a second reading found
+
+The code for doubt, changes of membership, streams, rosters, fills, sources and lanes was read again by someone who had not
+written it. That turned up the second of these.
+
+## A late greeting displaced a good link
+
+- **Seed** 17849, which fails again with the cap taken off, and passes with the fix.
+- **Symptom.** Seconds after the network has healed, a link breaks, and a write ends in `UNKNOWN`.
+- **Cause.** A node that gives up a dial closes the socket, but TCP goes on trying to deliver its greeting. The other end
+  waits 4.8 s for one, and took any as proof that the peer had dialled again. So 5.6 s was more than a real node can meet,
+  but 3 s was less.
+- **Fix.** A greeting cannot displace a link that was opened after its own connection. `processes/links.rs` shows that on
+  real sockets.
+
+## A shard that woke could serve a stale copy long after a heal
+
+- **Found** by reading, and then shown by a story in `logs.rs`. No seed had met it: it takes a shard that nobody reads
+  while its near replica spends more than 5 s catching up.
+- **Symptom.** In a cluster large enough to open streams on demand, a read 6 s after a heal returns what was there before
+  the cut. That breaks promise 4.
+- **Cause.** A follower with no stream takes any replica that has reached its own watermark. That is a fair measure for a
+  follower that has just lost a stream, and none for one that has slept.
+- **Fix.** A shard that wakes takes only a current replica, and asks a far one as soon as the near one says that it is not.
+  After 2.5 s it takes what there is, so a region that is cut off still answers, though its first read of such a shard is slow.
 
 # Bugs that bad input, bad disks and bad clients found
 

@@ -42,6 +42,30 @@ The server passed its first run, which said little until the checker had failed 
   violated, among them 1,314 reads that missed a saved write and 54 ids handed out twice.
 - With the faults deleted from a good history, the cut-off regions showed as 30,080 stale reads.
 
+## Planted defects, on real processes
+
+Seven of the [simulator's defects](simulator.md) were built into a scratch copy of the server, each behind a switch, and
+met the load and faults of `processes/promises.rs`: three regions 40 ms apart, 256 KiB caches, and `liana verify --seconds 65
+--seed 1 --clients 1 --probed-shards 6 --scenarios kill-leader,isolate-region,kill-all,amnesia`. Each had one run. With no
+switch on, all 23 verdicts were kept.
+
+| Defect | Verdicts violated, with the number of cases |
+|---|---|
+| `ack-without-majority` | Reads show their version (89), own writes (3), write results (1), `ONCE` (1), new ids (1). The lost writes did not show under *saved*. The run ended after two faults, since a follower never caught up. |
+| `vote-from-old-disk` | Saved (762), reads show their version (168), convergence (1,697), and six more. |
+| `ignored-token` | Own writes, by token (1,089) and by joined tokens (198), and no other. |
+| `torn-count` | Count and range (13,416), and no other. |
+| `dropped-change` | Own writes (535), `FRESH` (159), convergence (69), `MAXAGE` (58), saved (27), no going back (14). |
+| `lost-mirror` | Inverse links agree (8 of 333), and no other. |
+| `late-fill` | **None.** |
+
+A late fill needs a change to the very item while the store is being read, and that takes well under a millisecond. Two
+more runs missed it too, with twice the clients, and then with 32 KiB caches as well. The fourth caught it, with those caches,
+`--clients 4 --pause-ms 1 --seconds 40 --seed 3 --scenarios kill-follower`, and nodes that had to compete for an overloaded
+machine: own writes (254), no going back (11), `MAXAGE` (4), convergence (2), `FRESH` (1). The sound server passed the same
+run beside it. So the checker sees this bug when it happens, but the load in `make test` does not make it happen; there it is
+the simulator that guards against it. `ack-before-fsync` was not tried, since killing a process loses nothing that it wrote.
+
 ## Timing a failover
 
 Replies on a connection come in order, so one write that hangs for five seconds would hide the news that the next one

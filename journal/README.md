@@ -1,0 +1,40 @@
+# The journal
+
+Each entry is one decision: the problem, what was tried, and why one way was chosen. Wrong guesses are left in.
+
+## How the promises are kept
+
+- [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
+- [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
+- [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
+- [Keeping a pipeline's writes in order](order-of-writes.md): one route at a time, inverse links, and `ONCE`.
+- [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
+- [Changing shape](changing-shape.md): moving replicas while the cluster serves.
+- [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
+
+## What makes it fast
+
+- [One encoding for the store, the wire and both caches](one-state-everywhere.md): most fills are one lookup.
+- [The cost of a hit](hit-path.md): fetching many entries from memory at once.
+- [What to evict](eviction.md): why an entry's size matters more than its age.
+- [Resting between turns](pacing.md): batching on threads that are not saturated.
+- [When to shed](overload.md): telling a burst from a flood.
+
+## How we know
+
+- [The simulator](simulator.md): the real logic in virtual time, against one true history.
+- [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
+- [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.
+- [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
+- [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.
+- [Giving Redis and PostgreSQL their best chance](benchmark-peers.md): how the comparison is kept fair.
+
+## Using it and running it
+
+- [The Python and TypeScript clients](app-clients.md): connections, retries, and followers that are cut off.
+- [The Rust client](rust-client.md): two connections to each follower.
+- [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.
+- [Importing through the front door](import.md): ordinary writes, and no bulk path.
+- [Copying and checking a cluster that keeps changing](backup-and-check.md): one place in the log, on every replica.
+- [Watching without slowing a hit](watching-for-free.md): latencies and hot items, from samples.
+- [An auditor with no excuses](auditor.md): comparing a cache with its source, with no race.

@@ -14,12 +14,13 @@ use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
 use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
 use liana_store::Store;
-use liana_wire::peer::{Links, Message, StreamEvent};
+use liana_wire::peer::{Links, Message};
 use smallvec::SmallVec;
 
 use crate::reads::{ItemReads, ItemsFound, Job, Task};
+use crate::replies::Replies;
 use crate::rosters::Rosters;
-use crate::streams::{Outlet, Streams};
+use crate::streams::Streams;
 
 /// With this many reads of the store unfinished, further misses are shed.
 const MAX_READS: usize = 16_384;
@@ -43,13 +44,6 @@ struct Pending {
     /// Who asked, and how deep.
     waiters: SmallVec<[(NodeId, u64); 2]>,
     missed: Vec<Change>,
-}
-
-/// The way back to the followers of one shard.
-pub struct Replies<'a> {
-    pub shard: ShardId,
-    pub streams: &'a mut Streams,
-    pub links: &'a mut Links,
 }
 
 pub struct Fills {
@@ -283,34 +277,4 @@ fn catch_up(state: Bytes, changes: &[Change]) -> Option<Bytes> {
 fn is_deep_enough(key: Key, state: &[u8], depth: u64) -> bool {
     let list = List::decode(state);
     key.is_object() || list.held >= depth.min(list.count)
-}
-
-impl Replies<'_> {
-    fn fill(&mut self, follower: NodeId, fill: (Key, u64, &[u8]), cache: &Cache) {
-        if self.links.is_congested(follower) {
-            return self.shed(follower, fill.0, None);
-        }
-        self.streams.fill(self.shard, follower, fill, &mut Outlet { links: self.links, cache });
-    }
-
-    fn answer(
-        &mut self,
-        follower: NodeId,
-        (key, request): (Key, u64),
-        states: Option<Vec<Bytes>>,
-        cache: &Cache,
-    ) {
-        let Some(states) = states.filter(|_| !self.links.is_congested(follower)) else {
-            return self.shed(follower, key, Some(request));
-        };
-        let answer = StreamEvent::Answer { request, states };
-        self.streams.answer(self.shard, follower, answer, &mut Outlet { links: self.links, cache });
-    }
-
-    fn shed(&mut self, follower: NodeId, key: Key, request: Option<u64>) {
-        self.links.send(
-            follower,
-            &Message::Stream { shard: self.shard, event: StreamEvent::Busy { key, request } },
-        );
-    }
 }

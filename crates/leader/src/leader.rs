@@ -9,9 +9,10 @@ use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message, gossip};
 
-use crate::fills::{Fills, Replies};
+use crate::fills::Fills;
 use crate::mirrors::Mirrors;
 use crate::reads::{ReadBatch, ReadResults};
+use crate::replies::Replies;
 use crate::report::{self, Stats};
 use crate::routing::Router;
 use crate::scans::Scans;

@@ -13,6 +13,7 @@ mod fills;
 mod leader;
 mod mirrors;
 mod reads;
+mod replies;
 mod report;
 mod rosters;
 mod routing;

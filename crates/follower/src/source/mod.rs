@@ -17,6 +17,7 @@ use liana_wire::peer::{Health, Lead, Links, Message};
 const STALLED: Millis = 1500;
 const PROBE_EVERY: Millis = 200;
 const OFFER_LASTS: Millis = 1000;
+/// A change of source takes less than this.
 const LONG_LOST: Millis = 1100;
 const OPEN_WITHIN: Millis = 1500;
 /// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with

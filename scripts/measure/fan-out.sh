@@ -3,31 +3,31 @@
 #
 #   FOLLOWERS   for each of five regions; one cluster for each number   10 80
 #   SHARDS      over 256, followers open their streams on demand        4,096
-#   EACH        renders a second for each follower                      150
+#   EACH        renders a second for each follower                       40
 #   SERVER      another build to measure
 #   STOCK_CLIENTS  if set, go on to measure clients that do not route
 . "$(dirname "$0")/scale.sh"
 
 bench=$liana
 liana=${SERVER:-$liana}
-graph=("${address[@]}" --users 20000 --connections 1)
+graph=("${address[@]}" --users 10000 --connections 1)
 
 # offer NAME RATE FLAGS...
 offer() {
-    "$bench" bench run "${graph[@]}" --rate 40000 --seconds 1 --warm-up 10 "${@:3}" >/dev/null
+    "$bench" bench run "${graph[@]}" --rate 15000 --seconds 1 --warm-up 15 "${@:3}" >/dev/null
     "$bench" bench run "${graph[@]}" --rate "$2" --seconds 6 --json "$scratch/run.json" "${@:3}" >/dev/null
     scripts/measure/tiers.py fan-out "$1" "$scratch/run.json"
 }
 
 for followers in ${FOLLOWERS:-10 80}; do
-    fresh_cluster --followers "$followers" --leaders 4 --shards "${SHARDS:-4096}" --follower-memory 4MiB
+    fresh_cluster --followers "$followers" --leaders 4 --shards "${SHARDS:-4096}" --follower-memory 1MiB
     "$bench" bench load "${graph[@]}" --route >/dev/null
     # Loading woke streams that a running cluster would long since have closed.
     for node in "$scratch"/dev/*-follower-*; do
         "$liana" fault --dir "$scratch/dev" kill "${node##*/}" && "$liana" fault --dir "$scratch/dev" start "${node##*/}"
     done >/dev/null
     sleep 2
-    rate=$((5 * followers * ${EACH:-150}))
+    rate=$((5 * followers * ${EACH:-40}))
     offer routed "$rate" --route
     [ -z "${STOCK_CLIENTS:-}" ] || offer stock "$rate"
 done

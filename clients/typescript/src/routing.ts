@@ -2,7 +2,7 @@
 
 /** An id is hot once it is asked for this often, among WINDOW ids for each follower. */
 const HOT = 32;
-const WINDOW = 256;
+const WINDOW = 64;
 
 export class Router {
   readonly addresses: readonly string[];

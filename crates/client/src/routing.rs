@@ -8,8 +8,10 @@ use crate::graph::Id;
 
 const SLOTS: u64 = 4096;
 /// Counts are halved whenever this many ids for each follower have been noted.
-const WINDOW: usize = 256;
-/// An id that is an eighth of one follower's share hovers between 32 and 64.
+const WINDOW: usize = 64;
+/// For each follower: enough that few ids share a count with a hot one.
+const COUNTS: usize = 256;
+/// An id that is half of one follower's share hovers between 32 and 64.
 const HOT: u8 = 48;
 
 /// How some followers divide the ids. Each is known by its place among the names given.
@@ -26,7 +28,7 @@ impl Routes {
     pub fn new<'a>(followers: impl IntoIterator<Item = &'a str>) -> Routes {
         let names: Vec<_> = followers.into_iter().map(fnv).collect();
         let owner = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot)).unwrap_or(0) as u16;
-        let counts = (0..(WINDOW * names.len()).next_power_of_two()).map(|_| AtomicU8::new(0)).collect();
+        let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU8::new(0)).collect();
         Routes { owners: (0..SLOTS).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
     }
 
@@ -107,6 +109,6 @@ mod tests {
     }
 
     fn shares_count(id: Id) -> bool {
-        (mix(id) ^ mix(0)).is_multiple_of(8 * WINDOW as u64)
+        (mix(id) ^ mix(0)).is_multiple_of(8 * COUNTS as u64)
     }
 }

@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 _WORD = 2**64 - 1
 # An id is hot once it is asked for this often, among _WINDOW ids for each follower.
 _HOT = 32
-_WINDOW = 256
+_WINDOW = 64
 
 
 class Router:

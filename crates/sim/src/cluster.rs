@@ -94,6 +94,15 @@ impl Cluster {
             && replica.is_some_and(|it| self.witness.has_reached(it, self.world.now().saturating_sub(SECOND)))
     }
 
+    /// Whether every replica takes itself to be current, rightly or not.
+    pub fn claims_to_be_caught_up(&self) -> bool {
+        let topology = self.world.topology();
+        let claims = |shard| {
+            topology.group(shard).replicas().all(|node| self.health(node, shard) == Some(Health::Current))
+        };
+        topology.shards().all(claims)
+    }
+
     /// The ids that fall on a shard.
     pub fn ids_on(&self, shard: ShardId) -> impl Iterator<Item = Id> + use<> {
         let topology = self.world.topology().clone();

@@ -7,19 +7,20 @@ use super::faults::Fault;
 use super::stage::Stage;
 use crate::clients::{Expectations, Reply, Ticket};
 use crate::violation::demand;
-use crate::{Ailment, Checked, MS, Micros, Promise, SECOND};
+use crate::{Checked, MS, Micros, Promise, SECOND};
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
 /// Clients that keep trying are stood in for by writes sent at these times after the loss.
 const ATTEMPTS: [Micros; 3] = [3000 * MS, 3800 * MS, 4400 * MS];
 
-/// The second loss comes as soon as the first is made good, while leadership is on its way home.
+/// The second loss comes as soon as the replicas say that the first is made good, while
+/// leadership is on its way home.
 pub fn suffer_twice(stage: &mut Stage) -> Checked {
     suffer(stage)?;
     stage.cluster.world.heal()?;
     for _ in 0..100 {
         stage.run_for(100 * MS)?;
-        if !matches!(stage.cluster.ailment(), Some(Ailment::ReplicaLags(..))) {
+        if stage.cluster.claims_to_be_caught_up() {
             let delay = stage.dice.roll(..1500 * MS);
             return stage.run_for(delay).and_then(|()| suffer(stage));
         }

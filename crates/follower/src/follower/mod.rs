@@ -14,7 +14,7 @@ use crate::activity::Activity;
 use crate::auditor::Auditor;
 use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
-use crate::job::{Answer, Job, Read, Tally, Work};
+use crate::job::{Answer, Job, READ_TIME, Read, Tally, Work};
 use crate::reads::{Admission, Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
@@ -109,7 +109,11 @@ impl Follower {
     pub fn submit(&mut self, job: Job, view: &View, now: Now) {
         self.uplink.now = now;
         match &job.0 {
-            Work::Read(read) => self.uplink.want(read.shard),
+            Work::Read(read) => {
+                self.uplink.want(read.shard);
+                self.uplink.sources[usize::from(read.shard)]
+                    .note_read(read.deadline.saturating_sub(READ_TIME));
+            }
             Work::Scan(scan) => self.uplink.want(scan.request.scan.shard),
             Work::Write(_) => {}
         }

@@ -77,8 +77,9 @@ pub struct Source {
     outdone: Option<Route>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
-    /// It has slept, and has had no stream since. So its own watermark is no measure of how stale an offer is.
-    waking: bool,
+    /// Since when a client has waited, if it has slept and has had no stream since. Its own watermark is then no
+    /// measure of how stale an offer is.
+    waking: Option<Millis>,
 }
 
 impl Source {
@@ -97,7 +98,7 @@ impl Source {
             probed_at: None,
             outdone: None,
             sparing,
-            waking: false,
+            waking: None,
         }
     }
 
@@ -158,7 +159,7 @@ impl Source {
     pub fn opened(&mut self, from: NodeId, number: u64, health: Health, now: Now) -> bool {
         let awaited = self.stream == Stream::Opening { from, number };
         if awaited {
-            (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, false);
+            (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, None);
             self.advanced(health, now);
         }
         awaited

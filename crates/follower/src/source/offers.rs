@@ -46,8 +46,9 @@ impl Source {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
-            Stream::Absent if self.waking => {
-                current || (level && now.since(self.moved_at) >= LAST_RESORT_ON_WAKING)
+            Stream::Absent if self.waking.is_some() => {
+                current
+                    || (level && self.waking.is_some_and(|since| now.since(since) >= LAST_RESORT_ON_WAKING))
             }
             Stream::Absent => {
                 current

@@ -21,8 +21,16 @@ impl Source {
         let waited =
             if self.near().iter().all(|replica| lost.contains(&replica.node)) { NEAR_OFFER } else { 0 };
         (self.moved_at, self.routed_at) = (now.steady.saturating_sub(waited), now.steady);
-        self.waking = true;
+        self.waking = Some(now.steady);
         self.probe(links, now);
+    }
+
+    /// A read that was held up behind its connection's write has less time left to wait for a better stream.
+    #[inline]
+    pub fn note_read(&mut self, arrived_at: Millis) {
+        if let Some(since) = &mut self.waking {
+            *since = arrived_at.min(*since);
+        }
     }
 
     /// A probe that waited for the link need not wait for the next round.
@@ -56,7 +64,7 @@ impl Source {
             Stream::Opening { .. } => return None,
             Stream::Open { .. } if self.health != Health::Current || self.cost() > LEAVING => now.steady,
             Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION)?,
-            Stream::Absent if self.waking && near.iter().any(is_unwell) => quiet,
+            Stream::Absent if self.waking.is_some() && near.iter().any(is_unwell) => quiet,
             Stream::Absent
                 if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) =>
             {

@@ -63,12 +63,12 @@ found the gap at once: a voter that grants first, and stands a moment later. The
 ## Three that were blamed on the simulator
 
 Three times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
-who had written neither the simulator nor the server. Two stood, and one had hidden a bug.
+who had written neither the simulator nor the server. One stood. The other two had hidden bugs, and are undone.
 
 | Seed | Failure, and the change | Verdict |
 |---|---|---|
 | 5821 | Two ranks stood together because one node ticked twice as fast. It had crashed with a tick due, and came back with two timers. Now it comes back with one. | The test was wrong. No timer outlives a real process, and no check was touched. |
-| 2457, 8203 | A leader woke from a pause, and its region was cut off 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had taken the replica's word that it was current; now it also asks the true history. | The test was wrong: promise 8 demands that refusal, and outranks 7. The replacement is as strict as the contract, since it still strikes while a replica is up to a second behind. That a replica could call itself current so wrongly was [mended too](choosing-a-source.md). |
+| 2457, 8203 | A leader woke from a pause, and its region was cut off 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had taken the replica's word that it was current; it was made to ask the true history too. | The server was wrong. The check first agreed that promise 8 demands that refusal, until [the audit](#bugs-that-the-audit-found) met it on real processes: it does so only for items that a client has seen newer. The second loss again comes as soon as the replicas say that they are current. The true history is asked only where that is stricter, in judging that a cluster has recovered. |
 | 17849 | A greeting that was lost again and again arrived 5.6 s after the loss had ended, and displaced a good link. The delay from loss was capped at 3 s. | The server was wrong; see below. The cap is gone. |
 
 The same check went through every other change to the simulator, to `liana verify` and to the process tests. No limit, timing,
@@ -100,6 +100,8 @@ written it. That turned up the second of these.
   follower that has just lost a stream, and none for one that has slept.
 - **Fix.** A shard that wakes takes only a current replica, and asks a far one as soon as the near one says that it is not.
   After 2.5 s it takes what there is, so a region that is cut off still answers, though its first read of such a shard is slow.
+- **That fix broke promise 7** in 5 of 10,000 seeds of single losses, after 12,000 ordinary seeds had passed. A read that had
+  waited 4 s behind its connection's write woke its shard, and had no 2.5 s left. They now count from the read's arrival.
 
 # Bugs that bad input, bad disks and bad clients found
 

@@ -9,11 +9,11 @@ use super::Follower;
 use crate::view::View;
 
 impl Follower {
-    pub(super) fn link_up(&mut self, peer: NodeId, view: &View) {
+    pub(super) fn link_up(&mut self, peer: NodeId, view: &View, now: Now) {
         self.uplink.links.set_up(peer, true);
         self.uplink.lost.remove(&peer);
         gossip::greet(peer, &view.topology, &mut self.uplink.links);
-        self.uplink.each_source(|_, source, links| source.meet(peer, links));
+        self.uplink.each_source(|_, source, links| source.meet(peer, links, now));
     }
 
     pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View, now: Now) {

@@ -132,7 +132,7 @@ impl Follower {
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
         self.uplink.now = now;
         match event {
-            LinkEvent::Up => self.link_up(peer, view),
+            LinkEvent::Up => self.link_up(peer, view, now),
             LinkEvent::Down => self.link_down(peer, view, now),
             LinkEvent::Message(message) => self.receive(peer, message, view, now),
         }

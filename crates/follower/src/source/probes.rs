@@ -34,8 +34,10 @@ impl Source {
     }
 
     /// A probe that waited for the link need not wait for the next round.
-    pub fn meet(&mut self, peer: NodeId, links: &mut Links) {
-        if self.stream == Stream::Absent && self.replicas[0].node == peer {
+    pub fn meet(&mut self, peer: NodeId, links: &mut Links, now: Now) {
+        if self.stream == Stream::Absent
+            && (self.replicas[0].node == peer || self.far_turn(links, now) == Some(peer))
+        {
             links.send(peer, &Message::Probe { shard: self.shard });
         }
     }

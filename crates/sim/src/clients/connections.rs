@@ -128,7 +128,7 @@ impl Clients {
             true => self.expectations.reads,
             false => self.are_writable(client, shards).then_some(Promise::Answers),
         };
-        let moment = Moment { now: world.now(), skew: world.skew(), converged: self.expectations.converged };
+        let moment = Moment { now: world.now(), converged: self.expectations.converged };
         let read = SentRead::new(read, &moment, &self.connections[&client].memory, &self.knowledge, model);
         self.send(client, &words, Command::Read(read), must_succeed, world)
     }
@@ -232,7 +232,7 @@ impl Clients {
             Command::Chore => true,
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
-                read.check(&reply, memory, &mut self.knowledge, model)?
+                read.check(&reply, world.skew(), memory, &mut self.knowledge, model)?
             }
             Command::Write(write) => {
                 self.counts.writes += 1;

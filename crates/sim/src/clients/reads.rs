@@ -16,6 +16,7 @@ pub struct SentRead {
     pub read: Read,
     /// For each item, the least version that it may show, and the promise that says so.
     floors: Vec<(Version, Promise)>,
+    sent_at: Micros,
 }
 
 /// What a connection has been told.
@@ -30,7 +31,6 @@ pub struct Memory {
 /// The moment at which a read is sent.
 pub struct Moment {
     pub now: Micros,
-    pub skew: Micros,
     pub converged: bool,
 }
 
@@ -42,14 +42,11 @@ impl SentRead {
         knowledge: &Knowledge,
         model: &Model,
     ) -> SentRead {
-        let Options { session, max_age, fresh } = read.options;
+        let Options { session, fresh, .. } = read.options;
         let floor = |&(key, _): &(Key, Question)| {
-            let by_age =
-                |age| knowledge.acknowledged_before(key, moment.now.saturating_sub(age * MS + moment.skew));
             let settled = |state: &State| state.committed_at <= moment.now.saturating_sub(VISIBLE_WITHIN);
             let floors = [
                 session.map(|user| (knowledge.sessions[user].floors.of(key), Promise::OwnWrites)),
-                max_age.map(|age| (by_age(age), Promise::MaxAge)),
                 fresh.then(|| (knowledge.fresh.of(key), Promise::Fresh)),
                 (read.options == Options::default()).then(|| (memory.seen.of(key), Promise::NoGoingBack)),
                 moment
@@ -58,13 +55,15 @@ impl SentRead {
             ];
             floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
         };
-        SentRead { floors: read.items.iter().map(floor).collect(), read }
+        SentRead { floors: read.items.iter().map(floor).collect(), read, sent_at: moment.now }
     }
 
-    /// Returns whether every item was answered.
+    /// Returns whether every item was answered. `skew` is the most that clocks have disagreed by now, since one
+    /// may have jumped while the read was on its way.
     pub fn check(
         &self,
         reply: &Reply,
+        skew: Micros,
         memory: &mut Memory,
         knowledge: &mut Knowledge,
         model: &Model,
@@ -85,7 +84,12 @@ impl SentRead {
             }
             // Replies come in order, so by now the writes pipelined before this read have had theirs.
             let own = if options.session.is_none() { memory.written.of(*key) } else { 0 };
-            let version = identify(*key, question, reply, floor.max((own, Promise::OwnWrites)), model)?;
+            let by_age =
+                |age| knowledge.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
+            let floor = floor
+                .max((own, Promise::OwnWrites))
+                .max((options.max_age.map_or(0, by_age), Promise::MaxAge));
+            let version = identify(*key, question, reply, floor, model)?;
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
             demand!(
                 other.is_none(),

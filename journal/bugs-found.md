@@ -166,7 +166,7 @@ small damaged store. In a large one, and in a cluster, damage in a table is noti
 ## Clients that did not read delayed those that did
 
 - **Found** when the test of such clients failed on a very busy machine: the follower's thread stood still for 4.4 s, in
-  which it made 48 MiB of replies for a client that never read. I first blamed the disk; the leader's log showed that it
+  which it made 48 MiB of replies for a client that never read. The disk was blamed first, but the leader's log showed that it
   was the follower that had fallen silent.
 - **Cause.** A session made 32 MiB of replies ahead, so that a client which sends a whole pipeline before it reads is not
   left stuck. Even 11 KB of commands got that much.

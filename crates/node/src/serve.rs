@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use liana_graph::NodeId;
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 
 use crate::disk::DataFolder;
@@ -117,8 +117,7 @@ fn run(
     };
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (mut interrupt, mut terminate) =
-            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let (mut interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let mut running = JoinSet::new();
         for ((me, listener), role) in tiers.into_iter().zip(roles) {
             let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
@@ -128,22 +127,24 @@ fn run(
             });
         }
         tokio::spawn(greet_when_ready(metrics.clone(), greeting));
-        let leaving = async {
-            tokio::select! {
-                _ = terminate.recv() => {}
-                () = plan.life.follow_shapes(plan.me, &folder) => {}
-            }
-            plan.life.leave(lingers, &metrics).await
-        };
         let result = tokio::select! {
             _ = interrupt.recv() => Ok(()),
-            () = leaving => Ok(()),
+            () = leave_when_due(&plan, &folder, lingers, terminate) => Ok(()),
             failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };
         stop.store(true, Ordering::Relaxed);
         running.join_all().await.into_iter().fold(result, Result::and)
     })
+}
+
+/// Leaves in good order, on SIGTERM or on being removed from the cluster.
+async fn leave_when_due(plan: &Plan, folder: &DataFolder, lingers: bool, mut terminate: Signal) {
+    tokio::select! {
+        _ = terminate.recv() => {}
+        () = plan.life.follow_shapes(plan.me, folder) => {}
+    }
+    plan.life.leave(lingers, &plan.metrics).await
 }
 
 async fn greet_when_ready(metrics: Arc<Metrics>, greeting: Option<String>) {

@@ -77,6 +77,18 @@ impl Report {
             mebibytes(|p| p.resident_bytes),
             mebibytes(|p| p.cache_bytes),
         )?;
+        self.fan_out(out)?;
+        write!(
+            out,
+            "generator: {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",
+            total.generator_cpu_seconds / self.seconds,
+            100.0 * busiest,
+            millis(total.start_delay.quantile(0.999)),
+            if busiest > BUSY { "\n           it may be the limit: give it more --threads" } else { "" },
+        )
+    }
+
+    fn fan_out(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let followers = self.servers.values().flatten().filter(|p| p.watermarks > 0.0).count().max(1);
         let each =
             |counter: fn(&Process) -> f64| self.servers_sum(None, counter) / self.seconds / followers as f64;
@@ -86,14 +98,6 @@ impl Report {
             each(|p| p.changes),
             each(|p| p.watermarks),
             1e6 / self.renders_per_core(),
-        )?;
-        write!(
-            out,
-            "generator: {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",
-            total.generator_cpu_seconds / self.seconds,
-            100.0 * busiest,
-            millis(total.start_delay.quantile(0.999)),
-            if busiest > BUSY { "\n           it may be the limit: give it more --threads" } else { "" },
         )
     }
 }

@@ -122,17 +122,7 @@ impl Replica {
             {
                 return;
             }
-            Kind::PreVoteResponse | Kind::VoteResponse if granted => {
-                if message.term == term + u64::from(message.kind == Kind::PreVoteResponse)
-                    && self.members().votes(from)
-                {
-                    let voters = self.members().electorate().count();
-                    for (from, grant) in self.ballot.cast(from, message, voters, self.in_doubt) {
-                        self.step(envelope::unwrap(grant, from, self.host.me));
-                    }
-                }
-                return;
-            }
+            Kind::PreVoteResponse | Kind::VoteResponse if granted => return self.count_grant(from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
                 if self.has_relapsed(from, &message) {
                     self.forget_progress(from);
@@ -159,6 +149,17 @@ impl Replica {
         }
         self.step(envelope::unwrap(message, from, self.host.me));
         self.credit_doubted();
+    }
+
+    /// A pre-vote is granted for the term after this one.
+    fn count_grant(&mut self, from: NodeId, grant: RaftMessage) {
+        let term = self.raft.raft.term + u64::from(grant.kind == Kind::PreVoteResponse);
+        if grant.term == term && self.members().votes(from) {
+            let voters = self.members().electorate().count();
+            for (from, grant) in self.ballot.cast(from, grant, voters, self.in_doubt) {
+                self.step(envelope::unwrap(grant, from, self.host.me));
+            }
+        }
     }
 
     /// A peer that falls into doubt while its link lasts has deleted its replica, and begun another.

@@ -13,7 +13,7 @@ use liana_graph::{NodeId, Now};
 use raft::ProgressState;
 
 use super::envelope::raft_id;
-use super::roster;
+use super::membership;
 use super::state::Replica;
 use crate::disk::{DiskError, Result, decode};
 use crate::machine::{Entry, Members};
@@ -79,7 +79,7 @@ impl Replica {
     /// The machine has applied a change of the group, which was `old`.
     pub(super) fn regrouped(&mut self, old: &Members) -> Result<()> {
         let members = self.machine.members();
-        for change in roster::changes(old, members) {
+        for change in membership::changes(old, members) {
             let damage =
                 |error| DiskError::Damaged(format!("shard {} has an impossible group: {error}", self.shard));
             self.raft.apply_conf_change(&change).map_err(damage)?;

@@ -11,7 +11,7 @@ use raft::eraftpb::{Message, MessageType};
 
 use super::envelope::{MAX_COUNTER, raft_id};
 use super::log::snapshot_at;
-use super::roster;
+use super::membership;
 use super::state::{Context, Replica};
 use super::transfer::{Incoming, Outgoing};
 use crate::disk::{Batch, Result, Space};
@@ -116,7 +116,7 @@ impl Replica {
         if let Some(whole) = whole.filter(|whole| is_plausible(whole.applied())) {
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
-            message.set_snapshot(snapshot_at(whole.applied(), roster::state(whole.members())));
+            message.set_snapshot(snapshot_at(whole.applied(), membership::state(whole.members())));
             self.step(message);
         }
         Ok(())

@@ -15,8 +15,8 @@ use super::doubt::{Ballot, Doubted};
 use super::envelope::{node_id, raft_id};
 use super::hearing::Hearing;
 use super::log::Log;
+use super::membership;
 use super::proposals::Proposals;
-use super::roster;
 use super::transfer::{Incoming, Outgoing};
 use crate::disk::{Area, DiskError, Draft, Engine, Result};
 use crate::event::Event;
@@ -114,7 +114,7 @@ pub struct Replica {
 impl Replica {
     pub(crate) fn open(shard: ShardId, host: Arc<Host>, engine: &Arc<dyn Engine>) -> Result<Replica> {
         let machine = Machine::open(&**engine, Log::area(&**engine, shard)?, &host.topology)?;
-        let log = Log::open(engine.clone(), shard, roster::state(machine.members()), machine.applied())?;
+        let log = Log::open(engine.clone(), shard, membership::state(machine.members()), machine.applied())?;
         let config = Config {
             applied: machine.applied().0,
             election_tick: LEASE_TICKS,

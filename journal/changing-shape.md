@@ -47,7 +47,27 @@ alone; and keeping a replica whose log is newer than the shape. They rest on arg
 
 ## What it costs renders
 
-`make measure-reshape` measures it.
+`make measure-reshape` measures it. We have no quiet run yet: these are from a 32-core machine with a load of 100 to 400 from
+other work. Five regions, one copy in each, 184 MiB, 5,000 renders/s (`RATE=7150 USERS=20000`). Each figure is the share on
+time in the worst region. No answer was wrong.
+
+| Change | Takes | First run | Second | By hand, with the script's steps |
+|---|---|---|---|---|
+| None | | 100% | 100% | 100% |
+| Add a leader | 12 to 13 s | 97.9% | 93.5% | 100% |
+| Remove one | 14 to 23 s | 99.0% | 32.6% | 92% |
+| Drain a region | 9 to 13 s | 100% | 26.5% | 100% |
+| Undrain it | 11 to 12 s | 71.3% | 94.1% | 100% |
+
+So the aim of 99.9% was met in some runs and is not shown in general. Where we looked second by second, the late renders came in
+all five regions at once, also in those where nothing moved, which points at the machine. That is not proof: the runs with no change
+were never late. One more run of adding a leader was late everywhere for ten seconds.
+
+After the first run we guessed that replaying a whole log held up the new leader's fills, and now an empty replica is sent a
+snapshot instead. The noise hid whether that helped.
+
+With one copy in a region, **nearly every render there is late while its leader is away**: about 4 s for a restart, and the whole of a
+replacement. Its misses cross to another region, and the replies behind them on a connection wait. That is what `--copies 2` is for.
 
 ## Limits
 

@@ -4,11 +4,14 @@ mod moves;
 mod wish;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_graph::cluster::{Edit, Topology};
 
 use self::moves::Shapes;
 use self::wish::Wish;
 use crate::cluster::{Cluster, Connect};
+
+const PROBES_AT_ONCE: usize = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -46,9 +49,8 @@ async fn reshape(args: &Args, cluster: &Cluster) -> Result<()> {
     let edited = present.edited(&edits).context("refused")?;
     let wished = edited.as_ref().unwrap_or(&present);
     describe(wished);
-    for (shard, _) in wished.wanted_moves() {
-        shapes.probe(shard, &present).await?;
-    }
+    let probes = stream::iter(wished.wanted_moves()).map(|(shard, _)| shapes.probe(shard, &present));
+    probes.buffer_unordered(PROBES_AT_ONCE).try_for_each(async |_| Ok(())).await?;
     if args.dry_run {
         return Ok(());
     }

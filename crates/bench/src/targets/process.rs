@@ -17,6 +17,8 @@ pub struct Process {
     pub watermarks: f64,
     /// Sent by a leader within its region, which is nearly all to followers.
     pub streamed_bytes: f64,
+    /// Sent to other regions.
+    pub exported_bytes: f64,
     pub links: f64,
     pub resident_bytes: f64,
     pub cache_bytes: f64,
@@ -34,6 +36,7 @@ impl Process {
             self.changes -= before.changes;
             self.watermarks -= before.watermarks;
             self.streamed_bytes -= before.streamed_bytes;
+            self.exported_bytes -= before.exported_bytes;
             self.store_reads -= before.store_reads;
         }
         self

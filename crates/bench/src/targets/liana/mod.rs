@@ -115,6 +115,7 @@ fn scrape(node: &Node) -> Option<Process> {
     let text = Pass::from_environment().ok()?.get(socket, "/metrics").ok()?;
     let at_home = format!("\"{}\"", node.region);
     let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
+    let sent = |to| counter("liana_peer_sent_bytes_total", to);
     Some(Process {
         region: node.region.clone(),
         cpu_seconds: total(&text, "process_cpu_seconds_total", "")?,
@@ -124,11 +125,8 @@ fn scrape(node: &Node) -> Option<Process> {
         store_reads: counter("liana_store_reads_total", ""),
         changes: counter("liana_changes_total", ""),
         watermarks: counter("liana_watermarks_total", ""),
-        streamed_bytes: if node.client.is_none() {
-            counter("liana_peer_sent_bytes_total", &at_home)
-        } else {
-            0.0
-        },
+        streamed_bytes: if node.client.is_none() { sent(&at_home) } else { 0.0 },
+        exported_bytes: sent("") - sent(&at_home),
         links: counter("liana_links", ""),
         resident_bytes: counter("process_resident_memory_bytes", ""),
         cache_bytes: counter("liana_cache_bytes", ""),

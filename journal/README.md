@@ -18,6 +18,8 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
+- [Which changes a follower hears](fan-out.md): routing, filters, and streams that sleep.
+- [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood.
 
 ## How we know

@@ -60,20 +60,35 @@ found the gap at once: a voter that grants first, and stands a moment later. The
   route was sound, and the write just needed several round trips of 270 ms.
 - **Fix.** A route that was working when it was left gets 2.4 s.
 
-## Three that were blamed on the simulator
+## The end of the first 100,000 seeds
 
-Three times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
-who had written neither the simulator nor the server. One stood. The other two had hidden bugs, and are undone.
+Two failed, at a71dec3.
+
+- **84531, writes resume.** A follower that opens streams on demand first wanted a shard 3 s after its region's leader died. It dialled a
+  far replica, and then waited for the next round of probes; its write was not done by 5 s. It now probes when that link comes up.
+- **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
+  took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.
+
+## Four that were blamed on the simulator
+
+Four times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
+who had written neither the simulator nor the server. Two stood. The other two had hidden bugs, and are undone.
 
 | Seed | Failure, and the change | Verdict |
 |---|---|---|
 | 5821 | Two ranks stood together because one node ticked twice as fast. It had crashed with a tick due, and came back with two timers. Now it comes back with one. | The test was wrong. No timer outlives a real process, and no check was touched. |
 | 2457, 8203 | A leader woke from a pause, and its region was cut off 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had taken the replica's word that it was current; it was made to ask the true history too. | The server was wrong. The check first agreed that promise 8 demands that refusal, until [the audit](#bugs-that-the-audit-found) met it on real processes: it does so only for items that a client has seen newer. The second loss again comes as soon as the replicas say that they are current. The true history is asked only where that is stricter, in judging that a cluster has recovered. |
 | 17849 | A greeting that was lost again and again arrived 5.6 s after the loss had ended, and displaced a good link. The delay from loss was capped at 3 s. | The server was wrong; see below. The cap is gone. |
+| 82961 | `MAXAGE` allows for the skew up to the reply, and not only up to the sending. | The test was wrong. The contract allows for skew, and the follower reads its clock after the read is sent. The age is still counted from the sending. |
 
 The same check went through every other change to the simulator, to `liana verify` and to the process tests. No limit, timing,
 workload or seed had been loosened. A storm has at most 14 faults where it once had 16, but that came with harder faults,
 and no failure is on record behind it.
+
+With both changes undone, and every trial made a loss of that kind, 24,999 of 25,000 seeds passed. In the other, a region was
+lost 0.7 s after a heal, and a read in another was refused: its own connection had written that list, and its region's replica
+lacked the write. Promise 2 demands that. The simulator allows no such refusal, so here it is stricter than the contract; it was
+left so, and a long run may fail in this way.
 
 # Bugs that a second reading found
 
@@ -176,7 +191,7 @@ small damaged store. In a large one, and in a cluster, damage in a table is noti
 
 # Bugs that the audit found
 
-These came from [attacks on real processes](audit.md). None gave a wrong answer.
+These came from attacks on real processes. None gave a wrong answer.
 
 ## A region that lost the WAN in two steps stopped answering misses
 
@@ -209,12 +224,3 @@ These came from [attacks on real processes](audit.md). None gave a wrong answer.
   the shard's lane, which carries 2 MiB a round trip.
 - **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
   7.8 s, against 4.3 s for 180.
-
-## The end of the first 100,000 seeds
-
-Two failed, at a71dec3.
-
-- **84531, writes resume.** A follower that opens streams on demand first wanted a shard 3 s after its region's leader died. It dialled a
-  far replica, and then waited for the next round of probes; its write was not done by 5 s. It now probes when that link comes up.
-- **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
-  took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.

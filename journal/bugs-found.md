@@ -224,3 +224,17 @@ These came from attacks on real processes. None gave a wrong answer.
   the shard's lane, which carries 2 MiB a round trip.
 - **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
   7.8 s, against 4.3 s for 180.
+
+## The end of the first 100,000 seeds
+
+Two failed, at a71dec3.
+
+- **84531, writes resume.** A follower that opens streams on demand first wanted a shard 3 s after its region's leader died. It dialled a
+  far replica, and then waited for the next round of probes; its write was not done by 5 s. It now probes when that link comes up.
+- **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
+  took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.
+
+## The second 100,000 seeds
+
+- **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
+  not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.

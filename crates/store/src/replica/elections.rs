@@ -23,6 +23,9 @@ impl Replica {
             self.raft.raft.election_elapsed += 1;
             return;
         }
+        if self.would_win_unsynced() {
+            return;
+        }
         self.raft.raft.set_randomized_election_timeout(self.election_timeout());
         if self.members().electorate().eq([self.host.me]) && !self.leads() {
             _ = self.raft.campaign();
@@ -37,6 +40,13 @@ impl Replica {
         if let Some(office) = &mut self.office {
             office.hearing.tick(self.host.me, self.machine.members());
         }
+    }
+
+    /// A sole voter wins the moment that it stands, and Raft panics if its log is not on disk by then. Among
+    /// several, asking for votes waits for the sync.
+    pub(super) fn would_win_unsynced(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        !self.leads() && log.persisted < log.last_index() && self.members().electorate().eq([self.host.me])
     }
 
     /// Fixed timeouts can bring two candidates together again and again, so the worse one gives way. And a

@@ -141,7 +141,7 @@ impl Replica {
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
-            Kind::TimeoutNow if self.in_doubt || self.host.stopping => return,
+            Kind::TimeoutNow if self.in_doubt || self.host.stopping || self.would_win_unsynced() => return,
             Kind::Append if message.term >= term => {
                 message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
             }

@@ -238,3 +238,5 @@ Two failed, at a71dec3.
 
 - **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
   not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
+- **168290, a needless `UNKNOWN`.** During a handover, a later duty's answer overtook an earlier one's, which went by a relay. The earlier
+  writer was given up 2 ms before its report came. It now waits for it.

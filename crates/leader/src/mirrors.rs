@@ -159,16 +159,21 @@ impl Channel {
         if through > self.confirmed {
             (self.confirmed, self.progress_at) = (through, now.steady);
         }
-        while self.writers.front().is_some_and(|(_, write, _)| write.duty <= through) {
-            let (ticket, Waiting { receipt, duty, needs_report, .. }, _) =
-                self.writers.pop_front().expect("there is a front");
-            // A duty reports only to the delivery that does it, and that answer may have been lost.
+        let mut unreported = Vec::new();
+        for _ in 0..self.writers.partition_point(|(_, write, _)| write.duty <= through) {
+            let writer = self.writers.pop_front().expect("it was counted");
+            let (ticket, Waiting { receipt, duty, needs_report, .. }, _) = writer;
             let report = reports.binary_search_by_key(&duty, |report| report.0).ok().map(|at| reports[at].1);
-            let version = if needs_report { report } else { Some(receipt.version) };
-            let done =
-                |version| Outcome::Done(Receipt { version, mirror: Some((pair.1, watermark)), ..receipt });
-            router.answer(pair.0, ticket, version.map_or(Outcome::Unknown, done));
+            match if needs_report { report } else { Some(receipt.version) } {
+                Some(version) => {
+                    let receipt = Receipt { version, mirror: Some((pair.1, watermark)), ..receipt };
+                    router.answer(pair.0, ticket, Outcome::Done(receipt));
+                }
+                // A duty reports only to the delivery that does it, whose answer may be coming a longer way.
+                None => unreported.push(writer),
+            }
         }
+        unreported.into_iter().rev().for_each(|writer| self.writers.push_front(writer));
     }
 
     fn restart(&mut self) {
@@ -180,9 +185,10 @@ impl Channel {
             self.restart();
         }
         self.resting = false;
-        // A duty that another leader has delivered will never be confirmed to this one.
+        // A report that was lost, or went to another leader, will never come.
         let hopeless = |(_, write, since): &(Ticket, Waiting, Millis)| {
-            write.duty <= self.confirmed || now.since(*since) > GIVE_UP_AFTER
+            let quiet = write.duty <= self.confirmed && now.since(self.progress_at) > RESEND_AFTER;
+            quiet || now.since(*since) > GIVE_UP_AFTER
         };
         let count = self.writers.iter().take_while(|writer| hopeless(writer)).count();
         self.writers.drain(..count).for_each(|(ticket, ..)| router.answer(shard, ticket, Outcome::Unknown));

@@ -28,7 +28,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
 - [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.
 - [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
-- [Real machines, which could not be had](real-machines.md): what is therefore not measured.
+- [Real machines](real-machines.md): power cuts on two, and what is not measured for want of more.
 - [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.
 - [Giving Redis and PostgreSQL their best chance](benchmark-peers.md): how the comparison is kept fair.
 

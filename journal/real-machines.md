@@ -1,9 +1,30 @@
-# Real machines, which could not be had
+# Real machines, of which only two could be had
 
 The plan was 15 machines in five regions under partitions and power cuts, then the main job on 25, 100 and 250, with
-four faults at the largest size. Four requests for machines (30, 16, 6 and 4 of them, ten minutes apart) were all
+four faults at the largest size. Five requests for more machines (30, 16, 6, 4 and 3 of them, ten minutes apart) were all
 refused. So none of those runs was made, nor one of 1,000 nodes, and **how throughput grows with machines is not
 measured**.
+
+## Power cuts on two machines
+
+The 15 processes of five regions ran on two machines, with no delay between regions, a graph of 118,000 links, 5,000
+renders a second and `liana verify`. The second machine lost its power, which drops what was not synced. The verdicts
+are in [docs/results](../docs/results).
+
+| On the second machine | Faults | Acknowledged writes | Verdict |
+|---|---|---|---|
+| One leader | a partition; a power cut | 65,912 | No violation. Writes paused for 2.8 and 2.1 s. |
+| One region | a power cut; a partition; a power cut and empty disks | 57,628 | Nothing lost or wrong. Writes paused for 2.2 and 3.0 s. See below. |
+| Every leader | a power cut on a slowed disk; another at full speed | 38,871 | No violation. |
+| Every leader, built to acknowledge before its sync | the same | 59,217 | **Not caught.** |
+| Every leader, with `fdatasync` doing nothing for its last second | a power cut | 37,221 | Caught: 864 acknowledged writes lost, and 13 of 23 checks violated. |
+
+The region's run did report 27 commands with no answer in 5 s. They had been sent to its followers during the partition,
+which cut the recorder off from them too. That layout was a mistake, so the partition was run again with the leader alone.
+It also means that promise 7 was not tested here.
+
+The planted defect still syncs a moment later, and no write fell in that moment, or the sync in progress saved it. So these
+power cuts can find a missing sync, but not a slightly late one. The simulator finds that.
 
 ## One machine was no substitute
 

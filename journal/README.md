@@ -26,6 +26,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 
 - [The simulator](simulator.md): the real logic in virtual time, against one true history.
 - [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
+- [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
 - [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.
 - [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
 - [Real machines](real-machines.md): power cuts on two, and what is not measured for want of more.

@@ -240,3 +240,10 @@ Two failed, at a71dec3.
   not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
 - **168290, a needless `UNKNOWN`.** During a handover, a later duty's answer overtook an earlier one's, which went by a relay. The earlier
   writer was given up 2 ms before its report came. It now waits for it.
+
+## The third 100,000 seeds
+
+- **210397, writes resume.** As in 84531, a sleeping shard's first write after its region lost its leader needed three far round trips, and
+  missed 5 s by about 20 ms. The near replica's head start is now 350 ms, not 500.
+- **225007, a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before its next tick asked
+  for the catalog. It now asks as the stream opens.

@@ -111,6 +111,9 @@ impl Follower {
         }
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         self.misses.resume(shard, &mut self.uplink);
+        if shard == view.topology.catalog_shard() {
+            self.fetch_catalog(view);
+        }
         self.stirred.insert(shard);
     }
 

@@ -149,9 +149,7 @@ impl Follower {
             self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
         });
         self.stirred.iter().for_each(|&shard| self.gates[usize::from(shard)].expire(&mut self.uplink, now));
-        if !self.has_catalog {
-            self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
-        }
+        self.fetch_catalog(view);
         self.misses.tick(view, &mut self.uplink, now);
         self.admission.tick(self.misses.len(), farthest, now);
         self.writes.tick(view, &mut self.uplink, now);
@@ -176,6 +174,13 @@ impl Follower {
         match self.admission.admits(self.misses.len(), now) {
             true => self.misses.read(read, view, &mut self.uplink),
             false => self.shed(&read),
+        }
+    }
+
+    /// No command that names a link type can be answered without it.
+    fn fetch_catalog(&mut self, view: &View) {
+        if !self.has_catalog {
+            self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
         }
     }
 

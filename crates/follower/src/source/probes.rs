@@ -9,7 +9,7 @@ use super::{LEAVING, Replica, STALLED, Source, Stream};
 
 /// In a large cluster, hundreds of followers would dial every far leader at once. So there, near replicas
 /// are given this long to offer a stream, and this long to get over an election.
-const NEAR_OFFER: Millis = 500;
+const NEAR_OFFER: Millis = 350;
 const NEAR_ELECTION: Millis = STALLED + 800;
 /// Then each far one is tried for this long: time to dial it, and to see it well for long enough to take its offer.
 const FAR_TURN: Millis = 2000;

@@ -38,6 +38,9 @@ threads, caches down to 1 KiB, and round trips of up to 400 ms.
 | `region`, five regions | 201 | 34 | 3,398,902 | 110,291 | 23 kept, none violated or untested | 3.3 s | 2.5 s |
 | `node`, two regions | 202 | 35 | 1,038,760 | 80,065 | the same | 2.9 s | 1.9 s |
 
+After one more fix to the server, both runs, two of the six shapes, and the checks of inverse links and of a pipeline's order were
+repeated at 8e6ec67, with the same verdicts. Later commits were not audited.
+
 ## With no fault
 
 - Pipelines of 100,000 writes or cold reads across regions, and a million links to one list, were answered in order with no error.

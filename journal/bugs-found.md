@@ -247,3 +247,12 @@ Two failed, at a71dec3.
   missed 5 s by about 20 ms. The near replica's head start is now 350 ms, not 500.
 - **225007, a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before its next tick asked
   for the catalog. It now asks as the stream opens.
+
+## The fourth 100,000 seeds
+
+- **350125, two replicas that differed.** This is the only wrong state that the simulator has found. With `survive = "nothing"`, a sole voter
+  leads as soon as it starts, and raft-rs sends a leader's entries without waiting for its disk. It sent entries of term 2 to a learner,
+  lost power before that term was synced, and led term 2 again with other entries. It now sends nothing until its term is on disk. With
+  more voters, the request for votes has always waited for that.
+- **397380, writes resume.** A lane changed its route, and waited 2.4 s for writes on the old one whose mirror's shard had lost its leader.
+  Such writes are now given 1.2 s.

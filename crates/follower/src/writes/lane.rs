@@ -95,7 +95,7 @@ impl Lane {
                 None => {
                     let command = write.command(view.watermark(self.shard));
                     let request = uplink.propose(self.shard, Some(route.term), command);
-                    write.sent_at = now.steady;
+                    write.note_sent(uplink, now);
                     self.bytes_in_flight += write.size();
                     self.in_flight.insert(request, write);
                 }
@@ -131,18 +131,19 @@ impl Lane {
 
     pub fn link_down(&mut self, peer: NodeId, uplink: &mut Uplink) {
         if self.route.is_some_and(|route| route.via == peer) {
-            self.give_up_on(|_| true, uplink);
+            self.give_up_on(|_, _| true, uplink);
         }
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         let route = uplink.source(self.shard).route(now);
         let abandoned = route.is_some() && route != self.route;
-        let patience = if uplink.source(self.shard).outdone() == self.route { OUTDONE } else { STRANDED };
-        self.give_up_on(
-            |write| write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > patience),
-            uplink,
-        );
+        let outdone = uplink.source(self.shard).outdone() == self.route;
+        let is_lost = |write: &Pending, uplink: &Uplink| {
+            let patience = if outdone && !write.is_held_up(uplink) { OUTDONE } else { STRANDED };
+            write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > patience)
+        };
+        self.give_up_on(is_lost, uplink);
         if self.in_flight.is_empty() {
             while let Some((_, write)) = self.refused.pop_last() {
                 self.queue.push_front(write);
@@ -164,9 +165,13 @@ impl Lane {
         }
     }
 
-    fn give_up_on(&mut self, lost: impl Fn(&Pending) -> bool, uplink: &mut Uplink) {
-        let lost: Vec<_> =
-            self.in_flight.iter().filter(|(_, write)| lost(write)).map(|(&request, _)| request).collect();
+    fn give_up_on(&mut self, lost: impl Fn(&Pending, &Uplink) -> bool, uplink: &mut Uplink) {
+        let lost: Vec<_> = self
+            .in_flight
+            .iter()
+            .filter(|(_, write)| lost(write, uplink))
+            .map(|(&request, _)| request)
+            .collect();
         lost.into_iter().for_each(|request| _ = self.decided(request, Outcome::Unknown, uplink));
     }
 

@@ -2,7 +2,7 @@
 
 use liana_graph::cluster::Topology;
 use liana_graph::command::{self, Command, Operation, Receipt};
-use liana_graph::{Id, Millis, ShardId, Version, Watermark};
+use liana_graph::{Id, Millis, Now, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 
 use crate::job::{ClientId, Content, WRITE_TIME, Write, error_reply};
@@ -17,6 +17,8 @@ pub struct Pending {
     /// The shard that must mirror it.
     pub far: Option<ShardId>,
     pub sent_at: Millis,
+    /// The term of the mirror's shard at that time.
+    far_term: Option<u64>,
 }
 
 /// Writes of one client that may name the same object or link.
@@ -25,7 +27,20 @@ pub struct Subject(ClientId, Id, Option<Id>);
 
 impl Pending {
     pub fn new(write: Write, shard: ShardId, far: Option<ShardId>) -> Pending {
-        Pending { write, shard, far, sent_at: 0 }
+        Pending { write, shard, far, sent_at: 0, far_term: None }
+    }
+
+    pub fn note_sent(&mut self, uplink: &Uplink, now: Now) {
+        (self.sent_at, self.far_term) = (now.steady, self.present_far_term(uplink));
+    }
+
+    /// Whether the shard of its mirror has lost or changed its leader since it was sent.
+    pub fn is_held_up(&self, uplink: &Uplink) -> bool {
+        self.present_far_term(uplink) != self.far_term
+    }
+
+    fn present_far_term(&self, uplink: &Uplink) -> Option<u64> {
+        Some(uplink.source(self.far?).lead()?.term)
     }
 
     pub fn deadline(&self) -> Millis {

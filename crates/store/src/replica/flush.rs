@@ -42,7 +42,8 @@ impl Replica {
     /// Returns whether it still waits for a later sync.
     pub(crate) fn synced(&mut self, sync: u64, links: &mut Links) -> bool {
         while self.unsynced.front().is_some_and(|unsynced| unsynced.sync <= sync) {
-            let Unsynced { ready, messages, .. } = self.unsynced.pop_front().expect("there is a front");
+            let Unsynced { ready, term, messages, .. } = self.unsynced.pop_front().expect("there is a front");
+            self.synced_term = term;
             self.raft.on_persist_ready(ready);
             self.send_all(messages, links);
         }
@@ -92,8 +93,13 @@ impl Replica {
     fn handle_ready(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
         let mut ready = self.raft.ready();
         // Wrapped first, so that they carry the doubt in which they were made.
-        let at_once = self.wrap(ready.take_messages(), context);
-        let messages = self.wrap(ready.take_persisted_messages(), context);
+        let mut at_once = self.wrap(ready.take_messages(), context);
+        let mut messages = self.wrap(ready.take_persisted_messages(), context);
+        // A sole voter leads before its term is on disk. Were it to send entries and then lose power, it would
+        // lead the same term again, and a learner would take different entries for the same ones.
+        if self.raft.raft.term > self.synced_term {
+            messages.append(&mut at_once);
+        }
         self.send_all(at_once, context.links);
 
         if !ready.snapshot().is_empty() {
@@ -108,7 +114,9 @@ impl Replica {
         let (needs_sync, number) = (ready.must_sync(), ready.number());
         self.raft.advance_append_async(ready);
         match if needs_sync { Some(sync) } else { self.unsynced.back().map(|earlier| earlier.sync) } {
-            Some(sync) => self.unsynced.push_back(Unsynced { sync, ready: number, messages }),
+            Some(sync) => {
+                self.unsynced.push_back(Unsynced { sync, ready: number, term: self.raft.raft.term, messages })
+            }
             None => {
                 self.raft.on_persist_ready(number);
                 self.send_all(messages, context.links);

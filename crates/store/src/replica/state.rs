@@ -86,6 +86,7 @@ pub struct Rivalry {
 pub struct Unsynced {
     pub sync: u64,
     pub ready: u64,
+    pub term: u64,
     pub messages: Vec<(NodeId, RaftMessage)>,
 }
 
@@ -104,6 +105,8 @@ pub struct Replica {
     pub(super) office: Option<Office>,
     pub(super) proposals: Proposals,
     pub(super) unsynced: VecDeque<Unsynced>,
+    /// The highest term that a sync has covered since the start.
+    pub(super) synced_term: u64,
     pub(super) currency: Currency,
     /// Since when it has been fit to lead.
     pub(super) fit_since: Option<Millis>,
@@ -142,6 +145,7 @@ impl Replica {
             office: None,
             proposals: Proposals::default(),
             unsynced: VecDeque::new(),
+            synced_term: 0,
             currency: Currency::default(),
             fit_since: None,
             incoming: None,

@@ -34,7 +34,7 @@ fuzz: build
 bench: build
 	@scripts/bench.sh
 
-# measure-faults, measure-reshape, measure-soak, measure-curve and measure-big-data
+# measure-writes, measure-faults, measure-reshape, measure-soak, measure-curve and measure-big-data
 measure-%: build
 	@scripts/measure/$*.sh
 

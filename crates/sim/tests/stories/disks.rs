@@ -1,6 +1,6 @@
 use liana_graph::cluster::Survive;
 use liana_sim::clients::Reply;
-use liana_sim::world::Plan;
+use liana_sim::world::{Pace, Plan};
 use liana_sim::{Checked, SECOND};
 use liana_store::disk::MemoryEngine;
 
@@ -59,4 +59,26 @@ fn a_full_disk_refuses_writes_says_why_and_still_answers_reads() -> Checked {
     cluster.world.free_disk(HOME.leader)?;
     cluster.await_well()?;
     save(&mut cluster, HOME.follower, put(id, "saved again"))
+}
+
+#[test]
+fn a_sole_voter_that_loses_power_twice_does_not_lead_one_term_twice() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Nothing))?;
+    let quick = cluster.world.plan().pace;
+    cluster.world.cut_power(HOME.leader);
+    let synced = cluster.world.back_up(HOME.leader);
+
+    // It leads at once, and its learner is listening, but nothing reaches its disk before the power goes again.
+    cluster.world.set_pace(HOME.leader, Pace { sync: 1000 * SECOND, ..quick });
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.swap_disk(HOME.leader, synced);
+
+    cluster.world.set_pace(HOME.leader, quick);
+    cluster.world.start(HOME.leader)?;
+    cluster.await_well()?;
+    save(&mut cluster, HOME.follower, put(id, "the same everywhere"))?;
+    cluster.run_for(SECOND)?;
+    cluster.audit()
 }

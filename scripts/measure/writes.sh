@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# In five regions: a lone write's latency beside the round trip that it must make, and the rate of loading links.
+#
+#   LINKS   2000000
+#   PORT    the first of a thousand ports    8000
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/server.sh
+port=${PORT:-8000}
+start_server dev --dir "$scratch/dev" --port "$port"
+
+python3 - "$scratch/dev/cluster.toml" <<'PYTHON'
+import socket, statistics, sys, time, tomllib
+
+with open(sys.argv[1], "rb") as file:
+    cluster = tomllib.load(file)
+for region, trips in zip(cluster["regions"], cluster["rtt_ms"]):
+    host, port = next(n["client"] for n in cluster["node"] if n["region"] == region and "client" in n).rsplit(":", 1)
+    stream, times = socket.create_connection((host, int(port))).makefile("rwb"), []
+    for _ in range(31):
+        began = time.perf_counter()
+        stream.write(b"OBJ.ADD post hello\r\n")
+        stream.flush()
+        assert stream.readline() == b"*3\r\n" and all(stream.readline() for _ in range(4))
+        times.append(1000 * (time.perf_counter() - began))
+    # The write is homed here, and a majority of five is this region and the two nearest.
+    print(f"{region}: p50 {statistics.median(times):.1f} ms, for a round trip of {sorted(trips)[2]:.0f} ms")
+PYTHON
+
+awk -v links="${LINKS:-2000000}" 'BEGIN { print "id1,id2"; for (i = 0; i < links; i++) print int(links / 10 * rand() ^ 2) "," i }' \
+    >"$scratch/links.csv"
+printf 'LINK.DEFINE follows\r\nQUIT\r\n' | { cat >&3 && cat <&3 >/dev/null; } 3<>"/dev/tcp/127.0.0.1/$port"
+"$liana" import --connect "127.0.0.1:$port" --links follows "$scratch/links.csv"

@@ -39,7 +39,21 @@ threads, caches down to 1 KiB, and round trips of up to 400 ms.
 | `node`, two regions | 202 | 35 | 1,038,760 | 80,065 | the same | 2.9 s | 1.9 s |
 
 After one more fix to the server, both runs, two of the six shapes, and the checks of inverse links and of a pipeline's order were
-repeated at 8e6ec67, with the same verdicts. Later commits were not audited.
+repeated at 8e6ec67, with the same verdicts.
+
+After the last fixes, both runs were made once more at 1d6f226, with new seeds, 3,000 users and one thread for each node:
+
+| `--survive` | Seed | Faults | Reads | Writes | Verdicts | Longest failover | Stale after a heal |
+|---|---|---|---|---|---|---|---|
+| `region`, five regions | 7301 | 41 | 3,422,679 | 110,617 | 23 kept, none violated or untested | 3.1 s | 2.4 s |
+| `node`, two regions | 7302 | 31 | 1,077,692 | 87,142 | the same | 2.7 s | 0.4 s |
+
+The slowest answer took 4.65 s. With `--survive nothing` in two regions, the sole voters were killed and restarted 102 times in 150 s,
+under 64 writers (seed 7303). Five seconds later, all four followers had each of the 85,656 acknowledged writes and none of the 357
+refused ones, and agreed on the 2,632 unknown ones. `liana check` found no difference in any of the three clusters.
+
+A kill keeps unsynced writes, so these runs cannot reach the power cut that 1d6f226 fixed; that is left to the simulator. Nor did they
+try wrong clocks, or `LINK.DEFINE` under faults. Later commits were not audited.
 
 ## With no fault
 

@@ -54,10 +54,15 @@ strikes did not help: the next 2,000 seeds missed it. A story catches it, and it
 The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
 real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
 
-## The longest run
+## The long runs
 
-At commit a71dec3, `liana sim --seeds 0..40000` passed: 303 simulated hours (and 912 more with every machine paused),
-52 million items read, 12 million writes and 396,044 faults.
+`liana sim --seeds A..B` was run five times, on 100,000 new seeds each time. Each run had exactly two failures, and those of the first
+four [were mended](bugs-found.md) before the next. Only one of the ten was a wrong state.
+
+The last, seeds 400000 to 500000 at 1d6f226, covered 754 simulated hours (and 2,282 more with every machine paused), 129 million items
+read, 31 million writes and 985,798 faults. Nothing was lost, and no answer was wrong. **Seeds 439843 and 443260 still fail**: each has a
+write that ends in `UNKNOWN` where the simulator sees no cause. The contract allows that answer, but the causes have not been found.
+The second seed passes at f867550, so the shorter wait that mended seed 397380 is a suspect.
 
 ## What it does not reach
 

@@ -110,7 +110,7 @@ def test_bad_input_is_refused_and_the_client_goes_on(connect, graph, id):
         connect(region="atlantis").topology()
     with pytest.raises(ValueError, match="localhost:7379"):
         connect("localhost")
-    assert graph.session().get(query.obj(id), max_age_ms=60_000) is None
+    assert graph.session().get(query.obj(id), max_age_ms=60_000, priority=50) is None
 
 
 def test_the_readme_runs():

@@ -14,6 +14,8 @@ const READ_REFUSALS = 3;
 // A ONCE key lasts five minutes, and the last attempt must be well inside them.
 const MAX_RETRY_MS = 240_000;
 
+/** The end of a READ, and the connection that it goes on. */
+type Options = { lane: Lane; words: Word[] };
 type Batch = readonly Query<unknown>[];
 
 export class Calls {
@@ -25,7 +27,7 @@ export class Calls {
       throw new RangeError(`retryForMs must be from 0 to ${MAX_RETRY_MS}`);
   }
 
-  async read(queries: Batch, options: Word[]): Promise<unknown[]> {
+  async read(queries: Batch, options: Options): Promise<unknown[]> {
     if (queries.length > MAX_ITEMS) throw new InvalidCommand(`a batch holds at most ${MAX_ITEMS} queries`);
     const replies = new Map(
       await this.#scatter(queries, options, new Attempts(this.retryForMs, READ_REFUSALS)),
@@ -34,7 +36,7 @@ export class Calls {
   }
 
   /** One READ for each follower. Queries of one id go, and go again, together: they share a version. */
-  async #scatter(queries: Batch, options: Word[], attempts: Attempts): Promise<[Query<unknown>, Reply][]> {
+  async #scatter(queries: Batch, options: Options, attempts: Attempts): Promise<[Query<unknown>, Reply][]> {
     const choose = await this.region.chooser(attempts);
     const parts = new Map<string, Query<unknown>[]>();
     for (const query of queries) {
@@ -53,9 +55,9 @@ export class Calls {
     return replies.flat();
   }
 
-  async #readFrom(address: string, queries: Batch, options: Word[]): Promise<[Query<unknown>, Reply][]> {
-    const words = ["READ", ...queries.flatMap((query) => query.words), ...options];
-    const replies: Reply[] = await this.region.send(address, options.length > 0 ? "wait" : "read", words);
+  async #readFrom(address: string, queries: Batch, options: Options): Promise<[Query<unknown>, Reply][]> {
+    const words = ["READ", ...queries.flatMap((query) => query.words), ...options.words];
+    const replies: Reply[] = await this.region.send(address, options.lane, words);
     const failure = replies.find((reply) => reply instanceof Error);
     if (failure) throw errorFor(failure.message);
     return queries.map((query, at) => [query, replies[at]]);

@@ -13,7 +13,7 @@ export {
 } from "./errors.js";
 export * as query from "./query.js";
 export type { Query } from "./query.js";
-export type { Answers, Freshness, ObjectWrite, Session, Write } from "./session.js";
+export type { Answers, ReadOptions, ObjectWrite, Session, Write } from "./session.js";
 export type {
   Added,
   Changed,

@@ -4,12 +4,13 @@ import { type Query, page } from "./query.js";
 import { type Added, type Changed, type Data, type Int, type Link, type Put, exact } from "./values.js";
 import { type Word, bytes, intOption, option } from "./wire.js";
 
-/** What a read must see, beyond the session's own writes. */
-export interface Freshness {
-  /** Every write acknowledged to anyone so far. This may cross regions. */
+export interface ReadOptions {
+  /** See every write acknowledged to anyone so far. This may cross regions. */
   fresh?: boolean;
-  /** Every write acknowledged to anyone longer ago than this. */
+  /** See every write acknowledged to anyone longer ago than this. */
   maxAgeMs?: number;
+  /** From 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same. */
+  priority?: number;
 }
 
 export interface Write {
@@ -41,28 +42,31 @@ export class Session {
     return this.#token;
   }
 
-  async get<T>(query: Query<T>, freshness?: Freshness): Promise<T> {
-    return (await this.read([query], freshness))[0];
+  async get<T>(query: Query<T>, options?: ReadOptions): Promise<T> {
+    return (await this.read([query], options))[0];
   }
 
   /** Answers up to 1,000 queries in one round trip. Those about one list see one version of it. */
   async read<const Q extends readonly Query<unknown>[]>(
     queries: Q,
-    { fresh, maxAgeMs }: Freshness = {},
+    { fresh, maxAgeMs, priority }: ReadOptions = {},
   ): Promise<Answers<Q>> {
     const options = [...option("SESSION", this.#token || undefined), ...intOption("MAXAGE", maxAgeMs)];
-    return (await this.calls.read(queries, fresh ? [...options, "FRESH"] : options)) as Answers<Q>;
+    if (fresh) options.push("FRESH");
+    const lane = options.length > 0 ? "wait" : "read";
+    const words = [...options, ...intOption("PRIORITY", priority)];
+    return (await this.calls.read(queries, { lane, words })) as Answers<Q>;
   }
 
   /** Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once. */
   async *links(
     id1: Int,
     type: string,
-    { pageSize = 1000, ...freshness }: Freshness & { pageSize?: number } = {},
+    { pageSize = 1000, ...options }: ReadOptions & { pageSize?: number } = {},
   ): AsyncGenerator<Link> {
     let last: Link | undefined;
     do {
-      const { links } = await this.get(page(id1, type, pageSize, last), freshness);
+      const { links } = await this.get(page(id1, type, pageSize, last), options);
       yield* links;
       last = links[pageSize - 1];
     } while (last);

@@ -110,7 +110,7 @@ test("bad input is refused, and the session goes on", async () => {
   await rejects(connect({ region: "atlantis" }).topology(), /atlantis/);
   throws(() => connect({}, "localhost"), /localhost:7379/);
   ok((await session.putObject(id, "post", "")).created);
-  ok(await session.get(query.obj(id), { maxAgeMs: 60_000 }));
+  ok(await session.get(query.obj(id), { maxAgeMs: 60_000, priority: 50 }));
 });
 
 test("the README runs, and then lets the process end", async () => {

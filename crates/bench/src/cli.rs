@@ -114,7 +114,7 @@ pub(crate) struct Setup {
     /// Connections for reads, from each thread to each follower of its region
     #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
-    /// Ask each id of the follower that owns it, as Liana's own clients do, and not of any
+    /// Do as Liana's own clients can: ask each id of the follower that owns it, and give each page a priority
     #[arg(long)]
     pub route: bool,
     #[command(flatten)]

@@ -40,3 +40,6 @@ pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
 pub use write::{Write, Written, verb};
+
+/// A command's priority is below this.
+pub const PRIORITIES: u8 = 100;

@@ -87,6 +87,11 @@ impl<'a, V> Write<'a, V> {
         Write { once: Some(key.into()), ..self }
     }
 
+    /// As for [a read](crate::Read::priority).
+    pub fn priority(self, priority: u8) -> Self {
+        self.option("PRIORITY", priority)
+    }
+
     fn option(mut self, name: &str, value: impl ToRedisArgs) -> Self {
         self.command.arg(name).arg(value);
         self

@@ -1,66 +1,243 @@
-//! When to shed reads.
+//! When to shed, and what.
 //!
 //! A long queue alone is no reason: a client that sends a million commands at once makes one, and wants
 //! every answer. But a queue that stays long means that more comes in than can ever go out. From then on
 //! only a short queue is allowed, since an answer that is late is of no more use to a page than none.
+//!
+//! A page needs all of its reads, so refusing any half of them would spoil nearly every page. Instead there is
+//! a *bar*, which rises until the queue is short, and the commands with a priority below it are refused. A command
+//! that names no priority has its connection's, so a page that stays on one connection is also served whole.
 
 use liana_graph::{Millis, Now};
+use liana_wire::client::{PRIORITIES, Priority};
 
-/// While shedding, the queue may hold this much work.
-pub const SHORT_QUEUE: Millis = 20;
-/// One that holds this much is long.
-pub const LONG_QUEUE: Millis = 150;
-/// How long a queue must stay long before shedding starts, and the dips that do not count. A backlog sloshes
-/// between the sockets and the misses, so neither queue is long all the time.
-const SUSTAINED: Millis = 2000;
-const DIP: Millis = 700;
-/// Shedding ends when nothing has been shed for this long.
-const CALM: Millis = 1000;
+use crate::job::ClientId;
+
+/// While shedding, commands should wait this long.
+const SHORT_WAIT: f32 = 12.0;
+/// The bar is moved this often.
+const STEP: Millis = 10;
+/// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
+/// many milliseconds, so that it comes to rest where the wait is short. The excess counts for that only up to a
+/// limit, or an old backlog would leave the bar far too high.
+const FULL_EXCESS: f32 = 100.0;
+const CREEP: f32 = 200.0;
+const MAX_CREEPING_EXCESS: f32 = 30.0;
+/// Shedding ends when the bar has been down for this long.
+const CALM: Millis = 700;
+/// A connection's priority is drawn again this often, so that none is refused throughout.
+const REDRAW: Millis = 8000;
+
+/// Shedding starts once waits have been `long` for as long as `sustained`, with no dip longer than `dip`.
+struct Patience {
+    long: Millis,
+    sustained: Millis,
+    dip: Millis,
+}
+
+/// To name a priority is to say that an early refusal is better than a late answer.
+const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100 };
+const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700 };
+
+#[derive(Default)]
+struct Trigger {
+    /// When waits were first and last seen to be long.
+    long: Option<(Millis, Millis)>,
+    is_on: bool,
+}
+
+impl Trigger {
+    fn note(&mut self, wait: Millis, patience: &Patience, now: Now) {
+        if wait >= patience.long {
+            let unbroken = self.long.filter(|&(_, last)| now.since(last) < patience.dip + wait);
+            let since = unbroken.map_or(now.steady, |(first, _)| first);
+            self.long = Some((since, now.steady));
+            self.is_on |= now.since(since) >= patience.sustained;
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Overload {
-    /// When the queue was first and last seen to be long.
-    long: Option<(Millis, Millis)>,
-    shed_at: Option<Millis>,
+    with_priority: Trigger,
+    without: Trigger,
+    /// The longest wait since the last step.
+    wait: Millis,
+    stepped_at: Millis,
+    /// As shares of all priorities: the bar, and where it would be if waits were just short.
+    bar: f32,
+    resting_bar: f32,
+    raised_at: Millis,
+    refused_read_at: Option<Millis>,
 }
 
 impl Overload {
-    pub fn note_long_queue(&mut self, now: Now) {
-        let since =
-            self.long.filter(|&(_, last)| now.since(last) < DIP).map_or(now.steady, |(first, _)| first);
-        self.long = Some((since, now.steady));
-        if now.since(since) >= SUSTAINED {
-            if !self.is_on(now) {
-                tracing::warn!("overloaded: shedding reads");
-            }
-            self.shed_at = Some(now.steady);
+    /// To be called after each turn, with how long commands have lately waited for this follower and its leaders.
+    pub fn note_wait(&mut self, wait: Millis, now: Now) {
+        self.wait = self.wait.max(wait);
+        if now.since(self.stepped_at) >= STEP {
+            self.step(now);
         }
     }
 
-    pub fn is_on(&self, now: Now) -> bool {
-        self.shed_at.is_some_and(|at| now.since(at) < CALM)
+    #[inline]
+    pub fn refuses_read(&mut self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
+        let refused = self.bar > 0.0 && self.is_below_bar(priority, client, now);
+        if refused && self.refused_read_at.replace(now.steady).is_none() {
+            tracing::warn!("overloaded: shedding reads");
+        }
+        refused
     }
 
-    /// Whether to shed work that finds more than a short queue ahead of it.
-    pub fn sheds(&mut self, now: Now) -> bool {
-        self.shed_at = self.is_on(now).then_some(now.steady);
-        self.shed_at.is_some()
+    /// Writes take the leaders' time from misses. While no read suffers, they have only their own limits.
+    pub fn refuses_write(&self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
+        self.refused_read_at.is_some_and(|at| now.since(at) < CALM)
+            && self.is_below_bar(priority, client, now)
+    }
+
+    fn is_below_bar(&self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
+        let is_below = |priority| f32::from(priority) + 0.5 < self.bar * f32::from(PRIORITIES);
+        match priority {
+            Some(priority) => is_below(priority),
+            None => self.without.is_on && is_below(drawn_for(client, now)),
+        }
+    }
+
+    fn step(&mut self, now: Now) {
+        let (wait, elapsed) = (std::mem::take(&mut self.wait), now.since(self.stepped_at).min(5 * STEP));
+        self.stepped_at = now.steady;
+        self.with_priority.note(wait, &WITH_PRIORITY, now);
+        self.without.note(wait, &WITHOUT, now);
+        if !self.with_priority.is_on && !self.without.is_on {
+            return;
+        }
+        let excess = wait as f32 - SHORT_WAIT;
+        let creep = excess.min(MAX_CREEPING_EXCESS) / FULL_EXCESS * elapsed as f32 / CREEP;
+        // While the excess alone keeps everything out, nothing is learnt about where the bar should rest.
+        if self.bar < 1.0 || creep < 0.0 {
+            self.resting_bar = (self.resting_bar + creep).clamp(0.0, 1.0);
+        }
+        self.bar = (self.resting_bar + excess / FULL_EXCESS).clamp(0.0, 1.0);
+        if self.bar > 0.0 {
+            self.raised_at = now.steady;
+        } else if now.since(self.raised_at) > CALM {
+            *self = Overload { stepped_at: now.steady, ..Overload::default() };
+        }
+    }
+}
+
+fn drawn_for(client: ClientId, now: Now) -> Priority {
+    let lot = crate::random::next(client ^ crate::random::next(now.steady / REDRAW));
+    (lot % u64::from(PRIORITIES)) as Priority
+}
+
+/// How long leaders have lately taken to answer misses, beyond the round trip.
+///
+/// It is taken from the answers, not from the misses that still wait, so a leader that has died is no reason
+/// to refuse what the others could serve.
+#[derive(Clone, Copy, Default)]
+pub struct MissWait {
+    mean: f32,
+    noted_at: Millis,
+}
+
+impl MissWait {
+    /// So few misses are no queue, however slow the disk is that they wait for.
+    const FEW: usize = 64;
+    const LASTS: Millis = 100;
+
+    pub fn note(&mut self, wait: Millis, still_waiting: usize, now: Now) {
+        let wait = if still_waiting < MissWait::FEW { 0.0 } else { wait as f32 };
+        *self = MissWait { mean: self.mean + (wait - self.mean) / 32.0, noted_at: now.steady };
+    }
+
+    pub fn get(self, now: Now) -> Millis {
+        if now.since(self.noted_at) < MissWait::LASTS { self.mean as Millis } else { 0 }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    #[test]
-    fn a_burst_is_served_a_flood_is_shed_and_calm_ends_it() {
-        let (mut overload, at) = (Overload::default(), |steady| Now { steady, wall_us: 0 });
-        for time in [0, 500, 1000, 2000, 2500, 3000, 3500] {
-            overload.note_long_queue(at(time));
-            assert!(!overload.sheds(at(time)));
+    /// A follower that serves a hundred reads a millisecond, and refuses any number.
+    #[derive(Default)]
+    struct Follower {
+        overload: Overload,
+        now: Now,
+        queue: VecDeque<(Millis, Priority)>,
+        names_priorities: bool,
+    }
+
+    impl Follower {
+        /// Returns the priorities that were refused, and the last wait.
+        fn offer(&mut self, each_ms: usize, time: Millis) -> (Vec<Priority>, Millis) {
+            let (mut refused, mut wait) = (Vec::new(), 0);
+            for _ in 0..time {
+                self.now.steady += 1;
+                self.queue.extend((0..PRIORITIES).cycle().take(each_ms).map(|it| (self.now.steady, it)));
+                let mut served = 0;
+                while served < 100
+                    && let Some((at, priority)) = self.queue.pop_front()
+                {
+                    wait = self.now.since(at);
+                    let named = self.names_priorities.then_some(priority);
+                    match self.overload.refuses_read(named, priority.into(), self.now) {
+                        true => refused.push(priority),
+                        false => served += 1,
+                    }
+                }
+                self.overload.note_wait(wait, self.now);
+            }
+            (refused, wait)
         }
-        overload.note_long_queue(at(4000));
-        assert!(overload.sheds(at(4900)) && overload.sheds(at(5800)));
-        assert!(!overload.sheds(at(6800)));
+    }
+
+    #[test]
+    fn a_burst_that_takes_two_seconds_is_served_whole() {
+        let mut follower = Follower::default();
+        assert!(follower.offer(200_000, 1).0.is_empty());
+        let (refused, wait) = follower.offer(0, 2000);
+        assert!(refused.is_empty() && wait == 1999);
+    }
+
+    #[test]
+    fn a_flood_costs_the_lower_half_of_the_priorities_and_the_rest_hardly_wait() {
+        let mut follower = Follower { names_priorities: true, ..Follower::default() };
+        follower.offer(200, 1500);
+        let (refused, wait) = follower.offer(200, 1000);
+        assert!(refused.iter().all(|&priority| priority < 55) && wait < 20);
+        assert!((99_000..101_000).contains(&refused.len()));
+    }
+
+    #[test]
+    fn without_priorities_a_flood_costs_whole_connections() {
+        let mut follower = Follower::default();
+        follower.offer(200, 5000);
+        let (mut refused, wait) = follower.offer(200, 1000);
+        refused.sort_unstable();
+        refused.dedup();
+        assert!(refused.len() < 60 && wait < 20);
+    }
+
+    #[test]
+    fn after_a_flood_a_burst_is_served_whole_again() {
+        let mut follower = Follower::default();
+        follower.offer(200, 5000);
+        follower.offer(70, 2000);
+        follower.offer(100_000, 1);
+        assert!(follower.offer(0, 1000).0.is_empty());
+    }
+
+    #[test]
+    fn a_write_is_refused_only_while_reads_are() {
+        let mut follower = Follower { names_priorities: true, ..Follower::default() };
+        (0..5000).step_by(10).for_each(|steady| follower.overload.note_wait(500, Now { steady, wall_us: 0 }));
+        let now = Now { steady: 5000, wall_us: 0 };
+        assert!(!follower.overload.refuses_write(Some(0), 1, now));
+        assert!(follower.overload.refuses_read(Some(0), 1, now));
+        assert!(follower.overload.refuses_write(Some(0), 1, now));
     }
 }

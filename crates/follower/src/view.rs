@@ -10,6 +10,8 @@ use liana_graph::filter::{Filter, Mark};
 use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::Lead;
 
+use crate::overload::MissWait;
+
 /// The filters of holdings take about a byte for each entry, within what a leader can keep for every
 /// follower, and what is quickly sent to it.
 const HOLDINGS_SHARE: usize = 256;
@@ -29,6 +31,7 @@ pub struct View {
     /// filter, and a new source is handed this one.
     holdings: Vec<Filter>,
     pub(crate) leads: Vec<Option<Lead>>,
+    pub(crate) miss_wait: MissWait,
 }
 
 impl View {
@@ -45,6 +48,7 @@ impl View {
             watermarks: vec![Watermark::default(); shards],
             holdings: vec![Filter::new(holdings_bytes); shards],
             leads: vec![None; shards],
+            miss_wait: MissWait::default(),
         }
     }
 

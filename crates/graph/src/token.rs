@@ -15,7 +15,8 @@ const MAX_TEXT: usize = 1024;
 const MAX_JOINED: usize = 16 << 10;
 /// With a floor for each of 32 regions as well, a token stays within [`MAX_TEXT`].
 const MAX_EXACT: usize = 24;
-/// A write this much older than the token's newest has long reached every healthy copy.
+/// A write this much older than the token's newest of the same home has long reached every healthy copy. Another
+/// home's clock may be minutes ahead, and a fresh write that became a floor would send its reads across the WAN.
 const FOLD_AFTER_US: u64 = 60_000_000;
 const CHECKSUM: usize = 6;
 const ENTRY: usize = 10;
@@ -100,9 +101,10 @@ impl Token {
         let floors = FLOOR..FLOOR + topology.regions().len() as u16;
         self.entries.retain(|entry| floors.contains(&entry.0));
         for (rank, &(shard, version)) in exact.iter().enumerate() {
-            // The newest two are always kept: they may be both halves of the write being answered.
-            let old = rank >= MAX_EXACT || (rank >= 2 && exact[0].1 - version > FOLD_AFTER_US);
-            self.raise(if old { FLOOR + u16::from(topology.first_home(shard)) } else { shard }, version);
+            let home = topology.first_home(shard);
+            let newest = exact.iter().find(|other| topology.first_home(other.0) == home);
+            let old = rank >= MAX_EXACT || newest.is_some_and(|newest| newest.1 - version > FOLD_AFTER_US);
+            self.raise(if old { FLOOR + u16::from(home) } else { shard }, version);
         }
     }
 
@@ -146,6 +148,15 @@ mod tests {
         let text = token.encode(&cluster("ours"));
         assert_eq!(Token::parse(text.as_bytes(), &cluster("ours")).unwrap().exact(3), 70);
         assert_eq!(Token::parse(text.as_bytes(), &cluster("theirs")), Err(InvalidToken::Garbled));
+    }
+
+    #[test]
+    fn one_regions_fast_clock_does_not_make_anothers_writes_look_old() {
+        let (topology, mut token) = (&cluster("ours"), Token::default());
+        let homed = |home| (0..4096).filter(move |&shard| topology.first_home(shard) == home);
+        homed(0).take(3).for_each(|shard| token.cover(shard, 5 * FOLD_AFTER_US));
+        homed(1).take(3).for_each(|shard| token.cover(shard, 7));
+        assert_eq!(Token::parse(token.encode(topology).as_bytes(), topology).unwrap().floor(1), 0);
     }
 
     proptest! {

@@ -7,7 +7,7 @@ from typing import Any, Self, Unpack, overload
 from ._async_io import Runner
 from ._core.calls import Calls
 from ._core.driver import seeds_of
-from ._core.hints import A, B, C, D, Freshness
+from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
 from .query import Query, page
@@ -61,29 +61,29 @@ class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Corou
         self._runner = runner
         self._turn = asyncio.Lock()
 
-    async def get(self, query: Query[A], **freshness: Unpack[Freshness]) -> A:
-        return (await self.read(query, **freshness))[0]
+    async def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
+        return (await self.read(query, **options))[0]
 
     @overload
-    async def read(self, a: Query[A], b: Query[B], /, **freshness: Unpack[Freshness]) -> tuple[A, B]: ...
+    async def read(self, a: Query[A], b: Query[B], /, **options: Unpack[ReadOptions]) -> tuple[A, B]: ...
     @overload
     async def read(
-        self, a: Query[A], b: Query[B], c: Query[C], /, **freshness: Unpack[Freshness]
+        self, a: Query[A], b: Query[B], c: Query[C], /, **options: Unpack[ReadOptions]
     ) -> tuple[A, B, C]: ...
     @overload
     async def read(
-        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **freshness: Unpack[Freshness]
+        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **options: Unpack[ReadOptions]
     ) -> tuple[A, B, C, D]: ...
     @overload
-    async def read(self, *queries: Query[A], **freshness: Unpack[Freshness]) -> tuple[A, ...]: ...
-    async def read(self, *queries: Query[Any], **freshness: Unpack[Freshness]) -> tuple[Any, ...]:
-        return await self._runner.run(self._calls.read(queries, self.token, **freshness))
+    async def read(self, *queries: Query[A], **options: Unpack[ReadOptions]) -> tuple[A, ...]: ...
+    async def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
+        return await self._runner.run(self._calls.read(queries, self.token, **options))
 
     async def links(
-        self, id1: int, type: str, *, page_size: int = 1000, **freshness: Unpack[Freshness]
+        self, id1: int, type: str, *, page_size: int = 1000, **options: Unpack[ReadOptions]
     ) -> AsyncIterator[Link]:
         last = None
-        while links := (await self.get(page(id1, type, page_size, after=last), **freshness)).links:
+        while links := (await self.get(page(id1, type, page_size, after=last), **options)).links:
             for link in links:
                 yield link
             if len(links) < page_size:

@@ -7,7 +7,7 @@ from typing import Any, Self, Unpack, overload
 from ._blocking_io import Runner
 from ._core.calls import Calls
 from ._core.driver import seeds_of
-from ._core.hints import A, B, C, D, Freshness
+from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
 from .query import Query, page
@@ -69,31 +69,31 @@ class Session(Writes[Added, Put, Changed]):
         self._runner = runner
         self._turn = threading.Lock()
 
-    def get(self, query: Query[A], **freshness: Unpack[Freshness]) -> A:
-        return self.read(query, **freshness)[0]
+    def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
+        return self.read(query, **options)[0]
 
     @overload
-    def read(self, a: Query[A], b: Query[B], /, **freshness: Unpack[Freshness]) -> tuple[A, B]: ...
+    def read(self, a: Query[A], b: Query[B], /, **options: Unpack[ReadOptions]) -> tuple[A, B]: ...
     @overload
     def read(
-        self, a: Query[A], b: Query[B], c: Query[C], /, **freshness: Unpack[Freshness]
+        self, a: Query[A], b: Query[B], c: Query[C], /, **options: Unpack[ReadOptions]
     ) -> tuple[A, B, C]: ...
     @overload
     def read(
-        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **freshness: Unpack[Freshness]
+        self, a: Query[A], b: Query[B], c: Query[C], d: Query[D], /, **options: Unpack[ReadOptions]
     ) -> tuple[A, B, C, D]: ...
     @overload
-    def read(self, *queries: Query[A], **freshness: Unpack[Freshness]) -> tuple[A, ...]: ...
-    def read(self, *queries: Query[Any], **freshness: Unpack[Freshness]) -> tuple[Any, ...]:
+    def read(self, *queries: Query[A], **options: Unpack[ReadOptions]) -> tuple[A, ...]: ...
+    def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
         """Answers up to 1,000 queries in one round trip. Those about one list see one version of it."""
-        return self._runner.run(self._calls.read(queries, self.token, **freshness))
+        return self._runner.run(self._calls.read(queries, self.token, **options))
 
     def links(
-        self, id1: int, type: str, *, page_size: int = 1000, **freshness: Unpack[Freshness]
+        self, id1: int, type: str, *, page_size: int = 1000, **options: Unpack[ReadOptions]
     ) -> Iterator[Link]:
         """Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once."""
         last = None
-        while links := self.get(page(id1, type, page_size, after=last), **freshness).links:
+        while links := self.get(page(id1, type, page_size, after=last), **options).links:
             yield from links
             if len(links) < page_size:
                 return

@@ -107,15 +107,21 @@ impl<'a> Crowd<'a> {
         let pipe = &mut self.pipes.all[kind * self.followers + rng.random_range(0..self.followers)];
         let request = |deed| Request { deed, due, sent };
         match kind {
-            0 => protocol::encode_reads(pipe.request(request(Deed::Render)), &self.post.render(), b""),
+            0 => protocol::encode_reads(pipe.request(request(Deed::Render)), &self.post.render(), b"", None),
             1 => {
                 let like = self.post.like(rng.random(), unix_time().as_millis() as u64);
                 let session = Some(WriteSession { token: b"", once: rng.random() });
-                protocol::encode_write(pipe.request(request(Deed::Like)), like, session, &self.post.payloads)
+                protocol::encode_write(
+                    pipe.request(request(Deed::Like)),
+                    like,
+                    session,
+                    None,
+                    &self.post.payloads,
+                )
             }
             _ => {
                 let (read, liked) = self.post.question(rng.random());
-                protocol::encode_reads(pipe.request(request(Deed::Question { liked })), &[read], b"")
+                protocol::encode_reads(pipe.request(request(Deed::Question { liked })), &[read], b"", None)
             }
         }
     }

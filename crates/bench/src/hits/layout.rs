@@ -67,7 +67,7 @@ impl Layout {
     /// Objects come first in `reads`.
     pub fn ask(self, out: &mut Vec<u8>, reads: &[Read]) {
         if self == Layout::Liana {
-            return protocol::encode_reads(out, reads, b"");
+            return protocol::encode_reads(out, reads, b"", None);
         }
         let (values, sets) = reads.split_at(self.values_in(reads));
         if !values.is_empty() {

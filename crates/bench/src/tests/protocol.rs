@@ -11,7 +11,12 @@ use crate::targets::liana::protocol::{encode_reads, parse_reads};
 #[test]
 fn a_round_is_one_read_command() {
     let mut out = Vec::new();
-    encode_reads(&mut out, &[Read::Object(Id(7)), Read::List(LinkType::Feed.of(Id(8)), Query::Count)], b"t");
+    encode_reads(
+        &mut out,
+        &[Read::Object(Id(7)), Read::List(LinkType::Feed.of(Id(8)), Query::Count)],
+        b"t",
+        None,
+    );
     let words: Vec<_> = str::from_utf8(&out).unwrap().lines().filter(|line| !line.starts_with('$')).collect();
     assert_eq!(words, ["*8", "READ", "OBJ", "7", "COUNT", "8", "feed", "SESSION", "t"]);
 }

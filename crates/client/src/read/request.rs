@@ -38,11 +38,12 @@ struct Asker<'a> {
     session: Option<&'a Session>,
     max_age: Option<Duration>,
     fresh: bool,
+    priority: Option<u8>,
 }
 
 impl<'a, B> Read<'a, B> {
     pub(crate) fn new(pool: &'a Pool, what: B) -> Self {
-        Read { asker: Asker { pool, session: None, max_age: None, fresh: false }, what }
+        Read { asker: Asker { pool, session: None, max_age: None, fresh: false, priority: None }, what }
     }
 
     /// Sees every write that was made with the session.
@@ -60,6 +61,13 @@ impl<'a, B> Read<'a, B> {
     /// Sees every write that has been acknowledged to anyone. It may cross regions.
     pub fn fresh(mut self) -> Self {
         self.asker.fresh = true;
+        self
+    }
+
+    /// Under overload, the lowest priorities are refused first, and at once. Give all of a page's reads the same,
+    /// below [`PRIORITIES`](crate::PRIORITIES), such as a hash of the viewer: then the pages that are served are whole.
+    pub fn priority(mut self, priority: u8) -> Self {
+        self.asker.priority = Some(priority);
         self
     }
 }
@@ -126,6 +134,7 @@ impl Asker<'_> {
         command.arg(self.session.map(|session| ("SESSION", session.as_str())));
         command.arg(self.max_age.map(|age| ("MAXAGE", age.as_millis().min(i64::MAX as u128) as u64)));
         command.arg(self.fresh.then_some("FRESH"));
+        command.arg(self.priority.map(|priority| ("PRIORITY", priority)));
         // A short `MAXAGE` is met in the same way as `FRESH`.
         let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
         let lane = if may_cross { Lane::Writes } else { Lane::Reads };

@@ -2,7 +2,7 @@
 
 use liana_graph::change::Change;
 use liana_graph::command::Outcome;
-use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
+use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::{Message, StreamEvent, gossip};
 
 use super::Follower;
@@ -84,12 +84,22 @@ impl Follower {
                 view.fill(shard, key, &state);
                 self.uplink.awake.filled(shard);
                 self.has_catalog |= key == Key::CATALOG;
-                self.misses.filled(key, depth, &state, &mut self.uplink);
+                let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
+                self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::Answer { request, states } => {
-                self.misses.answered(request, &states, &mut self.uplink)
+                let asked_at = self.misses.answered(request, &states, &mut self.uplink);
+                self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::Busy { key, request } => self.misses.shed(key, request),
+        }
+    }
+
+    #[inline]
+    fn note_miss_wait(&self, from: NodeId, asked_at: Option<Millis>, view: &mut View, now: Now) {
+        if let Some(asked_at) = asked_at {
+            let round_trip = view.topology.distance(view.me, from);
+            view.miss_wait.note(now.since(asked_at).saturating_sub(round_trip), self.misses.len(), now);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::auditor::Auditor;
 use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
 use crate::job::{Answer, Job, READ_TIME, Read, Tally, Work};
-use crate::reads::{Admission, Gate, Misses};
+use crate::reads::{Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
@@ -27,6 +27,8 @@ use crate::writes::Writes;
 pub const TICK: Millis = 50;
 /// With this many reads waiting for one shard's watermark, further ones are shed.
 const MAX_GATED: usize = 16_384;
+/// And with this many waiting for leaders.
+const MAX_MISSES: usize = 65_536;
 
 pub struct Follower {
     uplink: Uplink,
@@ -35,7 +37,6 @@ pub struct Follower {
     /// The gates that the next flush must look at.
     stirred: BTreeSet<ShardId>,
     misses: Misses,
-    admission: Admission,
     writes: Writes,
     scans: Scans,
     /// The view's catalog has been filled, and no change to it missed since.
@@ -69,7 +70,6 @@ impl Follower {
             gates,
             stirred: BTreeSet::new(),
             misses: Misses::default(),
-            admission: Admission::default(),
             writes,
             scans: Scans::default(),
             has_catalog: false,
@@ -120,7 +120,7 @@ impl Follower {
         match job.0 {
             Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
             Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
-            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view, now),
+            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view),
             Work::Read(read) if self.gates[usize::from(read.shard)].len() < MAX_GATED => {
                 self.stirred.insert(read.shard);
                 self.gates[usize::from(read.shard)].hold(read, &self.uplink);
@@ -142,16 +142,13 @@ impl Follower {
     pub fn tick(&mut self, view: &View, now: Now) {
         self.uplink.now = now;
         self.auditor.tick(view, &mut self.uplink, now);
-        let mut farthest = 0;
         self.uplink.each_source(|shard, source, links| {
             source.tick(links, now);
-            farthest = source.peer().map_or(0, |peer| view.topology.distance(view.me, peer)).max(farthest);
             self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
         });
         self.stirred.iter().for_each(|&shard| self.gates[usize::from(shard)].expire(&mut self.uplink, now));
         self.fetch_catalog(view);
         self.misses.tick(view, &mut self.uplink, now);
-        self.admission.tick(self.misses.len(), farthest, now);
         self.writes.tick(view, &mut self.uplink, now);
         self.scans.tick(&mut self.uplink, now);
     }
@@ -162,7 +159,7 @@ impl Follower {
         for shard in std::mem::take(&mut self.stirred) {
             let gate = &mut self.gates[usize::from(shard)];
             for read in gate.release(shard, &view.watermark(shard), &mut self.uplink, now) {
-                self.read(read, view, now);
+                self.read(read, view);
             }
         }
         self.writes.flush(view, &mut self.uplink, now);
@@ -170,8 +167,8 @@ impl Follower {
         self.uplink.answers.drain(..)
     }
 
-    fn read(&mut self, read: Read, view: &View, now: Now) {
-        match self.admission.admits(self.misses.len(), now) {
+    fn read(&mut self, read: Read, view: &View) {
+        match self.misses.len() < MAX_MISSES {
             true => self.misses.read(read, view, &mut self.uplink),
             false => self.shed(&read),
         }

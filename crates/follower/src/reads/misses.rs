@@ -9,7 +9,7 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Now, ShardId, Version};
+use liana_graph::{Key, Map, Millis, Now, ShardId, Version};
 use liana_wire::client::Code;
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
@@ -31,13 +31,20 @@ struct Fetch {
     shard: ShardId,
     depth: u64,
     progress: Progress,
+    asked_at: Millis,
     readers: SmallVec<[Read; 1]>,
+}
+
+struct Ask {
+    progress: Progress,
+    asked_at: Millis,
+    read: Read,
 }
 
 #[derive(Default)]
 pub struct Misses {
     fetches: Map<Key, Fetch>,
-    asks: BTreeMap<u64, (Progress, Read)>,
+    asks: BTreeMap<u64, Ask>,
     consults: Consults,
     /// Put off to the next tick, because too much was answered in one turn, or to go another way.
     deferred: Vec<Read>,
@@ -57,17 +64,20 @@ impl Misses {
         }
     }
 
-    pub fn filled(&mut self, key: Key, depth: u64, state: &[u8], uplink: &mut Uplink) {
-        let Some(fetch) = self.fetches.remove(&key) else { return };
+    /// Returns when it was asked for.
+    pub fn filled(&mut self, key: Key, depth: u64, state: &[u8], uplink: &mut Uplink) -> Option<Millis> {
+        let fetch = self.fetches.remove(&key)?;
         self.waiting -= fetch.readers.len();
         fetch.readers.into_iter().for_each(|read| self.answer_or_dig(read, state, Some(depth), uplink));
+        Some(fetch.asked_at)
     }
 
-    pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) {
-        if let Some((_, read)) = self.asks.remove(&request) {
-            states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));
-            read.answer_each(states, uplink);
-        }
+    /// The same.
+    pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) -> Option<Millis> {
+        let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
+        states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));
+        read.answer_each(states, uplink);
+        Some(asked_at)
     }
 
     pub fn consulted(&mut self, request: u64, answer: (Version, &[Bytes]), view: &View, uplink: &mut Uplink) {
@@ -76,7 +86,7 @@ impl Misses {
 
     pub fn shed(&mut self, key: Key, request: Option<u64>) {
         let progress = match request {
-            Some(request) => self.asks.get_mut(&request).map(|ask| &mut ask.0),
+            Some(request) => self.asks.get_mut(&request).map(|ask| &mut ask.progress),
             None => self.fetches.get_mut(&key).map(|fetch| &mut fetch.progress),
         };
         progress.into_iter().for_each(|progress| *progress = Progress::Shed);
@@ -98,10 +108,10 @@ impl Misses {
             !fetch.readers.is_empty()
         });
         self.fetches.shrink_to(1024);
-        self.asks.retain(|_, (progress, read)| !expire(read, *progress, uplink, now));
-        let stranded = self.asks.iter().filter(|(_, (_, read))| uplink.is_stranded(read.shard));
+        self.asks.retain(|_, ask| !expire(&ask.read, ask.progress, uplink, now));
+        let stranded = self.asks.iter().filter(|(_, ask)| uplink.is_stranded(ask.read.shard));
         for request in stranded.map(|(&request, _)| request).collect::<Vec<_>>() {
-            self.deferred.extend(self.asks.remove(&request).map(|(_, read)| read));
+            self.deferred.extend(self.asks.remove(&request).map(|ask| ask.read));
         }
         self.deferred.extend(self.consults.take_stale(uplink, now));
         self.resend(uplink, |_, progress| progress == Progress::Shed);
@@ -138,6 +148,7 @@ impl Misses {
                     shard: read.shard,
                     depth,
                     progress,
+                    asked_at: uplink.now.steady,
                     readers: smallvec::smallvec![read],
                 });
             }
@@ -150,7 +161,7 @@ impl Misses {
         }
         let (request, queries) = (uplink.next_request(), read.queries());
         let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
-        self.asks.insert(request, (progress, read));
+        self.asks.insert(request, Ask { progress, asked_at: uplink.now.steady, read });
     }
 
     fn resend(&mut self, uplink: &mut Uplink, wanted: impl Fn(ShardId, Progress) -> bool) {
@@ -159,9 +170,9 @@ impl Misses {
             fetch.progress = send(fetch.shard, &Message::Fetch { key, depth: fetch.depth }, uplink);
         }
         // Under new numbers, so that a late answer to the old question is not taken for the new.
-        let asks = self.asks.iter().filter(|(_, (progress, read))| wanted(read.shard, *progress));
+        let asks = self.asks.iter().filter(|(_, ask)| wanted(ask.read.shard, ask.progress));
         for request in asks.map(|(&request, _)| request).collect::<Vec<_>>() {
-            let (_, read) = self.asks.remove(&request).expect("it was just listed");
+            let Ask { read, .. } = self.asks.remove(&request).expect("it was just listed");
             self.ask(read, uplink);
         }
     }

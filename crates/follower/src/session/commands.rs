@@ -3,7 +3,7 @@
 use liana_graph::command::Operation;
 use liana_graph::{Key, Millis};
 use liana_wire::buffer::discard;
-use liana_wire::client::{Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
+use liana_wire::client::{Access, Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
 use super::reads::not_reading;
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
@@ -21,13 +21,6 @@ impl Session {
             return self.ahead.get_or_insert((desk.now.steady, Vec::new())).1.extend_from_slice(bytes);
         }
         self.take_input(bytes, desk.now.steady, view, desk);
-    }
-
-    /// Like [`Session::receive`], but reads are answered with `OVERLOADED`, which takes little work.
-    pub fn refuse_reads(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
-        desk.shedding = true;
-        self.receive(bytes, view, desk);
-        desk.shedding = false;
     }
 
     #[inline]
@@ -144,12 +137,7 @@ impl Session {
         {
             return false;
         }
-        let request = match desk.shedding && Request::is_read(words[0]) {
-            true => Err(ParseError::Invalid(
-                Code::Overloaded.because("this follower is too busy; try again later"),
-            )),
-            false => self.parse(words, view, desk.batch.vacancy()),
-        };
+        let request = self.parse(words, view, desk.batch.vacancy()).and_then(|it| self.admit(it, desk));
         if matches!(request, Ok(Request::Read)) {
             desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));
             if desk.batch.items < self.batch_items {
@@ -167,6 +155,24 @@ impl Session {
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, desk),
         }
         true
+    }
+
+    #[inline]
+    fn admit<'w>(&self, request: Request<'w>, desk: &mut Desk) -> Result<Request<'w>, ParseError> {
+        let Desk { now, overload, refusals, batch, .. } = desk;
+        match &request {
+            Request::Read if overload.refuses_read(batch.vacancy().priority, self.client, *now) => {
+                refusals.read(batch.vacancy().items.len(), 0, Some(Code::Overloaded))
+            }
+            Request::Write(write)
+                if request.access() == Access::Write
+                    && overload.refuses_write(write.priority, self.client, *now) =>
+            {
+                refusals.wrote(0, Some(Code::Overloaded))
+            }
+            _ => return Ok(request),
+        }
+        Err(ParseError::Invalid(Code::Overloaded.because("this follower is too busy; try again later")))
     }
 
     fn write(&mut self, request: Box<WriteRequest>, desk: &mut Desk) {

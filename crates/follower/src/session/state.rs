@@ -9,8 +9,10 @@ use liana_wire::client::{Access, Error, Protocol, ReadRequest, Reply};
 use super::output::Output;
 use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
+use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
-use crate::overload::{LONG_QUEUE, Overload, SHORT_QUEUE};
+use crate::overload::Overload;
+use crate::view::View;
 
 /// With this many holes, a session takes no more commands.
 pub(super) const PAUSE_HOLES: usize = 32_768;
@@ -30,23 +32,16 @@ pub struct Desk {
     pub jobs: Vec<Job>,
     pub tally: Tally,
     pub sampler: Sampler,
+    /// The commands that were shed before they became jobs.
+    pub refusals: Activity,
     pub(super) batch: Batch,
-    overload: Overload,
-    /// The input in hand has waited too long, so its reads are refused.
-    pub(super) shedding: bool,
+    pub(super) overload: Overload,
 }
 
 impl Desk {
-    pub fn is_overloaded(&self) -> bool {
-        self.overload.is_on(self.now)
-    }
-
-    /// Whether to refuse the reads in input that has waited that long.
-    pub fn sheds_input(&mut self, waited: Millis) -> bool {
-        if waited >= LONG_QUEUE {
-            self.overload.note_long_queue(self.now);
-        }
-        waited > SHORT_QUEUE && self.overload.sheds(self.now)
+    /// To be called after each turn, with the longest that any input may have waited for this thread.
+    pub fn note_wait(&mut self, wait: Millis, view: &View) {
+        self.overload.note_wait(wait + view.miss_wait.get(self.now), self.now);
     }
 }
 

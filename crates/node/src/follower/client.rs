@@ -1,6 +1,5 @@
 //! One client of a worker, and what all of a worker's clients may hold between them.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
 use liana_follower::{ClientId, Session};
@@ -17,7 +16,6 @@ const NOBODY: ClientId = 0;
 
 pub struct Client {
     pub id: ClientId,
-    pub host: Option<IpAddr>,
     pub socket: Socket,
     pub session: Session,
     pub stirred: bool,
@@ -30,10 +28,9 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(id: ClientId, host: Option<IpAddr>, socket: Socket, session: Session, now: Now) -> Client {
+    pub fn new(id: ClientId, socket: Socket, session: Session, now: Now) -> Client {
         Client {
             id,
-            host,
             socket,
             session,
             stirred: false,

@@ -11,7 +11,7 @@ use liana_graph::{Millis, Now};
 use crate::net::Socket;
 
 /// About as much as one client may put into one turn.
-pub const SHARE: usize = 32 << 10;
+const SHARE: usize = 32 << 10;
 const CHUNK: usize = SHARE / 4;
 const MAX_BYTES: usize = 8 << 20;
 
@@ -37,14 +37,13 @@ impl Intake {
         socket: &mut Socket,
         scratch: &'a mut [u8],
         session: &Session,
-        at_once: bool,
         now: Now,
     ) -> &'a [u8] {
         let room = if session.is_stranger() { SHARE } else { MAX_BYTES };
         while !self.ended && self.bytes < room {
             match socket.read(scratch).map(<[u8]>::len) {
                 Ok(0) => break,
-                Ok(length @ ..=SHARE) if at_once && self.backlog.is_empty() => {
+                Ok(length @ ..=SHARE) if self.backlog.is_empty() => {
                     return &scratch[..length];
                 }
                 Ok(length) => {
@@ -63,25 +62,22 @@ impl Intake {
         self.held_at = now.steady;
     }
 
-    /// Gives the session about `allowance` bytes to serve, and any that have waited too long, to refuse.
-    pub fn feed(&mut self, session: &mut Session, allowance: &mut usize, view: &View, desk: &mut Desk) {
-        let now = desk.now;
-        while let Some((read_at, _)) = self.backlog.front().filter(|_| session.wants_input()) {
-            let shed = desk.sheds_input(now.since(self.held_at.max(*read_at)));
-            if !shed && *allowance == 0 {
-                break;
-            }
-            let (_, bytes) = self.backlog.pop_front().expect("there is a front");
-            self.bytes -= bytes.len();
-            if shed {
-                session.refuse_reads(&bytes, view, desk);
-            } else {
-                *allowance = allowance.saturating_sub(bytes.len());
-                session.receive(&bytes, view, desk);
-            }
+    /// Gives the session a turn's share. Returns how long the first of it had waited.
+    pub fn feed(&mut self, session: &mut Session, view: &View, desk: &mut Desk) -> Millis {
+        let waited =
+            self.backlog.front().map_or(0, |(read_at, _)| desk.now.since(self.held_at.max(*read_at)));
+        let mut fed = 0;
+        while fed < SHARE
+            && session.wants_input()
+            && let Some((_, bytes)) = self.backlog.pop_front()
+        {
+            fed += bytes.len();
+            session.receive(&bytes, view, desk);
         }
+        self.bytes -= fed;
         if self.ended && self.backlog.is_empty() {
             session.end_input();
         }
+        waited
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use liana_follower::{Answer, ClientId, Desk, Session, Sizes, TICK, Tally, Terms, View};
-use liana_graph::Now;
+use liana_graph::{Millis, Now};
 use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -14,7 +14,6 @@ use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
 
 use super::client::{Budget, Client};
-use super::intake::SHARE;
 use super::mail::Mail;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
@@ -23,8 +22,6 @@ use crate::plan::Plan;
 /// A client's id is `serial number, worker, place in that worker`.
 const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
-/// The input that one turn serves under overload: several milliseconds of work.
-const OVERLOADED_TURN: usize = 8 * SHARE;
 
 pub struct Worker<'a> {
     plan: &'a Plan,
@@ -41,6 +38,8 @@ pub struct Worker<'a> {
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
+    /// Of the input that this turn has taken from backlogs.
+    longest_wait: Millis,
     /// Of the hits since the last tick.
     latencies: Latencies,
     pub desk: Desk,
@@ -81,6 +80,7 @@ impl<'a> Worker<'a> {
             budget: Budget::new(limits.memory),
             stirred,
             scratch,
+            longest_wait: 0,
             latencies: Latencies::default(),
             desk,
         }
@@ -131,8 +131,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn admit(&mut self, stream: TcpStream, from_outside: bool) {
-        let (place, host) =
-            (self.clients.vacant_entry(), stream.peer_addr().ok().map(|address| address.ip()));
+        let place = self.clients.vacant_entry();
         let tls = self.plan.options.identity.as_deref().filter(|_| from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
@@ -142,34 +141,23 @@ impl<'a> Worker<'a> {
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
         let terms =
             if from_outside { self.terms.clone() } else { Terms { users: None, ..*self.terms }.into() };
-        place.insert(Client::new(id, host, socket, Session::on_terms(id, terms), self.desk.now));
+        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
     }
 
     /// Takes commands from the clients that have sent any, a share from each.
-    ///
-    /// Under overload they have one allowance between them, in an order of hosts that every follower agrees on.
-    /// A page needs all of its reads, so refusing half of every client's would spoil nearly every page.
     pub fn read(&mut self) {
-        let (now, overloaded) = (self.desk.now, self.desk.is_overloaded());
-        if overloaded {
-            self.stirred.sort_unstable_by_key(|&place| (self.clients[place].host, self.clients[place].id));
-        }
-        let mut allowance = OVERLOADED_TURN;
+        let now = self.desk.now;
         for &place in &self.stirred {
             let Client { socket, session, intake, .. } = &mut self.clients[place];
             if !session.wants_input() {
                 intake.hold(now);
                 continue;
             }
-            if !overloaded {
-                allowance = SHARE;
-            }
-            let (bytes, view) =
-                (intake.read(socket, &mut self.scratch, session, !overloaded, now), read(self.view));
+            let (bytes, view) = (intake.read(socket, &mut self.scratch, session, now), read(self.view));
             if !bytes.is_empty() {
                 session.receive(bytes, &view, &mut self.desk);
             }
-            intake.feed(session, &mut allowance, &view, &mut self.desk);
+            self.longest_wait = self.longest_wait.max(intake.feed(session, &view, &mut self.desk));
             self.budget.weigh(&mut self.clients, place);
         }
     }
@@ -203,15 +191,20 @@ impl<'a> Worker<'a> {
                 }
             }
         });
+        let ended = clock::now();
+        // What came just after this turn began has waited for all of it.
+        let wait = std::mem::take(&mut self.longest_wait) + ended.since(self.desk.now.steady);
+        self.desk.note_wait(wait, &read(self.view));
         if tally.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
-            self.latencies.record(clock::now().wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
+            self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
         }
     }
 
     fn report(&mut self) {
         let requests = &self.plan.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
+        requests.add(&std::mem::take(&mut self.desk.refusals));
         // While a report is being made of it, the samples can wait.
         if let Ok(mut heat) = requests.heat.try_lock() {
             self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));

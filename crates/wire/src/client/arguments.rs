@@ -12,6 +12,10 @@ use super::error::{ParseError, invalid, quoted};
 
 pub type Parsed<T> = Result<T, ParseError>;
 
+/// Under overload, the commands with the lowest are refused first.
+pub type Priority = u8;
+pub const PRIORITIES: Priority = 100;
+
 pub struct Arguments<'a, 'w> {
     pub words: &'a [&'w [u8]],
     pub catalog: &'a Catalog,
@@ -72,6 +76,12 @@ impl<'w> Arguments<'_, 'w> {
             limit @ ..=MAX_LIMIT => Ok(limit),
             _ => Err(invalid(format!("the limit is at most {MAX_LIMIT}; read more with LINK.PAGE"))),
         }
+    }
+
+    #[inline]
+    pub fn priority(&mut self) -> Parsed<Priority> {
+        let priority = Priority::try_from(self.number("the priority")?).ok().filter(|&it| it < PRIORITIES);
+        priority.ok_or_else(|| invalid(format!("the priority is at most {}", PRIORITIES - 1)))
     }
 
     pub fn name(&mut self, what: &str) -> Parsed<&'w str> {

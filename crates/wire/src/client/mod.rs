@@ -13,6 +13,7 @@ mod shard;
 mod write;
 
 pub use access::{Access, Login, User, Users};
+pub use arguments::{PRIORITIES, Priority};
 pub use error::{Code, Error, ParseError};
 pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};

@@ -5,7 +5,7 @@ use liana_graph::query::Query;
 use liana_graph::token::Token;
 use liana_graph::{Key, Millis};
 
-use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
+use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
 use super::error::invalid;
 
 const MAX_ITEMS: usize = 1000;
@@ -16,9 +16,10 @@ pub struct ReadRequest {
     /// `READ` answers with an array, even of one.
     pub as_array: bool,
     pub freshness: Freshness,
+    pub priority: Option<Priority>,
 }
 
-/// A read's options.
+/// How fresh the answers must be.
 #[derive(Debug, Default)]
 pub struct Freshness {
     pub session: Option<Token>,
@@ -81,7 +82,7 @@ impl ReadRequest {
         } else {
             self.items.push(item(form, arguments)?);
         }
-        self.freshness = options(arguments)?;
+        (self.freshness, self.priority) = options(arguments)?;
         match self.items.len() {
             1..=MAX_ITEMS => Ok(()),
             _ => Err(invalid(format!("READ takes 1 to {MAX_ITEMS} items"))),
@@ -125,15 +126,16 @@ fn many_links(arguments: &mut Arguments) -> Parsed<Query> {
 }
 
 #[inline]
-fn options(arguments: &mut Arguments) -> Parsed<Freshness> {
-    let (mut session, mut max_age, mut fresh) = (None, None, None);
+fn options(arguments: &mut Arguments) -> Parsed<(Freshness, Option<Priority>)> {
+    let (mut session, mut max_age, mut fresh, mut priority) = (None, None, None, None);
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
             b"SESSION" => set_once(&mut session, arguments.token()?, word)?,
             b"MAXAGE" => set_once(&mut max_age, arguments.number("the age")?, word)?,
             b"FRESH" => set_once(&mut fresh, (), word)?,
+            b"PRIORITY" => set_once(&mut priority, arguments.priority()?, word)?,
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(Freshness { session, max_age, fresh: fresh.is_some() })
+    Ok((Freshness { session, max_age, fresh: fresh.is_some() }, priority))
 }

@@ -44,10 +44,6 @@ pub enum Control<'w> {
 }
 
 impl<'w> Request<'w> {
-    pub fn is_read(name: &[u8]) -> bool {
-        Form::of_command(Keyword::new(name).as_bytes()).is_some()
-    }
-
     /// A read is parsed into `read`, whose memory serves one command after another.
     #[inline]
     pub fn parse(

@@ -7,7 +7,7 @@ use liana_graph::token::Token;
 use liana_graph::{Id, RegionId, json, object};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
+use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
 use super::error::{invalid, quoted};
 use super::shard;
 
@@ -17,6 +17,7 @@ pub struct WriteRequest {
     pub place: Option<Place>,
     pub once: Option<Digest>,
     pub session: Option<Token>,
+    pub priority: Option<Priority>,
 }
 
 /// Where `OBJ.ADD` should put the object.
@@ -82,7 +83,7 @@ fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
 }
 
 fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {
-    let (mut place, mut key, mut session, mut data_given) = (None, None, None, None);
+    let (mut place, mut key, mut session, mut data_given, mut priority) = (None, None, None, None, None);
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"INVERSE", Operation::Define { inverse, .. }) => {
@@ -90,6 +91,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             }
             (_, Operation::Define { .. }) => return Err(unexpected(word)),
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
+            (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
             (b"HOME" | b"NEAR", Operation::Add { .. }) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
@@ -110,7 +112,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
         }
     }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
-    Ok(WriteRequest { operation, place, once, session })
+    Ok(WriteRequest { operation, place, once, session, priority })
 }
 
 fn region(arguments: &mut Arguments) -> Parsed<RegionId> {

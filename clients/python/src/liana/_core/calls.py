@@ -27,16 +27,23 @@ class Calls:
         self._retry_for = retry_for
 
     def read(
-        self, queries: Sequence[Query[Any]], token: str, fresh: bool = False, max_age_ms: int | None = None
+        self,
+        queries: Sequence[Query[Any]],
+        token: str,
+        fresh: bool = False,
+        max_age_ms: int | None = None,
+        priority: int | None = None,
     ) -> Plan[tuple[Any, ...]]:
         """One READ for each follower. Queries of one id go, and go again, together: they share a version."""
         if len(queries) > MAX_ITEMS:
             raise InvalidCommand(f"a batch holds at most {MAX_ITEMS} queries")
         options = present(SESSION=token or None, MAXAGE=max_age_ms) + (("FRESH",) if fresh else ())
+        lane: Lane = "wait" if options else "read"
+        options += present(PRIORITY=priority)
         attempts = Attempts(self._retry_for, READ_REFUSALS)
         answers: dict[int, Any] = {}
         while waiting := {at: query for at, query in enumerate(queries) if at not in answers}:
-            if error := (yield from self._read_once(waiting, options, attempts, answers)):
+            if error := (yield from self._read_once(waiting, lane, options, attempts, answers)):
                 if not (pause := attempts.after(error)):
                     raise error
                 yield pause
@@ -44,13 +51,17 @@ class Calls:
         return tuple(query.decode(answers[at]) for at, query in enumerate(queries))
 
     def _read_once(
-        self, waiting: dict[int, Query[Any]], options: Words, attempts: Attempts, answers: dict[int, Any]
+        self,
+        waiting: dict[int, Query[Any]],
+        lane: Lane,
+        options: Words,
+        attempts: Attempts,
+        answers: dict[int, Any],
     ) -> Plan[LianaError | None]:
         addresses = yield from self._region.choose([query.id for query in waiting.values()], attempts)
         parts: dict[str, list[int]] = defaultdict(list)
         for at, address in zip(waiting, addresses, strict=True):
             parts[address].append(at)
-        lane: Lane = "wait" if options else "read"
         requests = [
             Request(address, lane, ("READ", *(word for at in part for word in waiting[at].words), *options))
             for address, part in parts.items()

@@ -8,10 +8,10 @@ C = TypeVar("C")
 D = TypeVar("D")
 
 
-class Freshness(TypedDict, total=False):
-    """What a read must see, beyond the session's own writes."""
-
-    # Every write acknowledged to anyone so far. This may cross regions.
+class ReadOptions(TypedDict, total=False):
+    # See every write acknowledged to anyone so far. This may cross regions.
     fresh: bool
-    # Every write acknowledged to anyone longer ago than this.
+    # See every write acknowledged to anyone longer ago than this.
     max_age_ms: int | None
+    # From 0 to 99. Under overload the lowest are refused first, so give all of a page's reads the same.
+    priority: int | None

@@ -52,6 +52,11 @@ impl<'a> LianaClient<'a> {
         })
     }
 
+    /// Our own clients give each page a priority by lot, so that overload costs whole pages. Stock ones name none.
+    fn priority(&self, lot: u64) -> Option<u64> {
+        self.routes.as_ref().map(|_| lot % u64::from(liana_client::PRIORITIES))
+    }
+
     /// A pipe for reads that is up.
     fn reader_for(&self, id: Id, route: usize) -> Option<usize> {
         let (first, is_up) = (route % self.readers, |&pipe: &usize| self.pipes.all[pipe].is_up());
@@ -83,26 +88,33 @@ impl<'a> LianaClient<'a> {
 impl Client for LianaClient<'_> {
     fn read(&mut self, ticket: Ticket, route: usize, reads: &[Read], token: &[u8]) -> bool {
         let Some(parts) = self.split(reads, route) else { return false };
+        let priority = self.priority(route as u64 >> 16);
         if let [(pipe, _)] = parts[..] {
-            protocol::encode_reads(self.pipes.all[pipe].request((ticket, Places::new())), reads, token);
+            protocol::encode_reads(
+                self.pipes.all[pipe].request((ticket, Places::new())),
+                reads,
+                token,
+                priority,
+            );
             return true;
         }
         self.gatherings.resize_with(self.gatherings.len().max(ticket + 1), Gathering::default);
         self.gatherings[ticket].begin(reads.len());
         for (pipe, places) in parts {
             let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
-            protocol::encode_reads(self.pipes.all[pipe].request((ticket, places)), &part, token);
+            protocol::encode_reads(self.pipes.all[pipe].request((ticket, places)), &part, token, priority);
         }
         true
     }
 
     fn write(&mut self, ticket: Ticket, write: Write, session: Option<WriteSession>) -> bool {
         let owner = self.routes.as_ref().map(|routes| routes.owner(write.witness().subject().0));
+        let priority = session.and_then(|session| self.priority(session.once));
         let writers = self.pipes.all[self.readers..].iter_mut().enumerate().filter(|(_, pipe)| pipe.is_up());
         let elsewhere = |index| owner.is_some_and(|owner| index % self.followers != owner);
         let pipe = writers.min_by_key(|(index, pipe)| (elsewhere(*index), pipe.in_flight()));
         let out = pipe.map(|(_, pipe)| pipe.request((ticket, Places::new())));
-        out.map(|out| protocol::encode_write(out, write, session, self.payloads)).is_some()
+        out.map(|out| protocol::encode_write(out, write, session, priority, self.payloads)).is_some()
     }
 
     fn send(&mut self) {

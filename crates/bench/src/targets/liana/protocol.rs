@@ -5,7 +5,7 @@ use crate::net::resp::{Command, Parsed, Reader, Unreadable};
 use crate::op::{Answer, Answers, Link, Query, Read, Write};
 use crate::targets::{Failure, WriteReply, WriteSession};
 
-pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8]) {
+pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: Option<u64>) {
     let words = |read: &Read| match read {
         Read::Object(_) => 2,
         Read::List(_, Query::Count) => 3,
@@ -13,7 +13,7 @@ pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8]) {
         Read::List(_, Query::Range { .. }) => 5,
         Read::List(_, Query::Since { .. } | Query::Page { .. }) => 6,
     };
-    let options = if token.is_empty() { 0 } else { 2 };
+    let options = 2 * (usize::from(!token.is_empty()) + usize::from(priority.is_some()));
     let command = &mut Command::new(out, 1 + reads.iter().map(words).sum::<usize>() + options);
     command.word("READ");
     for read in reads {
@@ -35,9 +35,18 @@ pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8]) {
     if !token.is_empty() {
         command.word("SESSION").word(token);
     }
+    if let Some(priority) = priority {
+        command.word("PRIORITY").number(priority);
+    }
 }
 
-pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSession>, payloads: &Payloads) {
+pub fn encode_write(
+    out: &mut Vec<u8>,
+    write: Write,
+    session: Option<WriteSession>,
+    priority: Option<u64>,
+    payloads: &Payloads,
+) {
     let words = match write {
         Write::DeleteObject(_) => 2,
         Write::UpdateObject { .. } => 3,
@@ -45,7 +54,7 @@ pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSessio
         Write::RetypeLink(..) => 5,
         Write::AddLink(..) => 8,
     };
-    let command = &mut Command::new(out, words + session.map_or(0, |_| 4));
+    let command = &mut Command::new(out, words + session.map_or(0, |_| 4) + priority.map_or(0, |_| 2));
     match write {
         Write::PutObject { id, stamp } => {
             let (stamp, body) = payloads.object(id, stamp);
@@ -67,6 +76,9 @@ pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSessio
     };
     if let Some(session) = session {
         command.word("SESSION").word(session.token).word("ONCE").number(session.once);
+    }
+    if let Some(priority) = priority {
+        command.word("PRIORITY").number(priority);
     }
 }
 

@@ -114,6 +114,9 @@ pub(crate) struct Setup {
     /// Connections for reads, from each thread to each follower of its region
     #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
+    /// Each thread sends one batch this often. Lengthen it where packets are dear; the wait counts as latency
+    #[arg(long, default_value_t = 500)]
+    pub turn_us: u16,
     /// Do as Liana's own clients can: ask each id of the follower that owns it, and give each page a priority
     #[arg(long)]
     pub route: bool,

@@ -67,7 +67,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result<()> {
     let workload = &setup.workload.workload();
-    let bench = Bench { target, graph: &Graph::new(workload.shape), workload, threads: setup.threads };
+    let (threads, turn) = (setup.threads, Duration::from_micros(setup.turn_us.into()));
+    let bench = Bench { target, graph: &Graph::new(workload.shape), workload, threads, turn };
     let seconds = |seconds: u16| Duration::from_secs(seconds.into());
     match action {
         Action::Load { part, .. } => drive::load(&bench, part.index, part.of),

@@ -20,8 +20,6 @@ use crate::report::Tally;
 use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteReply, WriteSession};
 use crate::workload::{Planner, READS_PER_RENDER, Render, Writer};
 
-/// The loop turns this often, and all that became due in a turn leaves in one batch.
-const TURN: Duration = Duration::from_micros(500);
 /// Beyond this many renders in flight, or writes, new ones are not sent and count as failed.
 const MOST_IN_FLIGHT: usize = 1 << 15;
 /// How long to wait for the last answers.
@@ -97,7 +95,7 @@ impl<'a> Lane<'a> {
             if now >= schedule.end && (finished || now >= schedule.end + DRAIN) {
                 break;
             }
-            thread::sleep((now + TURN).saturating_sub(self.shared.now()));
+            thread::sleep((now + self.shared.turn).saturating_sub(self.shared.now()));
             if self.window.contains(&now) {
                 self.tally.generator_cpu_seconds += (thread_cpu() - cpu).as_secs_f64();
             }

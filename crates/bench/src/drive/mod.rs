@@ -30,6 +30,8 @@ pub struct Bench<'a, T> {
     pub workload: &'a Workload,
     /// Threads for each region.
     pub threads: usize,
+    /// Each thread's loop turns this often, and all that became due in a turn leaves in one batch.
+    pub turn: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +48,7 @@ struct Shared<'a> {
     graph: &'a Graph,
     workload: &'a Workload,
     consistent: bool,
+    turn: Duration,
     ledger: Ledger,
     /// For each region, the post that it wrote to last.
     last_posts: Vec<AtomicU64>,
@@ -74,6 +77,7 @@ impl<T: Target> Bench<'_, T> {
             graph: self.graph,
             workload: self.workload,
             consistent: T::CONSISTENT,
+            turn: self.turn,
             ledger: Ledger::default(),
             last_posts: regions.iter().map(|_| AtomicU64::new(0)).collect(),
             origin: Instant::now() + TIME_TO_CONNECT,

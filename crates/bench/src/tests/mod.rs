@@ -34,7 +34,8 @@ impl Rig {
     }
 
     fn bench(&self) -> Bench<'_, Model> {
-        Bench { target: &self.model, graph: &self.graph, workload: &self.workload, threads: 1 }
+        let turn = Duration::from_micros(500);
+        Bench { target: &self.model, graph: &self.graph, workload: &self.workload, threads: 1, turn }
     }
 
     /// Offers about so many renders, however slow the machine is.

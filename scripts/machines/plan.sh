@@ -1,0 +1,20 @@
+#!/usr/bin/env bash
+# Writes a cluster file without keys, dealing each region's nodes to its machines in turn, leaders first.
+#
+#   plan.sh LIANA FILE LEADERS FOLLOWERS REGION=HOST[,HOST...]... [flags of `liana init`]
+#
+# LEADERS and FOLLOWERS are for each region. Nodes that share a machine get ports from 7000 up.
+set -euo pipefail
+liana=$1 file=$2 leaders=$3 followers=$4
+shift 4
+
+nodes=()
+while [[ ${1:-} == [a-z]*=* ]]; do
+    IFS=, read -ra hosts <<<"${1#*=}"
+    for ((node = 0; node < leaders + followers; node++)); do
+        ((node < leaders)) && role=--leader || role=--follower
+        nodes+=("$role" "${1%%=*}=${hosts[node % ${#hosts[@]}]}:$((7000 + node / ${#hosts[@]} * 2))")
+    done
+    shift
+done
+"$liana" init --insecure --cluster "$file" "${nodes[@]}" "$@" >/dev/null

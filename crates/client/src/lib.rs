@@ -31,6 +31,7 @@ mod read;
 mod reply;
 pub mod routing;
 mod session;
+mod window;
 mod write;
 
 pub use client::Client;
@@ -39,6 +40,7 @@ pub use error::{Error, Result};
 pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
+pub use window::Window;
 pub use write::{Write, Written, verb};
 
 /// A command's priority is below this.

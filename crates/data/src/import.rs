@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
 use liana_client::{Client, Error, item};
 
-use crate::cluster::{Connect, Loader, Window};
+use crate::cluster::{Connect, InFlight, Loader};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
 use crate::row::Subject;
@@ -28,7 +28,7 @@ pub struct Args {
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
-    window: Window,
+    in_flight: InFlight,
     #[command(flatten)]
     columns: Columns,
     #[command(flatten)]
@@ -61,7 +61,8 @@ pub fn run(args: Args) -> Result<()> {
                 reader.describe()
             ));
             let loaded =
-                load(reader, Loader::new(&cluster.client, args.window), &args, &mut tally, &progress).await;
+                load(reader, Loader::new(&cluster.client, args.in_flight), &args, &mut tally, &progress)
+                    .await;
             loaded.context("the import stopped, and can be run again")?;
         }
         let (time, Tally { new, replaced, bad }) = (progress.finish(), tally);

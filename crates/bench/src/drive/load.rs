@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use indicatif::ProgressBar;
+use liana_client::Window;
 use slab::Slab;
 
 use super::{Bench, join, progress_bar};
@@ -12,9 +13,6 @@ use crate::graph::Piece;
 use crate::op::Write;
 use crate::targets::{Client, Failure, ReadReply, Replies, Target, Ticket, WriteReply};
 
-/// Writes in flight for each thread: enough for 30,000 a second when the slowest takes one.
-const MOST_IN_FLIGHT: usize = 30_000;
-const LEAST_IN_FLIGHT: usize = 64;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
 /// Loads one of `parts` parts of the graph, and says how fast.
@@ -49,14 +47,12 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
     target.settle()
 }
 
-/// The writes in flight. Each is harmless to repeat, so any that fails is sent again. The window
-/// widens with each success and narrows with each failure, to what the target can take.
+/// The writes in flight. Each is harmless to repeat, so any that fails is sent again.
 #[derive(Default)]
 struct Loading {
     in_flight: Slab<Write>,
     again: Vec<Write>,
-    window: usize,
-    saved: u64,
+    saved: usize,
     retries: u64,
     last_error: String,
 }
@@ -68,10 +64,11 @@ pub fn write_all(
     progress: &ProgressBar,
 ) -> anyhow::Result<u64> {
     let mut writes = writes.peekable();
-    let mut loading = Loading { window: MOST_IN_FLIGHT / 8, ..Loading::default() };
+    let (mut loading, mut window) = (Loading::default(), Window::new(Instant::now()));
     let mut last_progress = Instant::now();
     while writes.peek().is_some() || !loading.in_flight.is_empty() || !loading.again.is_empty() {
-        while loading.in_flight.len() < loading.window
+        let size = window.size(Instant::now());
+        while loading.in_flight.len() < size
             && let Some(write) = loading.again.pop().or_else(|| writes.next())
         {
             if !client.write(loading.in_flight.vacant_key(), write, None) {
@@ -87,8 +84,9 @@ pub fn write_all(
             bail!("a write was rejected: {}", loading.last_error);
         }
         if loading.saved > 0 {
-            progress.inc(std::mem::take(&mut loading.saved));
             last_progress = Instant::now();
+            window.note_saved(loading.saved, last_progress);
+            progress.inc(std::mem::take(&mut loading.saved) as u64);
         }
         ensure!(
             last_progress.elapsed() < GIVE_UP_AFTER,
@@ -107,11 +105,9 @@ impl Replies for Loading {
         if let Err(failure) = reply {
             self.again.push(write);
             self.retries += 1;
-            self.window = (self.window - 1).max(LEAST_IN_FLIGHT);
             self.last_error = failure.message();
         } else {
             self.saved += 1;
-            self.window = (self.window + 1).min(MOST_IN_FLIGHT);
         }
     }
 }

@@ -7,7 +7,7 @@ use indicatif::HumanCount;
 
 use super::folder::{Folder, Manifest};
 use super::marker;
-use crate::cluster::{Cluster, Connect, Loader, Page, Window};
+use crate::cluster::{Cluster, Connect, InFlight, Loader, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
 use crate::row::Row;
@@ -18,12 +18,12 @@ pub struct Args {
     /// The folder that `liana backup` wrote
     dir: PathBuf,
     #[command(flatten)]
-    window: Window,
+    in_flight: InFlight,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub fn run(Args { dir, window, connect }: Args) -> Result<()> {
+pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
     let folder = Folder(dir);
     eprintln!("Checking the backup in {}", folder.0.display());
     let verified = folder.verify(&Progress::new(folder.bytes()).bar);
@@ -35,7 +35,7 @@ pub fn run(Args { dir, window, connect }: Args) -> Result<()> {
         let begun = begin(cluster, &manifest, &checksum).await.context("the restore has not begun")?;
         eprintln!("{begun} {contents} of cluster {} into cluster {}", manifest.cluster, cluster.id);
         let progress = Progress::new(folder.bytes());
-        let filled = fill(cluster, &folder, &manifest, window, &progress).await;
+        let filled = fill(cluster, &folder, &manifest, in_flight, &progress).await;
         filled.context("the restore stopped; run it again before the cluster is used")?;
         println!("Restored {contents} {}", progress.finish());
         Ok(())
@@ -66,7 +66,7 @@ async fn fill(
     cluster: &Cluster,
     folder: &Folder,
     manifest: &Manifest,
-    window: Window,
+    in_flight: InFlight,
     progress: &Progress,
 ) -> Result<()> {
     let (client, types) = (&cluster.client, &manifest.link_types);
@@ -77,7 +77,7 @@ async fn fill(
     cluster
         .each(cluster.shards.clone(), async |shard| cluster.reserve(shard, manifest.last_id).await)
         .await?;
-    let (mut loader, mut in_markers_place) = (Loader::new(client, window), None);
+    let (mut loader, mut in_markers_place) = (Loader::new(client, in_flight), None);
     for shard in 0..manifest.shards {
         let mut lines = Lines::open(&folder.rows(shard), &progress.bar)?;
         while let Some(line) = lines.next()? {

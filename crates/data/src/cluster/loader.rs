@@ -2,24 +2,19 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use liana_client::{Client, Id};
+use liana_client::{Client, Id, Window};
 use tokio::task::JoinSet;
 
 use crate::row::Row;
 
-const MAX_BYTES: usize = 16 << 20;
-/// A write has five seconds. Those that run out are sent again, and only lengthen the queue, so the window
-/// shrinks well before that: by half in a round trip. Otherwise it grows by half.
-const SLOW: Duration = Duration::from_millis(1500);
-const FIRST_WINDOW: f64 = 1024.0;
-const LEAST_WINDOW: f64 = 64.0;
+const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct Window {
+pub struct InFlight {
     /// The most writes that may be unanswered. Fewer is gentler on a cluster that is in use
-    #[arg(long, value_name = "N", default_value_t = 16_384, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
 }
 
@@ -33,10 +28,10 @@ pub type Outcome<T> = (T, liana_client::Result<bool>);
 
 pub struct Loader<T> {
     client: Client,
-    window: f64,
-    most: f64,
-    /// Each gives its name, its size and how long it took.
-    sent: JoinSet<(Name, usize, Duration, Outcome<T>)>,
+    window: Window,
+    most: usize,
+    /// Each gives its name and its size.
+    sent: JoinSet<(Name, usize, Outcome<T>)>,
     /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
     /// files give a link and its inverse on lines side by side.
     behind: HashMap<Name, VecDeque<Write<T>>>,
@@ -46,15 +41,16 @@ pub struct Loader<T> {
 }
 
 impl<T: Send + 'static> Loader<T> {
-    pub fn new(client: &Client, window: Window) -> Self {
-        let (client, most) = (client.clone(), f64::from(window.in_flight));
-        let window = FIRST_WINDOW.min(most);
+    pub fn new(client: &Client, limit: InFlight) -> Self {
+        let (client, most) = (client.clone(), limit.in_flight as usize);
+        let window = Window::new(Instant::now());
         Loader { client, window, most, sent: JoinSet::new(), behind: HashMap::new(), rows: 0, bytes: 0 }
     }
 
     /// No row may be pushed until this gives `None`.
     pub async fn make_room(&mut self) -> Option<Outcome<T>> {
-        if self.rows >= self.window as usize || self.bytes >= MAX_BYTES { self.next().await } else { None }
+        let window = self.window.size(Instant::now()).min(self.most);
+        if self.rows >= window || self.bytes >= MAX_BYTES { self.next().await } else { None }
     }
 
     pub fn push(&mut self, kind: String, row: Row, note: T) {
@@ -70,9 +66,9 @@ impl<T: Send + 'static> Loader<T> {
 
     /// `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, took, outcome) = self.sent.join_next().await?.expect("a write does not panic");
+        let (name, bytes, outcome) = self.sent.join_next().await?.expect("a write does not panic");
         (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
-        self.window = (self.window + if took < SLOW { 0.5 } else { -0.5 }).max(LEAST_WINDOW).min(self.most);
+        self.window.note_saved(outcome.1.is_ok().into(), Instant::now());
         match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
             Some(write) => self.send(write),
             None => _ = self.behind.remove(&name),
@@ -81,12 +77,8 @@ impl<T: Send + 'static> Loader<T> {
     }
 
     fn send(&mut self, (kind, row, note): Write<T>) {
-        let (client, name, bytes, began) =
-            (self.client.clone(), name(&row), row.data().len(), Instant::now());
-        self.sent.spawn(async move {
-            let outcome = (note, write(&client, &kind, row).await);
-            (name, bytes, began.elapsed(), outcome)
-        });
+        let (client, name, bytes) = (self.client.clone(), name(&row), row.data().len());
+        self.sent.spawn(async move { (name, bytes, (note, write(&client, &kind, row).await)) });
     }
 }
 

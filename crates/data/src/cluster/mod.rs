@@ -5,5 +5,5 @@ mod loader;
 mod shards;
 
 pub use connect::Connect;
-pub use loader::{Loader, Window};
+pub use loader::{InFlight, Loader};
 pub use shards::{Cluster, List, Page, Pin, Shard};

@@ -166,7 +166,10 @@ impl Leader {
         self.router.store.link_changed(peer, up);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
-            Role::Leader => self.topology.shards().for_each(|shard| self.announce_lead(shard)),
+            Role::Leader => {
+                self.router.link_changed(peer);
+                self.topology.shards().for_each(|shard| self.announce_lead(shard))
+            }
         }
     }
 
@@ -207,6 +210,7 @@ impl Leader {
             }
             Message::Ping
             | Message::Offer { .. }
+            | Message::Severed { .. }
             | Message::Stream { .. }
             | Message::Scanned { .. }
             | Message::Consulted { .. } => {}

@@ -2,9 +2,10 @@
 //!
 //! A proposal is passed on at most once, and never sent twice, so a refusal from here is final.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Outcome, Refusal};
 use liana_graph::{NodeId, ShardId};
 use liana_store::{Store, Ticket};
@@ -20,11 +21,14 @@ pub struct Router {
     pub links: Links,
     /// The outcomes of this node's own proposals, with the shard and the request.
     pub outcomes: Vec<(ShardId, u64, Outcome)>,
+    /// The leaders that a proposal was passed on to, since their links came up.
+    relayed_to: BTreeSet<NodeId>,
 }
 
 impl Router {
     pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
-        Router { me, links: Links::new(topology.nodes().len()), topology, store, outcomes: Vec::new() }
+        let links = Links::new(topology.nodes().len());
+        Router { me, links, topology, store, outcomes: Vec::new(), relayed_to: BTreeSet::new() }
     }
 
     pub fn reachable_lead(&self, shard: ShardId) -> Option<Lead> {
@@ -44,6 +48,7 @@ impl Router {
             }
             Some(node) if via == proposal.origin && self.links.is_congested(node) => Err(Refusal::Overloaded),
             Some(node) if via == proposal.origin => {
+                self.relayed_to.insert(node);
                 self.links.send(node, &Message::Propose(proposal));
                 Ok(())
             }
@@ -64,6 +69,17 @@ impl Router {
 
     pub fn pass_back(&mut self, shard: ShardId, origin: NodeId, request: u64, outcome: Outcome) {
         self.answer(shard, Ticket { via: origin, origin, request }, outcome);
+    }
+
+    /// Any follower may be waiting for an outcome from that leader, even one that streams from here no longer.
+    pub fn link_changed(&mut self, leader: NodeId) {
+        if self.relayed_to.remove(&leader) {
+            let nodes = 0..self.topology.nodes().len() as NodeId;
+            let is_client =
+                |&node: &NodeId| self.links.is_up(node) && self.topology.node(node).role == Role::Follower;
+            let followers: Vec<_> = nodes.filter(is_client).collect();
+            self.links.broadcast(followers.into_iter(), &Message::Severed { leader });
+        }
     }
 
     fn owes_too_much(&self, proposal: &Proposal) -> bool {

@@ -25,7 +25,7 @@ impl Follower {
             source.lose(peer, links, now);
             view.leads[usize::from(shard)] = source.lead();
         });
-        self.writes.link_down(peer, &mut self.uplink);
+        self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
@@ -44,6 +44,9 @@ impl Follower {
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
             {
                 self.decided(shard, request, outcome, view)
+            }
+            Message::Severed { leader } => {
+                self.writes.lose(|route| (route.via, route.lead.node) == (from, leader), &mut self.uplink)
             }
             Message::Consulted { request, watermark, states } => {
                 self.misses.consulted(request, (watermark, &states), view, &mut self.uplink)

@@ -54,7 +54,7 @@ struct Offer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     pub via: NodeId,
-    pub term: u64,
+    pub lead: Lead,
 }
 
 pub struct Source {
@@ -73,8 +73,6 @@ pub struct Source {
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
     probed_at: Option<Millis>,
-    /// The route that was last left, if it was working, and was left only for a nearer one.
-    outdone: Option<Route>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
     /// Since when a client has waited, if it has slept and has had no stream since. Its own watermark is then no
@@ -96,7 +94,6 @@ impl Source {
             routed_at: now.steady,
             offers: BTreeMap::new(),
             probed_at: None,
-            outdone: None,
             sparing,
             waking: None,
         }
@@ -116,12 +113,8 @@ impl Source {
     }
 
     pub fn route(&self, now: Now) -> Option<Route> {
-        let route = Route { via: self.peer()?, term: self.lead?.term };
+        let route = Route { via: self.peer()?, lead: self.lead? };
         (now.since(self.moved_at) < STALLED).then_some(route)
-    }
-
-    pub fn outdone(&self) -> Option<Route> {
-        self.outdone
     }
 
     /// For how long writes have had no route.

@@ -34,7 +34,6 @@ impl Source {
         let best =
             self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
         let Some(&Replica { node: from, .. }) = best else { return };
-        self.outdone = self.route(now).filter(|_| self.is_flowing(now));
         self.close(links, now);
         self.streams_opened += 1;
         let (shard, stream, holdings) = (self.shard, self.streams_opened, holdings.clone());

@@ -1,15 +1,15 @@
-//! A shard's writes, kept in the order that they came.
+//! A shard's writes, from their arrival to their outcome.
 //!
-//! All the writes in flight are on one route, which loses some but never reorders them. Before the route
-//! may change, or a refused write go again, the lane *drains*: it sends nothing until every write in
-//! flight has ended. A refused write that a later one to the same item has overtaken is failed instead.
+//! A write that was sent is waited for as long as its outcome can still come: until its time is up, or a link
+//! of its route breaks. Meanwhile others go by whatever route is best, as far as their [`Order`] allows.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use liana_graph::command::{Outcome, Receipt, Refusal};
-use liana_graph::{Millis, NodeId, Now, ShardId};
+use liana_graph::{Millis, Now, ShardId};
 use liana_wire::client::{Code, Error};
 
+use super::order::Order;
 use super::pending::Pending;
 use crate::source::Route;
 use crate::uplink::Uplink;
@@ -18,44 +18,34 @@ use crate::view::View;
 const MAX_BYTES_IN_FLIGHT: usize = 2 << 20;
 /// A write is refused rather than sent with less time than this left, since a refusal is a clear answer.
 const TIME_TO_COMMIT: Millis = 1400;
-/// How long a write on an abandoned route is waited for.
-const STRANDED: Millis = 1200;
-/// The same, on one that was working when it was left. A mirrored write may need several far round trips.
-const OUTDONE: Millis = 2400;
 /// A shard that has had no leader for this long is not about to get one, so its writes do not wait.
 const LONG_OUTAGE: Millis = 4000;
-/// How long a write may hold up the lane while the shard of its mirror has no leader.
+/// How long a write may wait while the shard of its mirror has no leader.
 const FAR_OUTAGE: Millis = 1000;
 
 pub struct Lane {
     shard: ShardId,
     queue: VecDeque<Pending>,
-    route: Option<Route>,
     /// By request, which is the order sent.
-    in_flight: BTreeMap<u64, Pending>,
+    in_flight: BTreeMap<u64, (Route, Pending)>,
     bytes_in_flight: usize,
-    /// They go back to the front of the queue once the lane has drained.
-    refused: BTreeMap<u64, Pending>,
+    order: Order,
+    /// A write was refused a moment ago, so nothing is sent before the next tick, or a new route.
+    resting: bool,
 }
 
 impl Lane {
     pub fn new(shard: ShardId) -> Lane {
-        Lane {
-            shard,
-            queue: VecDeque::new(),
-            route: None,
-            in_flight: BTreeMap::new(),
-            bytes_in_flight: 0,
-            refused: BTreeMap::new(),
-        }
+        let (queue, in_flight, order) = Default::default();
+        Lane { shard, queue, in_flight, bytes_in_flight: 0, order, resting: false }
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Pending> {
-        self.queue.iter().chain(self.in_flight.values()).chain(self.refused.values())
+        self.queue.iter().chain(self.in_flight.values().map(|(_, write)| write)).chain(self.order.held())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.in_flight.is_empty() && self.refused.is_empty()
+        self.writes().next().is_none()
     }
 
     pub fn push(&mut self, write: Pending) {
@@ -64,7 +54,7 @@ impl Lane {
 
     /// How many writes in flight have run out of time.
     pub fn overdue(&self, now: Now) -> usize {
-        self.in_flight.values().filter(|write| write.deadline() <= now.steady).count()
+        self.in_flight.values().filter(|(_, write)| write.deadline() <= now.steady).count()
     }
 
     /// Keeps at most `window` writes in flight.
@@ -77,11 +67,8 @@ impl Lane {
             }
             return;
         };
-        if !self.refused.is_empty() || (self.route != Some(route) && !self.in_flight.is_empty()) {
-            return;
-        }
-        self.route = Some(route);
-        while self.in_flight.len() < window
+        while !self.resting
+            && self.in_flight.len() < window
             && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT
             && !uplink.links.is_congested(route.via)
         {
@@ -91,14 +78,14 @@ impl Lane {
                 Some(far) if uplink.source(far).outage(now) > FAR_OUTAGE => {
                     write.fail(&no_leader(far, view, uplink), uplink)
                 }
-                Some(_) => return self.queue.push_front(write),
-                None => {
+                None if self.order.depart(&write, route) => {
                     let command = write.command(view.watermark(self.shard));
-                    let request = uplink.propose(self.shard, Some(route.term), command);
-                    write.note_sent(uplink, now);
+                    let request = uplink.propose(self.shard, Some(route.lead.term), command);
+                    write.sent_at = now.steady;
                     self.bytes_in_flight += write.size();
-                    self.in_flight.insert(request, write);
+                    self.in_flight.insert(request, (route, write));
                 }
+                _ => self.order.hold(write),
             }
         }
     }
@@ -110,15 +97,17 @@ impl Lane {
         outcome: Outcome,
         uplink: &mut Uplink,
     ) -> Option<(Pending, Receipt)> {
-        let write = self.in_flight.remove(&request)?;
+        let (_, write) = self.in_flight.remove(&request)?;
+        self.order.arrive(&write);
         self.bytes_in_flight -= write.size();
         if !matches!(outcome, Outcome::Refused(_)) {
-            self.fail_overtaken(request, &write, uplink);
+            self.order.take_overtaken(&write).into_iter().for_each(|write| write.fail(&overtaken(), uplink));
         }
         match outcome {
             Outcome::Done(receipt) => return Some((write, receipt)),
             Outcome::Refused(Refusal::NoLeader | Refusal::Overloaded | Refusal::Expired) => {
-                _ = self.refused.insert(request, write)
+                self.resting = true;
+                self.order.hold(write)
             }
             Outcome::Conflict(version) => {
                 write.fail(&Code::Conflict.because(format!("the object's version is {version}")), uplink)
@@ -129,65 +118,50 @@ impl Lane {
         None
     }
 
-    pub fn link_down(&mut self, peer: NodeId, uplink: &mut Uplink) {
-        if self.route.is_some_and(|route| route.via == peer) {
-            self.give_up_on(|_, _| true, uplink);
-        }
+    /// No outcome can come back by a route that is `broken`.
+    pub fn lose(&mut self, broken: impl Fn(Route) -> bool, uplink: &mut Uplink) {
+        self.give_up_on(|route, _| broken(route), uplink);
+    }
+
+    /// Lets the writes that were held try again.
+    pub fn stir(&mut self) {
+        self.resting = false;
+        self.order.release().into_iter().rev().for_each(|write| self.queue.push_front(write));
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        let route = uplink.source(self.shard).route(now);
-        let abandoned = route.is_some() && route != self.route;
-        let outdone = uplink.source(self.shard).outdone() == self.route;
-        let is_lost = |write: &Pending, uplink: &Uplink| {
-            let patience = if outdone && !write.is_held_up(uplink) { OUTDONE } else { STRANDED };
-            write.deadline() <= now.steady || (abandoned && now.since(write.sent_at) > patience)
-        };
-        self.give_up_on(is_lost, uplink);
-        if self.in_flight.is_empty() {
-            while let Some((_, write)) = self.refused.pop_last() {
-                self.queue.push_front(write);
-            }
-        }
-        self.refuse_late(route.is_some() && !abandoned, view, uplink, now);
+        self.give_up_on(|_, write| write.deadline() <= now.steady, uplink);
+        self.refuse_late(view, uplink, now);
+        self.stir();
     }
 
-    /// Fails the writes that are no longer worth sending. `routed` is whether the lane has a route that works.
-    fn refuse_late(&mut self, routed: bool, view: &View, uplink: &mut Uplink, now: Now) {
+    /// Fails the writes that are no longer worth sending.
+    fn refuse_late(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         let too_late = |write: &Pending| write.deadline() <= now.steady + TIME_TO_COMMIT;
-        let (late, refused): (BTreeMap<_, _>, _) =
-            std::mem::take(&mut self.refused).into_iter().partition(|(_, write)| too_late(write));
-        let (also_late, queue): (VecDeque<_>, _) = self.queue.drain(..).partition(too_late);
-        (self.refused, self.queue) = (refused, queue);
-        for write in late.into_values().chain(also_late) {
-            let error = if routed { too_busy(self.shard) } else { no_leader(self.shard, view, uplink) };
+        let mut late = self.order.take_held(too_late);
+        if self.queue.iter().any(too_late) {
+            let (also_late, queue): (VecDeque<_>, _) = self.queue.drain(..).partition(too_late);
+            self.queue = queue;
+            late.extend(also_late);
+        }
+        let route = uplink.source(self.shard).route(now);
+        let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
+        for write in late {
+            let error = if is_routed { too_busy(self.shard) } else { no_leader(self.shard, view, uplink) };
             write.fail(&error, uplink);
         }
     }
 
-    fn give_up_on(&mut self, lost: impl Fn(&Pending, &Uplink) -> bool, uplink: &mut Uplink) {
-        let lost: Vec<_> = self
-            .in_flight
-            .iter()
-            .filter(|(_, write)| lost(write, uplink))
-            .map(|(&request, _)| request)
-            .collect();
-        lost.into_iter().for_each(|request| _ = self.decided(request, Outcome::Unknown, uplink));
-    }
-
-    /// A route keeps its order, so a write's refusal always comes before the outcome of a later one.
-    fn fail_overtaken(&mut self, request: u64, later: &Pending, uplink: &mut Uplink) {
-        let subject = later.subject();
-        let earlier = self
-            .refused
-            .range(..request)
-            .filter(|(_, write)| subject.is_some() && write.subject() == subject);
-        for request in earlier.map(|(&request, _)| request).collect::<Vec<_>>() {
-            let error = Code::Unavailable
-                .because("the write was refused, and a later write to the same item has gone ahead");
-            self.refused.remove(&request).expect("it was just listed").fail(&error, uplink);
+    fn give_up_on(&mut self, is_lost: impl Fn(Route, &Pending) -> bool, uplink: &mut Uplink) {
+        let lost = self.in_flight.iter().filter(|(_, (route, write))| is_lost(*route, write));
+        for request in lost.map(|(&request, _)| request).collect::<Vec<_>>() {
+            self.decided(request, Outcome::Unknown, uplink);
         }
     }
+}
+
+fn overtaken() -> Error {
+    Code::Unavailable.because("the write was refused, and a later write to the same item has gone ahead")
 }
 
 fn too_busy(shard: ShardId) -> Error {

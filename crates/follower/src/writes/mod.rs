@@ -5,19 +5,21 @@
 //! if that is cut off a moment later, and a connection needs no token to see its own writes.
 
 mod lane;
+mod order;
 mod pending;
 mod window;
 
 use std::collections::BTreeSet;
 
 use liana_graph::command::{Outcome, Receipt};
-use liana_graph::{Millis, NodeId, Now, ShardId};
+use liana_graph::{Millis, Now, ShardId};
 use liana_wire::client::{Code, Place};
 
 use self::lane::Lane;
 use self::pending::Pending;
 use self::window::Window;
 use crate::job::Write;
+use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
@@ -80,11 +82,13 @@ impl Writes {
 
     /// Some shard has a new route.
     pub fn stir(&mut self) {
+        self.busy.iter().for_each(|&shard| self.lanes[usize::from(shard)].stir());
         self.due.extend(&self.busy);
     }
 
-    pub fn link_down(&mut self, peer: NodeId, uplink: &mut Uplink) {
-        self.busy.iter().for_each(|&shard| self.lanes[usize::from(shard)].link_down(peer, uplink));
+    /// Gives up the writes that went by a route which is `broken`.
+    pub fn lose(&mut self, broken: impl Fn(Route) -> bool, uplink: &mut Uplink) {
+        self.busy.iter().for_each(|&shard| self.lanes[usize::from(shard)].lose(&broken, uplink));
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {

@@ -2,10 +2,10 @@
 
 use liana_graph::cluster::Topology;
 use liana_graph::command::{self, Command, Operation, Receipt};
-use liana_graph::{Id, Millis, Now, ShardId, Version, Watermark};
+use liana_graph::{Id, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 
-use crate::job::{ClientId, Content, WRITE_TIME, Write, error_reply};
+use crate::job::{ClientId, Content, Hole, WRITE_TIME, Write, error_reply};
 use crate::uplink::Uplink;
 
 /// How long, in the shard's age, a write stays good after it is sent.
@@ -17,30 +17,21 @@ pub struct Pending {
     /// The shard that must mirror it.
     pub far: Option<ShardId>,
     pub sent_at: Millis,
-    /// The term of the mirror's shard at that time.
-    far_term: Option<u64>,
 }
 
 /// Writes of one client that may name the same object or link.
-#[derive(PartialEq, Eq)]
-pub struct Subject(ClientId, Id, Option<Id>);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Subject {
+    Object(ClientId, Id),
+    /// Whatever the type and the direction, since a write can reach another list.
+    Link(ClientId, Id, Id),
+    /// A write that has no order to keep.
+    Alone(ClientId, Hole),
+}
 
 impl Pending {
     pub fn new(write: Write, shard: ShardId, far: Option<ShardId>) -> Pending {
-        Pending { write, shard, far, sent_at: 0, far_term: None }
-    }
-
-    pub fn note_sent(&mut self, uplink: &Uplink, now: Now) {
-        (self.sent_at, self.far_term) = (now.steady, self.present_far_term(uplink));
-    }
-
-    /// Whether the shard of its mirror has lost or changed its leader since it was sent.
-    pub fn is_held_up(&self, uplink: &Uplink) -> bool {
-        self.present_far_term(uplink) != self.far_term
-    }
-
-    fn present_far_term(&self, uplink: &Uplink) -> Option<u64> {
-        Some(uplink.source(self.far?).lead()?.term)
+        Pending { write, shard, far, sent_at: 0 }
     }
 
     pub fn deadline(&self) -> Millis {
@@ -51,17 +42,21 @@ impl Pending {
         self.write.request.operation.size()
     }
 
-    pub fn subject(&self) -> Option<Subject> {
+    pub fn subject(&self) -> Subject {
+        let client = self.write.client;
         match self.write.request.operation {
-            Operation::Object { id, .. } => Some(Subject(self.write.client, id, None)),
-            Operation::Link { id1, id2, .. } => {
-                Some(Subject(self.write.client, id1.min(id2), Some(id1.max(id2))))
-            }
+            Operation::Object { id, .. } => Subject::Object(client, id),
+            Operation::Link { id1, id2, .. } => Subject::Link(client, id1.min(id2), id1.max(id2)),
             Operation::Add { .. }
             | Operation::Define { .. }
             | Operation::Chore { .. }
-            | Operation::Reshape { .. } => None,
+            | Operation::Reshape { .. } => Subject::Alone(client, self.turn()),
         }
+    }
+
+    /// Rises with each of its client's commands.
+    pub fn turn(&self) -> Hole {
+        self.write.hole
     }
 
     pub fn command(&self, watermark: Watermark) -> Command {

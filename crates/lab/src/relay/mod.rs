@@ -85,12 +85,12 @@ impl Relay {
         Some(())
     }
 
-    /// The nodes that `LIANA/1 CLUSTER FROM TO ...` names.
+    /// The nodes that `LIANA/N CLUSTER FROM TO ...` names.
     fn ends(&self, greeting: &[u8]) -> Option<(usize, usize)> {
         let line = greeting.split(|byte| *byte == b'\n').next()?;
         let place = |name| self.cluster.borrow().nodes.iter().position(|node| node.name == name);
         match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
-            ["LIANA/1", _, from, to, ..] => Some((place(from)?, place(to)?)),
+            [protocol, _, from, to, ..] if protocol.starts_with("LIANA/") => Some((place(from)?, place(to)?)),
             _ => None,
         }
     }

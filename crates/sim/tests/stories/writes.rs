@@ -1,4 +1,5 @@
-use liana_graph::command::Operation;
+use liana_graph::command::{LinkEdit, Operation};
+use liana_sim::clients::{FRIEND, Ticket};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::cast::*;
@@ -47,5 +48,58 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     assert_eq!(cluster.reply(third)?.code(), None);
     assert_eq!(gist(cluster.reply(second)?), "UNAVAILABLE");
     assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "third");
+    Ok(())
+}
+
+/// Sends a write that [`SHARD`] orders, and that the shard homed in [`FAR`] must mirror.
+fn unfriend(cluster: &mut Cluster) -> Ticket {
+    let id1 = cluster.ids_on(SHARD).next().unwrap();
+    let link = |id2| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
+    let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
+    let link = cluster.ids_on(2).map(link).find(is_ours).unwrap();
+    send(cluster, link)
+}
+
+fn send(cluster: &mut Cluster, operation: Operation) -> Ticket {
+    let (client, write) = (cluster.connect(NEAR.follower), cluster.model.ledger.enter(operation, false));
+    let ticket = cluster.send_write(client, write.expect("it is new"), None);
+    cluster.keep(ticket)
+}
+
+#[test]
+fn a_write_that_waits_for_its_mirror_outlasts_a_handover_and_holds_up_no_other() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.pause(FAR.leader);
+    let slow = unfriend(&mut cluster);
+    cluster.run_for(100 * MS)?;
+    cluster.world.warn(HOME.leader);
+    cluster.run_for(1400 * MS)?;
+
+    save(&mut cluster, NEAR.follower, put(id, "meanwhile"))?;
+    assert_eq!(cluster.clients.kept[&slow], None);
+    assert_eq!(cluster.reply(slow)?.code(), None);
+    Ok(())
+}
+
+#[test]
+fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failover() -> Checked {
+    let (mut cluster, _) = begin(three_regions())?;
+    cluster.world.cut(&[NEAR.leader], &[NEAR.follower]);
+    cluster.run_for(4 * SECOND)?;
+
+    cluster.world.mend_all();
+    cluster.world.pause(FAR.leader);
+    let write = unfriend(&mut cluster);
+    assert_eq!(cluster.reply(write)?.code(), None);
+    Ok(())
+}
+
+#[test]
+fn a_write_is_given_up_as_soon_as_its_relay_loses_the_leader() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.pause(HOME.leader);
+    let write = send(&mut cluster, put(id, "stranded"));
+    cluster.run_for(2300 * MS)?;
+    assert_eq!(cluster.clients.kept[&write].as_ref().and_then(|reply| reply.code()), Some("UNKNOWN"));
     Ok(())
 }

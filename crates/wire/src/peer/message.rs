@@ -99,6 +99,11 @@ pub enum Message {
         watermark: Version,
         states: Vec<Bytes>,
     },
+
+    /// The sender's link to that leader broke, so no proposal that it had passed on to it will be answered.
+    Severed {
+        leader: NodeId,
+    },
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an

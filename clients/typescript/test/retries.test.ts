@@ -8,6 +8,8 @@ import { query } from "../src/index.js";
 import { Region } from "../src/region.js";
 import type { Word } from "../src/wire.js";
 
+const PLAIN = { lane: "read" as const, words: [] };
+
 const DISCOVERY = [
   "node:one\r\nregion:here\r\nshards:4\r\n",
   ["one", "two"].map((name) => [name, "follower", "here", `${name}:1`, `${name}:2`]),
@@ -36,7 +38,7 @@ test("a shed write goes again, unchanged, to another follower", async () => {
 test("a follower that seems cut off is avoided by the next call", async () => {
   const { calls, sent } = scripted(new UnknownOutcome(), ["1", "5", "token"], [null]);
   await calls.write(1n, ["OBJ.DEL", 1n], "");
-  await calls.read([query.obj(1)], []);
+  await calls.read([query.obj(1)], PLAIN);
   const [stranded, , next] = sent.slice(DISCOVERY.length);
   notEqual(next?.address, stranded?.address);
 });
@@ -54,7 +56,7 @@ test("queries of one list go again together", async () => {
       ["6", "2", []],
     ],
   );
-  const answers = await calls.read([query.count(1, "likes"), query.newest(1, "likes", 0)], []);
+  const answers = await calls.read([query.count(1, "likes"), query.newest(1, "likes", 0)], PLAIN);
   deepEqual(answers, [
     { version: 6n, count: 2 },
     { version: 6n, count: 2, links: [] },
@@ -63,7 +65,7 @@ test("queries of one list go again together", async () => {
 
 test("a read gives up on the third refusal", async () => {
   const { calls } = scripted(...Array(3).fill(new Overloaded()));
-  await rejects(calls.read([query.obj(1)], []), Overloaded);
+  await rejects(calls.read([query.obj(1)], PLAIN), Overloaded);
 });
 
 test("every code has its error", () => {

@@ -125,7 +125,7 @@ impl Replica {
             heartbeat_tick: LEASE_TICKS - 1,
             max_size_per_msg: 1 << 20,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
-            max_committed_size_per_ready: 64 << 10,
+            max_committed_size_per_ready: 8 << 10,
             check_quorum: true,
             pre_vote: true,
             ..Config::new(raft_id(host.me))

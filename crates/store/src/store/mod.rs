@@ -19,7 +19,7 @@ use crate::settings::{Settings, Start};
 
 /// Once a turn has written this much, the other replicas wait for the next. Misses are answered between
 /// turns, so catching up with a long log must not make one turn long.
-const ROWS_PER_TURN: usize = 1000;
+const ROWS_PER_TURN: usize = 200;
 const TICKS_PER_BEAT: u64 = 3;
 
 pub struct Store {

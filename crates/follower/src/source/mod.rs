@@ -45,6 +45,8 @@ struct Offer {
     heard_at: Millis,
     /// Since when its health has been the same.
     since: Millis,
+    /// Whether it was the first word of a well replica after a long silence.
+    ends_cut: bool,
     /// The follower's own watermark when it came, and whether it has reached what that was at the offer before.
     own: Version,
     keeps_up: bool,

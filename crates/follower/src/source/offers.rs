@@ -11,6 +11,11 @@ use super::{Offer, Replica, Source, Stream};
 const PATIENCE: Millis = 1100;
 /// The same, while the near one is visibly catching up.
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
+/// The same after a cut, when the near one has all of it to catch up with. Of the five seconds that healing may take,
+/// up to 1.3 and six round trips go on dialling the far one, probing it and opening its stream.
+const PATIENCE_AFTER_CUT: Millis = 3000;
+/// A stream that has been quiet for this long, with no replica to offer a better one, was cut off.
+const CUT: Millis = 3000;
 /// How long to look for a sound replica before taking one whose disk may be old.
 const LAST_RESORT: Millis = 1500;
 /// The same for a shard that wakes, before taking any that is not current. It may have to dial a far one.
@@ -20,8 +25,10 @@ impl Source {
     pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, own: Version, now: Now) {
         let keeps_up = watermark >= self.offers.get(&from).map_or(own, |offer| offer.own);
         let earlier = self.offers.get(&from).filter(|offer| offer.health == health);
-        let since = earlier.map_or(now.steady, |offer| offer.since);
-        self.offers.insert(from, Offer { watermark, health, heard_at: now.steady, since, own, keeps_up });
+        let first = (now.steady, now.since(self.moved_at) > CUT && !self.sparing);
+        let (since, ends_cut) = earlier.map_or(first, |offer| (offer.since, offer.ends_cut));
+        let heard_at = now.steady;
+        self.offers.insert(from, Offer { watermark, health, heard_at, since, ends_cut, own, keeps_up });
     }
 
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
@@ -59,10 +66,13 @@ impl Source {
             }
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
             Stream::Open { .. } => {
-                let patience =
-                    if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
-                cost == self.cost() || (current && now.since(offer.since) >= patience)
+                cost == self.cost() || (current && now.since(offer.since) >= self.patience(offer, cost, now))
             }
         }
+    }
+
+    fn patience(&self, offer: &Offer, cost: u64, now: Now) -> Millis {
+        let usual = if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
+        if offer.ends_cut { PATIENCE_AFTER_CUT.saturating_sub(3 * cost).max(usual) } else { usual }
     }
 }

@@ -10,8 +10,8 @@ use prefetch_index::prefetch_index;
 const HEADER: usize = 16;
 const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
-/// How much of an entry is fetched ahead. The processor notices the rest for itself.
-const PREFETCH_BYTES: usize = 320;
+/// Of the processor's cache.
+const LINE: usize = 64;
 
 /// For entries under 32 bytes, under 64, and so on. The last takes all of 2 KiB and more: from there on,
 /// the cost of a miss grows with its size too.
@@ -104,9 +104,21 @@ impl Arena {
     }
 
     #[inline]
-    pub fn prefetch(&self, at: Location) {
+    pub fn prefetch_start(&self, at: Location) {
         let segment = &self.segments[at.segment as usize];
-        (0..PREFETCH_BYTES).step_by(64).for_each(|ahead| prefetch_index(segment, at.offset as usize + ahead));
+        prefetch_index(segment, at.offset as usize);
+        prefetch_index(segment, at.offset as usize + LINE);
+    }
+
+    /// Of the state's first `bytes`.
+    #[inline]
+    pub fn prefetch_rest(&self, at: Location, bytes: usize) {
+        let state = self.entry(at).state;
+        let mut ahead = 2 * LINE - HEADER;
+        while ahead < state.len().min(bytes) + LINE {
+            (0..4).for_each(|line| prefetch_index(state, ahead + line * LINE));
+            ahead += 4 * LINE;
+        }
     }
 
     /// Whether it is about to run out of numbers for its segments.

@@ -125,6 +125,13 @@ impl Table {
     }
 }
 
+/// The slot that probably is a key's. It may be out of date, or another key's.
+#[derive(Clone, Copy)]
+pub struct Hint {
+    table: u32,
+    place: u32,
+}
+
 pub struct Index {
     hasher: FixedState,
     tables: Vec<Table>,
@@ -172,11 +179,18 @@ impl Index {
         prefetch_index(&self.tables[table].slots, self.tables[table].home(tag));
     }
 
-    /// Where the key's entry probably is, found without touching it.
+    /// Found without touching the entry.
     #[inline]
-    pub fn guess(&self, key: Key) -> Option<Location> {
+    pub fn guess(&self, key: Key) -> Option<(Hint, Location)> {
         let (table, tag) = self.locate(key);
-        self.tables[table].probe(tag, |_, slot| Some(slot.location()))
+        let hint = |place| Hint { table: table as u32, place: place as u32 };
+        self.tables[table].probe(tag, |place, slot| Some((hint(place), slot.location())))
+    }
+
+    /// The slot, if it is in use.
+    #[inline]
+    pub fn follow(&self, hint: Hint) -> Option<&Slot> {
+        self.tables[hint.table as usize].slots.get(hint.place as usize).filter(|slot| slot.tag() != 0)
     }
 
     /// The key must be absent.

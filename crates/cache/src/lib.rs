@@ -19,7 +19,8 @@ use liana_graph::{Key, ShardId};
 
 pub use crate::arena::Stay;
 use crate::arena::{Arena, Entry};
-use crate::index::Index;
+pub use crate::index::Hint;
+use crate::index::{Index, Slot};
 
 /// No entry may take more than one part in this many.
 const LARGEST_SHARE: usize = 8;
@@ -49,23 +50,36 @@ impl Cache {
 
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
-        let (slot, entry) = self.index.find(key, &self.arena)?;
-        (entry.generation == self.generations[usize::from(shard)]).then(|| {
-            slot.set_reads(slot.reads() + 1);
-            entry.state
-        })
+        self.read(shard, self.index.find(key, &self.arena)?)
     }
 
-    /// A hit waits for memory twice: for the key's slot, and then for its entry. These two start those
-    /// fetches early, so that the waits for many keys overlap.
+    /// A hit waits for memory three times: for the key's slot, for the start of its entry, and for the rest.
+    /// These three start those fetches early, so that the waits for many keys overlap.
     #[inline]
     pub fn prefetch_slot(&self, key: Key) {
         self.index.prefetch(key);
     }
 
+    /// Returns nothing if the key is certainly absent.
     #[inline]
-    pub fn prefetch_entry(&self, key: Key) {
-        self.index.guess(key).inspect(|&at| self.arena.prefetch(at));
+    pub fn prefetch_start(&self, key: Key) -> Option<Hint> {
+        let (hint, at) = self.index.guess(key)?;
+        self.arena.prefetch_start(at);
+        Some(hint)
+    }
+
+    #[inline]
+    pub fn prefetch_rest(&self, hint: Hint, bytes: usize) {
+        self.index.follow(hint).inspect(|slot| self.arena.prefetch_rest(slot.location(), bytes));
+    }
+
+    /// Like [`Cache::get`], and quicker if the hint is right.
+    #[inline]
+    pub fn get_by(&self, hint: Hint, shard: ShardId, key: Key) -> Option<&[u8]> {
+        match self.index.follow(hint).map(|slot| (slot, self.arena.entry(slot.location()))) {
+            Some(found) if found.1.key == key => self.read(shard, found),
+            _ => self.get(shard, key),
+        }
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
@@ -126,6 +140,14 @@ impl Cache {
     /// All the memory in use, the index included.
     pub fn bytes(&self) -> usize {
         self.arena.bytes() + self.index.bytes()
+    }
+
+    #[inline]
+    fn read<'a>(&self, shard: ShardId, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
+        (entry.generation == self.generations[usize::from(shard)]).then(|| {
+            slot.set_reads(slot.reads() + 1);
+            entry.state
+        })
     }
 
     fn remove(&mut self, key: Key) {

@@ -139,8 +139,8 @@ impl Session {
         }
         let request = self.parse(words, view, desk.batch.vacancy()).and_then(|it| self.admit(it, desk));
         if matches!(request, Ok(Request::Read)) {
-            desk.batch.keep().items.iter().for_each(|item| view.cache.prefetch_slot(item.0));
-            if desk.batch.items < self.batch_items {
+            desk.batch.keep(&view.cache);
+            if desk.batch.items() < self.batch_items {
                 return true;
             }
         }

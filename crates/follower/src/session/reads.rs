@@ -1,10 +1,10 @@
 //! The hit path.
 
-use liana_graph::query::Query;
 use liana_graph::{Key, Now, ShardId};
 use liana_wire::client::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
+use super::batch::Sighted;
 use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
 use crate::view::View;
@@ -20,26 +20,25 @@ type Deferred = SmallVec<[Read; 4]>;
 impl Session {
     pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
         let Desk { now, jobs, tally, sampler, batch, .. } = desk;
-        let (reads, before) = (&batch.reads[..batch.len], self.output.bytes());
-        reads.iter().flat_map(|read| &read.items).for_each(|item| view.cache.prefetch_entry(item.0));
-        for request in reads {
-            sampler.see(request);
-            tally.hits += self.read(request, jobs, view, *now) as u64;
+        let (items, before) = (batch.items(), self.output.bytes());
+        for read in batch.take(&view.cache) {
+            sampler.see(read.request);
+            tally.hits += self.read(read, jobs, view, *now) as u64;
         }
-        if batch.items > 0 {
+        if items > 0 {
             self.batch_items =
-                if self.output.bytes() - before < batch.items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
+                if self.output.bytes() - before < items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
         }
-        (batch.len, batch.items) = (0, 0);
     }
 
     /// Returns how many items hit.
     #[inline]
-    fn read(&mut self, request: &ReadRequest, jobs: &mut Vec<Job>, view: &View, now: Now) -> usize {
+    fn read(&mut self, read: Sighted, jobs: &mut Vec<Job>, view: &View, now: Now) -> usize {
+        let request = read.request;
         self.output.begin();
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
         let mut deferred = Deferred::new();
-        while !self.answer_items(request, parked, &mut deferred, view, now) {
+        while !self.answer_items(read, parked, &mut deferred, view, now) {
             self.output.rewind();
             deferred =
                 repeated_lists(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
@@ -62,21 +61,22 @@ impl Session {
     #[inline]
     fn answer_items(
         &mut self,
-        request: &ReadRequest,
+        read: Sighted,
         parked: bool,
         deferred: &mut Deferred,
         view: &View,
         now: Now,
     ) -> bool {
+        let request = read.request;
         if request.as_array {
             self.reply().array(request.items.len());
         }
         for (position, &(key, ref query)) in request.items.iter().enumerate() {
-            if let Some(read) = deferred.iter_mut().find(|read| read.key == key) {
-                read.parts.push((self.output.hole(), query.clone()));
+            if let Some(earlier) = deferred.iter_mut().find(|earlier| earlier.key == key) {
+                earlier.parts.push((self.output.hole(), query.clone()));
             } else if self.output.bytes() > self.sizes.replies {
                 self.reply().error(&not_reading());
-            } else if parked || !self.answer_item(key, query, &request.freshness, view, now) {
+            } else if parked || !self.answer_item(read, position, view, now) {
                 if !parked && request.items[..position].iter().any(|item| item.0 == key) {
                     return false;
                 }
@@ -88,10 +88,11 @@ impl Session {
     }
 
     #[inline]
-    fn answer_item(&mut self, key: Key, query: &Query, freshness: &Freshness, view: &View, now: Now) -> bool {
+    fn answer_item(&mut self, read: Sighted, position: usize, view: &View, now: Now) -> bool {
+        let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
-        need(freshness, shard, view, now).is_met(&view.watermark(shard))
-            && view.cache.get(shard, key).is_some_and(|state| self.reply().answer(query, state))
+        need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
+            && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state))
     }
 
     fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {

@@ -4,8 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use liana_graph::{Millis, Now};
-use liana_wire::client::{Access, Error, Protocol, ReadRequest, Reply};
+use liana_wire::client::{Access, Error, Protocol, Reply};
 
+use super::batch::Batch;
 use super::output::Output;
 use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
@@ -42,33 +43,6 @@ impl Desk {
     /// To be called after each turn, with the longest that any input may have waited for this thread.
     pub fn note_wait(&mut self, wait: Millis, view: &View) {
         self.overload.note_wait(wait + view.miss_wait.get(self.now), self.now);
-    }
-}
-
-/// Reads that are parsed and not yet answered. Their entries are fetched from memory together.
-#[derive(Default)]
-pub(super) struct Batch {
-    /// The first `len` are in use. The rest are kept for their memory.
-    pub reads: Vec<ReadRequest>,
-    pub len: usize,
-    pub items: usize,
-}
-
-impl Batch {
-    #[inline]
-    pub fn vacancy(&mut self) -> &mut ReadRequest {
-        if self.len == self.reads.len() {
-            self.reads.push(ReadRequest::default());
-        }
-        &mut self.reads[self.len]
-    }
-
-    /// Keeps what was parsed into the vacancy.
-    #[inline]
-    pub fn keep(&mut self) -> &ReadRequest {
-        let read = &self.reads[self.len];
-        (self.len, self.items) = (self.len + 1, self.items + read.items.len());
-        read
     }
 }
 

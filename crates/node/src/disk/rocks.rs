@@ -19,6 +19,10 @@ const INSPECTION: Duration = Duration::from_secs(1);
 const SLOW_WRITE: Duration = Duration::from_millis(40);
 const GRAPH_BUFFER: usize = 32 << 20;
 const LOG_BUFFER: usize = 4 << 20;
+/// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted
+/// again, and keeping one costs nearly half as much as reading it. A block that is wanted often, as those of
+/// the index are, gets in soon enough if only one get in this many keeps what it reads.
+const KEEP_ONE_IN: u32 = 16;
 
 pub struct Rocks(Arc<DB>);
 
@@ -101,6 +105,10 @@ fn family(space: Space, cache: &Cache) -> Options {
             // Nearly half of all lists are empty, so many fills look for a key that is not there.
             table.set_bloom_filter(10.0, false);
             table.set_partition_filters(true);
+            // A get copies and checks a whole block, and searches the index for it.
+            table.set_block_size(2 << 10);
+            table.set_metadata_block_size(8 << 10);
+            table.set_index_block_restart_interval(4);
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_write_buffer_size(GRAPH_BUFFER);
@@ -134,8 +142,9 @@ fn handle(db: &DB, space: Space) -> &ColumnFamily {
     db.cf_handle(name(space)).expect("it was opened")
 }
 
-fn get(db: &DB, options: &ReadOptions, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-    let value = db.get_pinned_cf_opt(handle(db, space), key, options).map_err(classify)?;
+fn get(db: &DB, mut options: ReadOptions, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+    options.fill_cache(rand::random_ratio(1, KEEP_ONE_IN));
+    let value = db.get_pinned_cf_opt(handle(db, space), key, &options).map_err(classify)?;
     Ok(value.map(|value| Bytes::copy_from_slice(&value)))
 }
 
@@ -151,7 +160,7 @@ fn scan(db: &DB, mut options: ReadOptions, space: Space, range: Range<&[u8]>, vi
 
 impl Read for Rocks {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        get(&self.0, &ReadOptions::default(), space, key)
+        get(&self.0, ReadOptions::default(), space, key)
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
@@ -197,7 +206,7 @@ impl Frozen {
 
 impl Read for Frozen {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        get(self.borrow_owner(), &self.options(), space, key)
+        get(self.borrow_owner(), self.options(), space, key)
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {

@@ -55,19 +55,17 @@ impl<'w> Arguments<'_, 'w> {
 
     #[inline]
     pub fn word(&mut self, what: &str) -> Parsed<&'w [u8]> {
-        self.next().ok_or_else(|| invalid(format!("too few arguments: {what} is missing")))
+        self.next().ok_or_else(|| missing(what))
     }
 
     pub fn end(&mut self) -> Parsed<()> {
         self.next().map_or(Ok(()), |word| Err(unexpected(word)))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, what: &str) -> Parsed<u64> {
         let word = self.word(what)?;
-        decimal::parse(word)
-            .filter(|&number| number <= MAX_NUMBER)
-            .ok_or_else(|| invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word))))
+        decimal::parse(word).filter(|&number| number <= MAX_NUMBER).ok_or_else(|| not_a_number(what, word))
     }
 
     #[inline]
@@ -114,6 +112,16 @@ pub fn set_once<T>(option: &mut Option<T>, value: T, word: &[u8]) -> Parsed<()> 
     option
         .replace(value)
         .map_or(Ok(()), |_| Err(invalid(format!("the option {} is given twice", quoted(word)))))
+}
+
+#[cold]
+fn missing(what: &str) -> ParseError {
+    invalid(format!("too few arguments: {what} is missing"))
+}
+
+#[cold]
+fn not_a_number(what: &str, word: &[u8]) -> ParseError {
+    invalid(format!("{what} must be from 0 to 2^63-1, not {}", quoted(word)))
 }
 
 #[cold]

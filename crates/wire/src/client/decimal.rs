@@ -1,12 +1,28 @@
-//! Decimal numbers, eight digits at a time in one machine word.
+//! Decimal numbers, several digits at a time.
 //!
 //! A render's replies hold about a hundred numbers. A general formatter hands each back as a string of
 //! unknown length, and copying those was the largest cost of a hit after the waits for memory.
 
-const EIGHT_DIGITS: u64 = 100_000_000;
+const FOUR_DIGITS: u64 = 10_000;
+const EIGHT_DIGITS: u64 = FOUR_DIGITS * FOUR_DIGITS;
 const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
 
-/// Room for a line or three, written in place. Writing eight bytes and keeping some is one store, where
+/// Each number's four digits. Looking them up takes a third of the steps of working them out.
+static DIGITS: [[u8; 4]; FOUR_DIGITS as usize] = {
+    let (mut table, mut number) = ([[b'0'; 4]; FOUR_DIGITS as usize], 0);
+    while number < table.len() {
+        let digits = [number / 1000, number / 100 % 10, number / 10 % 10, number % 10];
+        let mut place = 0;
+        while place < 4 {
+            table[number][place] += digits[place] as u8;
+            place += 1;
+        }
+        number += 1;
+    }
+    table
+};
+
+/// Room for a line or three, written in place. Writing four bytes and keeping some is one store, where
 /// writing only those needed is a call.
 pub struct Line<'a> {
     room: &'a mut [u8; Line::ROOM],
@@ -14,9 +30,9 @@ pub struct Line<'a> {
 }
 
 impl Line<'_> {
-    const ROOM: usize = 96;
+    const ROOM: usize = 80;
 
-    /// Appends what `write` writes, which must be 88 bytes at most.
+    /// Appends what `write` writes, which must be 76 bytes at most.
     #[inline(always)]
     pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut Line)) {
         let start = out.len();
@@ -37,43 +53,46 @@ impl Line<'_> {
     #[inline(always)]
     pub fn number(&mut self, number: u64) -> &mut Self {
         if number < EIGHT_DIGITS {
-            return self.leading(number);
+            return self.leading_eight(number);
         }
         let (high, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
         match high {
-            ..EIGHT_DIGITS => self.leading(high),
-            _ => self.leading(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
+            ..EIGHT_DIGITS => self.leading_eight(high),
+            _ => self.leading_four(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
         }
         .eight(low)
     }
 
     #[inline(always)]
     fn eight(&mut self, number: u64) -> &mut Self {
-        self.text(&(digits(number) | ZEROS).to_le_bytes())
+        let (high, low) = halves(number);
+        self.text(&DIGITS[high]).text(&DIGITS[low])
     }
 
-    /// Up to eight digits, without leading zeros.
+    /// These two leave out leading zeros.
     #[inline(always)]
-    fn leading(&mut self, number: u64) -> &mut Self {
-        if number < 10 {
-            return self.text(&[b'0' + number as u8]);
+    fn leading_eight(&mut self, number: u64) -> &mut Self {
+        if number < FOUR_DIGITS {
+            return self.leading_four(number);
         }
-        let digits = digits(number);
-        let zeros = digits.trailing_zeros() / 8;
-        self.text(&((digits | ZEROS) >> (8 * zeros)).to_le_bytes()).length -= zeros as usize;
+        let (high, low) = halves(number);
+        self.leading_four(high as u64).text(&DIGITS[low])
+    }
+
+    #[inline(always)]
+    fn leading_four(&mut self, number: u64) -> &mut Self {
+        let digits = u32::from_le_bytes(DIGITS[number as usize]);
+        // The last digit stays, even if it is a zero.
+        let zeros = (digits ^ u32::from_le_bytes(*b"000\0")).trailing_zeros() / 8;
+        self.text(&(digits >> (8 * zeros)).to_le_bytes()).length -= zeros as usize;
         self
     }
 }
 
-/// One digit in each byte, the first in the lowest. Each step splits every lane in two at once, dividing by
-/// a multiplication and a shift.
+/// Of a number of eight digits.
 #[inline(always)]
-fn digits(number: u64) -> u64 {
-    let fours = (number / 10_000) | (number % 10_000) << 32;
-    let hundreds = ((fours * 10_486) >> 20) & 0x0000_007f_0000_007f;
-    let twos = hundreds | (fours - 100 * hundreds) << 16;
-    let tens = ((twos * 103) >> 10) & 0x000f_000f_000f_000f;
-    tens | (twos - 10 * tens) << 8
+fn halves(number: u64) -> (usize, usize) {
+    ((number as u32 / FOUR_DIGITS as u32) as usize, (number as u32 % FOUR_DIGITS as u32) as usize)
 }
 
 /// Takes 1 to 19 digits, which cannot overflow.

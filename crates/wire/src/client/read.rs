@@ -82,15 +82,32 @@ impl ReadRequest {
         } else {
             self.items.push(item(form, arguments)?);
         }
-        (self.freshness, self.priority) = options(arguments)?;
+        self.options(arguments)?;
         match self.items.len() {
             1..=MAX_ITEMS => Ok(()),
             _ => Err(invalid(format!("READ takes 1 to {MAX_ITEMS} items"))),
         }
     }
+
+    #[inline]
+    fn options(&mut self, arguments: &mut Arguments) -> Parsed<()> {
+        let (Freshness { session, max_age, .. }, mut fresh) = (&mut self.freshness, None);
+        (*session, *max_age, self.priority) = (None, None, None);
+        while let Some(word) = arguments.next() {
+            match Keyword::new(word).as_bytes() {
+                b"SESSION" => set_once(session, arguments.token()?, word)?,
+                b"MAXAGE" => set_once(max_age, arguments.number("the age")?, word)?,
+                b"FRESH" => set_once(&mut fresh, (), word)?,
+                b"PRIORITY" => set_once(&mut self.priority, arguments.priority()?, word)?,
+                _ => return Err(unexpected(word)),
+            }
+        }
+        self.freshness.fresh = fresh.is_some();
+        Ok(())
+    }
 }
 
-#[inline]
+#[inline(always)]
 fn item(form: Form, arguments: &mut Arguments) -> Parsed<(Key, Query)> {
     let id = arguments.number("the id")?;
     if form == Form::Object {
@@ -123,19 +140,4 @@ fn many_links(arguments: &mut Arguments) -> Parsed<Query> {
         ..=MAX_ITEMS => Ok(Query::pick(ids)),
         _ => Err(invalid(format!("LINK.GET takes at most {MAX_ITEMS} ids"))),
     }
-}
-
-#[inline]
-fn options(arguments: &mut Arguments) -> Parsed<(Freshness, Option<Priority>)> {
-    let (mut session, mut max_age, mut fresh, mut priority) = (None, None, None, None);
-    while let Some(word) = arguments.next() {
-        match Keyword::new(word).as_bytes() {
-            b"SESSION" => set_once(&mut session, arguments.token()?, word)?,
-            b"MAXAGE" => set_once(&mut max_age, arguments.number("the age")?, word)?,
-            b"FRESH" => set_once(&mut fresh, (), word)?,
-            b"PRIORITY" => set_once(&mut priority, arguments.priority()?, word)?,
-            _ => return Err(unexpected(word)),
-        }
-    }
-    Ok((Freshness { session, max_age, fresh: fresh.is_some() }, priority))
 }

@@ -122,7 +122,11 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     fn line(&mut self, marker: u8, number: u64) -> &mut Self {
-        Line::append(self.out, |line| _ = line.text(&[marker]).number(number).text(b"\r\n"));
+        Line::append(
+            self.out,
+            #[inline(always)]
+            |line| _ = line.text(&[marker]).number(number).text(b"\r\n"),
+        );
         self
     }
 

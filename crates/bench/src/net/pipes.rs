@@ -16,11 +16,16 @@ const RECONNECT_AFTER: Duration = Duration::from_millis(250);
 /// A server answers everything within five seconds, so one that is silent for longer is gone.
 const SILENCE: Duration = Duration::from_secs(6);
 const READ_SIZE: usize = 32 << 10;
+/// No more than this is read from one connection at a time. A caller that handled a whole backlog before it sent
+/// anything would leave the server idle meanwhile, and then be idle itself while the server caught up.
+const MOST_AT_ONCE: usize = 128 << 10;
 
 pub struct Pipe<T> {
     address: SocketAddr,
     stream: Option<Stream<TcpStream>>,
     connected: bool,
+    /// Its socket may have more.
+    readable: bool,
     /// It has sent its password, and waits for the answer.
     logging_in: bool,
     /// How many times it has been opened.
@@ -100,25 +105,38 @@ impl<T> Pipe<T> {
         !self.logging_in
     }
 
+    fn hear(&mut self, now: Instant) {
+        if self.receive().is_err() {
+            self.close();
+        } else if self.stream.is_some() && self.log_in() {
+            (self.connected, self.since) = (true, now);
+        }
+    }
+
     fn receive(&mut self) -> io::Result<()> {
+        self.readable = false;
         let Some(stream) = &mut self.stream else { return Ok(()) };
         self.input.copy_within(self.unread.clone(), 0);
         self.unread = 0..self.unread.len();
-        loop {
+        let enough = self.unread.end + MOST_AT_ONCE;
+        while self.unread.end < enough {
             if self.input.len() < self.unread.end + READ_SIZE {
                 self.input.resize(2 * (self.unread.end + READ_SIZE), 0);
             }
-            match stream.read(&mut self.input[self.unread.end..]) {
+            let end = self.input.len().min(enough);
+            match stream.read(&mut self.input[self.unread.end..end]) {
                 Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(length) => self.unread.end += length,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
                 Err(error) => return Err(error),
             }
             // A short read has emptied the socket, which saves the call that would say so.
-            if self.unread.end < self.input.len() && stream.is_plain() {
+            if self.unread.end < end && stream.is_plain() {
                 return Ok(());
             }
         }
+        self.readable = true;
+        Ok(())
     }
 }
 
@@ -135,6 +153,7 @@ impl<T> Pipes<T> {
             address,
             stream: None,
             connected: false,
+            readable: false,
             logging_in: false,
             openings: 0,
             since: Instant::now(),
@@ -166,6 +185,7 @@ impl<T> Pipes<T> {
 
     /// Waits until something arrives, at most for `timeout`, and reads it.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let timeout = if self.all.iter().any(|pipe| pipe.readable) { Duration::ZERO } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}
@@ -173,14 +193,16 @@ impl<T> Pipes<T> {
         let now = Instant::now();
         for event in &self.events {
             let pipe = &mut self.all[event.token().0];
-            if event.is_error() || event.is_read_closed() || (event.is_readable() && pipe.receive().is_err())
-            {
+            if event.is_error() || event.is_read_closed() {
                 pipe.close();
-            } else if pipe.stream.is_some() && pipe.log_in() {
-                (pipe.connected, pipe.since) = (true, now);
             }
+            // Any event may be the one that says that it is connected.
+            pipe.readable = true;
         }
         for (index, pipe) in self.all.iter_mut().enumerate() {
+            if pipe.readable {
+                pipe.hear(now);
+            }
             let (quiet, idle) = (now.saturating_duration_since(pipe.since), pipe.waiting.is_empty());
             let due = idle && (pipe.openings == 0 || quiet > RECONNECT_AFTER);
             if pipe.connected && idle {

@@ -115,6 +115,19 @@ impl World {
         self.outside.duplicating = true;
     }
 
+    /// The node hears its shards' logs, but neither shapes nor the catalog's log. On real links a shape lags by a round
+    /// trip or so, and this stretches that moment.
+    pub fn withhold_shapes(&mut self, node: NodeId) {
+        self.strike(node, "hears of no shapes").1.withheld.insert(node, Vec::new());
+    }
+
+    /// They come in the order in which they were sent.
+    pub fn release_shapes(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "hears of shapes again");
+        machine.mesh.events.extend(outside.withheld.remove(&node).into_iter().flatten());
+        machine.wake(outside);
+    }
+
     pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|node| !nodes.contains(node)).collect()
     }

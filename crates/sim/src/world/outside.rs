@@ -69,6 +69,8 @@ pub struct Outside {
     pub duplicating: bool,
     /// If set, it collects each message that a node hears, after its sender and that node.
     pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
+    /// The nodes that hear of no shape for now, and the shapes that wait for each, after their senders.
+    pub withheld: BTreeMap<NodeId, Vec<(NodeId, LinkEvent)>>,
     connections: Vec<Pipes>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     /// By sender and receiver: the packets that a cut holds, and when each was sent.
@@ -87,6 +89,7 @@ impl Outside {
             tracing: false,
             duplicating: false,
             wiretap: None,
+            withheld: BTreeMap::new(),
             connections,
             cuts,
             held,
@@ -113,6 +116,11 @@ impl Outside {
     ) {
         if self.tracing {
             self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
+        }
+        match (self.withheld.get_mut(&to), &message) {
+            (Some(shapes), Message::Shape(_)) => return shapes.push((from, LinkEvent::Message(message))),
+            (Some(_), Message::Group { shard, .. }) if *shard == self.topology.catalog_shard() => return,
+            _ => {}
         }
         let copy = (self.duplicating && matches!(message, Message::Propose(_))).then(|| message.clone());
         for message in copy.into_iter().chain([message]) {

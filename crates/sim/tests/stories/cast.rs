@@ -1,11 +1,11 @@
 //! The cluster that most stories share: three regions, each with one leader and one follower.
 
-use liana_graph::cluster::Survive;
+use liana_graph::cluster::{Edit, Survive};
 use liana_graph::command::{ObjectEdit, Operation};
 use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_sim::clients::{Options, Read, Reply};
 use liana_sim::world::Plan;
-use liana_sim::{Checked, Cluster};
+use liana_sim::{Checked, Cluster, MS, Micros, Operator};
 
 #[derive(Clone, Copy)]
 pub struct Region {
@@ -61,5 +61,16 @@ pub fn gist(reply: Reply) -> String {
 pub fn save(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> Checked {
     let reply = cluster.write(follower, operation)?;
     assert_eq!(reply.code(), None, "{reply:?}");
+    Ok(())
+}
+
+/// The operator works at the edits for this long, and then walks away.
+pub fn reshape(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
+    let mut operator = Operator::new(0, cluster);
+    operator.orders = edits.to_vec();
+    for _ in 0..time / (10 * MS) {
+        operator.act(cluster)?;
+        cluster.run_for(10 * MS)?;
+    }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod cast;
 mod disks;
 mod elections;
 mod logs;
+mod regrouping;
 mod replay;
 mod shapes;
 mod writes;

@@ -1,19 +1,8 @@
 use liana_graph::cluster::{Edit, Role, Survive};
 use liana_sim::world::Plan;
-use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND, newcomer};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND, newcomer};
 
 use crate::cast::*;
-
-/// The operator works at the edits for this long, and then walks away.
-fn reshape(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
-    let mut operator = Operator::new(0, cluster);
-    operator.orders = edits.to_vec();
-    for _ in 0..time / (10 * MS) {
-        operator.act(cluster)?;
-        cluster.run_for(10 * MS)?;
-    }
-    Ok(())
-}
 
 /// The sleeper's two old comrades have deleted their replicas and begun new ones, which would agree to anything.
 #[test]

@@ -11,6 +11,7 @@ use liana_wire::peer::{Health, LinkEvent, Links, Message, gossip};
 
 use crate::fills::Fills;
 use crate::mirrors::Mirrors;
+use crate::parting::Parting;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::replies::Replies;
 use crate::report::{self, Stats};
@@ -27,6 +28,7 @@ pub struct Leader {
     fills: Fills,
     mirrors: Mirrors,
     scans: Scans,
+    parting: Parting,
 }
 
 impl Leader {
@@ -46,6 +48,7 @@ impl Leader {
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             mirrors: Mirrors::default(),
             scans: Scans::default(),
+            parting: Parting::NotAsked,
             router: Router::new(me, topology.clone(), store),
             topology,
         })
@@ -68,13 +71,19 @@ impl Leader {
         self.router.store.take_deleted()
     }
 
-    /// Hands over what it leads, and sends its followers elsewhere. Their writes in flight are still answered.
+    /// From now on it works towards [`Leader::has_parted`].
     pub fn begin_stopping(&mut self) {
-        let Router { store, links, .. } = &mut self.router;
-        store.begin_stopping();
-        for replica in store.replicas().filter(|replica| replica.is_bowing_out(links)).collect::<Vec<_>>() {
-            self.streams.restart(replica, links);
-        }
+        self.router.store.begin_stopping();
+        self.part(Parting::HandingOver);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.parting != Parting::NotAsked
+    }
+
+    /// Whether the node can stop, with no election and no write left unanswered.
+    pub fn has_parted(&self) -> bool {
+        self.parting == Parting::Done
     }
 
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, now: Now) -> Result<()> {
@@ -91,6 +100,7 @@ impl Leader {
         let beat = self.router.store.tick(&mut self.router.links, now);
         self.mirrors.tick(beat, &mut self.router, now);
         self.scans.tick(now);
+        self.part(self.parting.next(&self.router, now));
         self.fills.rosters.tick();
         let (streams, mut out) = self.streams();
         for key in streams.tick(beat, &mut out) {
@@ -150,6 +160,19 @@ impl Leader {
         self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
     }
 
+    fn part(&mut self, next: Parting) {
+        if std::mem::replace(&mut self.parting, next) == next {
+            return;
+        }
+        let router = &mut self.router;
+        router.draining = next != Parting::HandingOver;
+        for replica in router.store.replicas() {
+            if next.dismisses(replica, router) {
+                self.streams.restart(replica, &mut router.links);
+            }
+        }
+    }
+
     fn adopt(&mut self, topology: Topology) -> Result<()> {
         self.topology = Arc::new(topology);
         self.router.topology = self.topology.clone();
@@ -177,12 +200,7 @@ impl Leader {
         let Router { store, links, .. } = &mut self.router;
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
-            Message::Probe { shard } => {
-                if let Some(replica) = store.replica(shard).filter(|replica| !replica.is_bowing_out(links)) {
-                    let (watermark, health) = (replica.watermark().version, replica.health(now));
-                    links.send(from, &Message::Offer { shard, watermark, health });
-                }
-            }
+            Message::Probe { shard } => self.offer(from, shard, now),
             Message::Subscribe { shard, stream, from: version, holdings } => {
                 self.streams.subscribe(shard, from, Applicant { number: stream, from: version, holdings });
                 self.admit_subscribers(shard, now);
@@ -216,6 +234,14 @@ impl Leader {
             | Message::Consulted { .. } => {}
         }
         Ok(())
+    }
+
+    fn offer(&mut self, follower: NodeId, shard: ShardId, now: Now) {
+        let replica = self.router.store.replica(shard);
+        if let Some(replica) = replica.filter(|replica| !self.parting.dismisses(replica, &self.router)) {
+            let (watermark, health) = (replica.watermark().version, replica.health(now));
+            self.router.links.send(follower, &Message::Offer { shard, watermark, health });
+        }
     }
 
     /// A miss is answered on the stream of its shard, so a follower that has none is not served.

@@ -6,12 +6,14 @@
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
 //! - `mirrors`: delivers the other half of each write that has an inverse.
 //! - `scans`: reads whole shards for export, backup and check.
+//! - `parting`: hands over, and finishes what it has begun, before the node stops.
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
 
 mod fills;
 mod leader;
 mod mirrors;
+mod parting;
 mod reads;
 mod replies;
 mod report;

@@ -23,12 +23,25 @@ pub struct Router {
     pub outcomes: Vec<(ShardId, u64, Outcome)>,
     /// The leaders that a proposal was passed on to, since their links came up.
     relayed_to: BTreeSet<NodeId>,
+    /// How many of other nodes' proposals await their outcomes. It starts afresh when a link may have lost some.
+    pub unanswered: u64,
+    /// The node is about to stop, so it passes on no more writes. Their followers will send them another way.
+    pub draining: bool,
 }
 
 impl Router {
     pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
         let links = Links::new(topology.nodes().len());
-        Router { me, links, topology, store, outcomes: Vec::new(), relayed_to: BTreeSet::new() }
+        Router {
+            me,
+            links,
+            topology,
+            store,
+            outcomes: Vec::new(),
+            relayed_to: BTreeSet::new(),
+            unanswered: 0,
+            draining: false,
+        }
     }
 
     pub fn reachable_lead(&self, shard: ShardId) -> Option<Lead> {
@@ -41,10 +54,14 @@ impl Router {
             (proposal.shard, Ticket { via, origin: proposal.origin, request: proposal.request });
         let lead =
             self.reachable_lead(shard).filter(|lead| proposal.term.is_none_or(|term| term == lead.term));
+        self.unanswered += u64::from(via != self.me);
         let result = match lead.map(|lead| lead.node) {
             Some(node) if node == self.me && self.owes_too_much(&proposal) => Err(Refusal::Overloaded),
             Some(node) if node == self.me => {
                 self.store.propose(shard, proposal.term, Some(ticket), proposal.command)
+            }
+            Some(_) if self.draining && matches!(proposal.command, Command::Write(_)) => {
+                Err(Refusal::NoLeader)
             }
             Some(node) if via == proposal.origin && self.links.is_congested(node) => Err(Refusal::Overloaded),
             Some(node) if via == proposal.origin => {
@@ -61,8 +78,10 @@ impl Router {
 
     pub fn answer(&mut self, shard: ShardId, Ticket { via, origin, request }: Ticket, outcome: Outcome) {
         if via == self.me {
-            self.outcomes.push((shard, request, outcome));
-        } else if self.links.is_up(via) {
+            return self.outcomes.push((shard, request, outcome));
+        }
+        self.unanswered = self.unanswered.saturating_sub(1);
+        if self.links.is_up(via) {
             self.links.send(via, &Message::Outcome { shard, origin, request, outcome });
         }
     }
@@ -74,6 +93,7 @@ impl Router {
     /// Any follower may be waiting for an outcome from that leader, even one that streams from here no longer.
     pub fn link_changed(&mut self, leader: NodeId) {
         if self.relayed_to.remove(&leader) {
+            self.unanswered = 0;
             let nodes = 0..self.topology.nodes().len() as NodeId;
             let is_client =
                 |&node: &NodeId| self.links.is_up(node) && self.topology.node(node).role == Role::Follower;

@@ -13,19 +13,18 @@ use crate::metrics::Metrics;
 
 /// Every command is answered within this.
 const GRACE: Duration = Duration::from_secs(5);
-/// For the answers to the writes that a leader has passed on, which may have to cross the world twice.
-const LINGER: Duration = Duration::from_secs(1);
 const GLANCE: Duration = Duration::from_millis(20);
 
 pub struct Life {
     shape: watch::Sender<Arc<Topology>>,
     leaving: AtomicBool,
-    has_lead_to_pass: AtomicBool,
+    /// The node has a leader, which is not ready to stop.
+    leader_is_busy: AtomicBool,
 }
 
 impl Life {
     pub fn new(shape: Arc<Topology>) -> Life {
-        Life { shape: watch::Sender::new(shape), leaving: false.into(), has_lead_to_pass: false.into() }
+        Life { shape: watch::Sender::new(shape), leaving: false.into(), leader_is_busy: false.into() }
     }
 
     pub fn note_shape(&self, shape: &Arc<Topology>) {
@@ -34,8 +33,8 @@ impl Life {
         }
     }
 
-    pub fn note_lead_to_pass(&self, has_one: bool) {
-        self.has_lead_to_pass.store(has_one, Relaxed);
+    pub fn note_leader(&self, has_parted: bool) {
+        self.leader_is_busy.store(!has_parted, Relaxed);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -58,14 +57,12 @@ impl Life {
     }
 
     /// Returns once the leader has handed over and the follower has answered its clients, or the time is up.
-    pub async fn leave(&self, lingers: bool, metrics: &Metrics) {
+    pub async fn leave(&self, metrics: &Metrics) {
         self.leaving.store(true, Relaxed);
-        let (began, mut busy_at) = (Instant::now(), Instant::now());
+        let began = Instant::now();
         while began.elapsed() < GRACE {
             tokio::time::sleep(GLANCE).await;
-            if self.has_lead_to_pass.load(Relaxed) || metrics.connections.get() > 0 {
-                busy_at = Instant::now();
-            } else if !lingers || busy_at.elapsed() >= LINGER {
+            if !self.leader_is_busy.load(Relaxed) && metrics.connections.get() == 0 {
                 return;
             }
         }

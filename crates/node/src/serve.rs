@@ -106,7 +106,7 @@ fn run(
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());
     let web_door = roles.contains(&Role::Follower).then(|| door.clone());
-    let (topology, lingers) = (Arc::new(topology), roles == [Role::Leader]);
+    let topology = Arc::new(topology);
     let plan = Plan {
         topology: topology.clone(),
         me: tiers[0].0,
@@ -129,7 +129,7 @@ fn run(
         tokio::spawn(greet_when_ready(metrics.clone(), greeting));
         let result = tokio::select! {
             _ = interrupt.recv() => Ok(()),
-            () = leave_when_due(&plan, &folder, lingers, terminate) => Ok(()),
+            () = leave_when_due(&plan, &folder, terminate) => Ok(()),
             failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };
@@ -139,12 +139,12 @@ fn run(
 }
 
 /// Leaves in good order, on SIGTERM or on being removed from the cluster.
-async fn leave_when_due(plan: &Plan, folder: &DataFolder, lingers: bool, mut terminate: Signal) {
+async fn leave_when_due(plan: &Plan, folder: &DataFolder, mut terminate: Signal) {
     tokio::select! {
         _ = terminate.recv() => {}
         () = plan.life.follow_shapes(plan.me, folder) => {}
     }
-    plan.life.leave(lingers, &plan.metrics).await
+    plan.life.leave(&plan.metrics).await
 }
 
 async fn greet_when_ready(metrics: Arc<Metrics>, greeting: Option<String>) {

@@ -26,7 +26,7 @@ impl Default for Settings {
         Settings {
             log_entries: 20_000,
             log_bytes: 32 << 20,
-            snapshot_chunk_bytes: 256 << 10,
+            snapshot_chunk_bytes: 64 << 10,
             snapshot_bytes_per_second: 32 << 20,
             start: Start::InDoubt,
         }

@@ -80,6 +80,11 @@ impl Rocks {
         }
     }
 
+    /// Moves what is only in memory and the write-ahead log to files. A failure shows at the next write.
+    pub fn flush(&self) {
+        [Space::Graph, Space::Log].into_iter().for_each(|space| _ = self.0.flush_cf(handle(&self.0, space)));
+    }
+
     /// Makes every earlier write durable. Writes go on meanwhile.
     pub fn sync(&self) -> Result<()> {
         self.0.flush_wal(true).map_err(classify)

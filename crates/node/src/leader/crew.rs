@@ -13,6 +13,13 @@ use crate::disk::Rocks;
 /// Results that the turn thread has not yet taken. Beyond this, the crew waits.
 const FINISHED: usize = 16;
 
+pub enum Upkeep {
+    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
+    Sweep(ShardId),
+    /// Spares the next start from replaying the write-ahead log, while the region's misses wait.
+    Flush,
+}
+
 pub enum Finished {
     Sync(u64),
     Read(ReadResults),
@@ -24,7 +31,7 @@ pub struct Crew {
     syncs: Sender<u64>,
     quick_reads: Sender<ReadBatch>,
     slow_reads: Sender<ReadBatch>,
-    sweeps: Sender<ShardId>,
+    upkeep: Sender<Upkeep>,
     pub last_sync: u64,
     pub finished: Receiver<Result<Finished>>,
 }
@@ -48,12 +55,15 @@ impl Crew {
                 report(rocks.sync().map(|()| Finished::Sync(last)))
             })
         });
-        let (sweeps, deleted) = unbounded();
-        spawn(scope, "sweep", move || {
-            deleted.iter().for_each(|shard| rocks.compact(keys_of_replica(shard)));
+        let (upkeep, due) = unbounded();
+        spawn(scope, "upkeep", move || {
+            due.iter().for_each(|task| match task {
+                Upkeep::Sweep(shard) => rocks.compact(keys_of_replica(shard)),
+                Upkeep::Flush => rocks.flush(),
+            });
             true
         });
-        Crew { sweeps, syncs, quick_reads, slow_reads, last_sync: 0, finished }
+        Crew { upkeep, syncs, quick_reads, slow_reads, last_sync: 0, finished }
     }
 
     pub fn sync(&mut self, wanted: u64) {
@@ -61,9 +71,8 @@ impl Crew {
         _ = self.syncs.send(wanted);
     }
 
-    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
-    pub fn sweep(&self, shard: ShardId) {
-        _ = self.sweeps.send(shard);
+    pub fn see_to(&self, task: Upkeep) {
+        _ = self.upkeep.send(task);
     }
 
     pub fn read(&self, batch: ReadBatch) {

@@ -18,6 +18,9 @@ use crate::plan::Plan;
 
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
     let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::InDoubt };
+    if start == Start::Trusted {
+        tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
+    }
     while !plan.is_stopping() {
         plan.metrics.disk_failed.set((start == Start::ReadOnly).into());
         let stop = turns::run(plan, folder, listener, start);

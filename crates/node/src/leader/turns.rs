@@ -13,7 +13,7 @@ use liana_store::disk::DiskError;
 use liana_store::{Start, TICK};
 use mio::{Events, Poll, Token, Waker};
 
-use super::crew::{Crew, Finished};
+use super::crew::{Crew, Finished, Upkeep};
 use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, Rocks};
 use crate::metrics::POST_EVERY;
@@ -146,7 +146,7 @@ impl Turns<'_> {
         if self.owes_sync() && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
             self.crew.sync(self.leader.store().sync_wanted());
         }
-        self.leader.take_deleted().into_iter().for_each(|shard| self.crew.sweep(shard));
+        self.leader.take_deleted().into_iter().for_each(|shard| self.crew.see_to(Upkeep::Sweep(shard)));
         self.mesh.follow(self.leader.topology());
         self.mesh.send(self.leader.links(), now);
         if !self.is_busy() {
@@ -157,10 +157,11 @@ impl Turns<'_> {
 
     fn attend_to_life(&mut self) {
         let life = &self.plan.life;
-        if life.is_leaving() && !self.leader.store().is_stopping() {
+        if life.is_leaving() && !self.leader.is_stopping() {
             self.leader.begin_stopping();
+            self.crew.see_to(Upkeep::Flush);
         }
-        life.note_lead_to_pass(self.leader.store().has_lead_to_pass());
+        life.note_leader(self.leader.has_parted());
         life.note_shape(self.leader.topology());
     }
 

@@ -161,6 +161,11 @@ impl World {
         Some(process.leader.store())
     }
 
+    /// Whether a leader that was told to stop could do so now.
+    pub fn has_parted(&self, node: NodeId) -> bool {
+        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leader.has_parted())
+    }
+
     /// The node that believes it leads the shard, in the highest term if there are several.
     pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
         let replicas =

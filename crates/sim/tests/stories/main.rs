@@ -6,6 +6,7 @@ mod cast;
 mod disks;
 mod elections;
 mod logs;
+mod moves;
 mod regrouping;
 mod replay;
 mod shapes;

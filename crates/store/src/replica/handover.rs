@@ -1,8 +1,8 @@
 //! Passes the lead to another voter: towards home, or away from a node that is stopping or is to lose its vote.
 
 use liana_graph::{Millis, NodeId, Now};
+use liana_wire::peer::Health;
 use liana_wire::peer::raft::GroupMessage;
-use liana_wire::peer::{Health, Links};
 use raft::ProgressState;
 
 use super::envelope::raft_id;
@@ -56,7 +56,18 @@ impl Replica {
             office.handover = None;
             self.raft.raft.abort_leader_transfer();
         } else if now.since(since) >= DRAIN || (self.proposals.is_empty() && settled()) {
-            self.raft.transfer_leader(raft_id(heir));
+            self.pass_lead(raft_id(heir));
+        }
+    }
+
+    /// Raft tells the heir to stand only once, and an heir with a change of the group to apply takes no notice.
+    fn pass_lead(&mut self, heir: u64) {
+        let raft = &mut self.raft.raft;
+        let is_level = raft.prs().get(heir).is_some_and(|heir| heir.matched == raft.raft_log.last_index());
+        if raft.lead_transferee == Some(heir) && is_level {
+            raft.send_timeout_now(heir);
+        } else {
+            self.raft.transfer_leader(heir);
         }
     }
 
@@ -64,11 +75,6 @@ impl Replica {
         if let (Some(heir), Some(office)) = (self.heir(), &mut self.office) {
             office.handover.get_or_insert((heir, now.steady));
         }
-    }
-
-    /// Whether its node is stopping, and followers have another replica to go to.
-    pub fn is_bowing_out(&self, links: &Links) -> bool {
-        self.host.stopping && self.members().all().any(|node| links.is_up(node))
     }
 
     /// The best voter that could take over, if this replica leads.

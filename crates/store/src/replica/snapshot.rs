@@ -34,13 +34,23 @@ impl Replica {
         self.office.as_ref().is_some_and(|office| !office.transfers.is_empty())
     }
 
-    /// Sends a chunk to each peer that is ready for one, and returns their size. The draft must be empty.
-    pub(crate) fn send_chunks(&mut self, context: &mut Context) -> Result<usize> {
+    /// How many chunks each receiver has yet to acknowledge.
+    pub(crate) fn chunks_in_flight(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        let transfers = self.office.iter().flat_map(|office| &office.transfers);
+        transfers.map(|(&to, transfer)| (to, transfer.unacknowledged()))
+    }
+
+    /// Sends a chunk to each peer that has room for one, and returns their size. The draft must be empty.
+    pub(crate) fn send_chunks(
+        &mut self,
+        has_room: impl Fn(NodeId) -> bool,
+        context: &mut Context,
+    ) -> Result<usize> {
         let Some(office) = &mut self.office else { return Ok(0) };
         let (engine, size) = (&**context.draft.engine(), self.host.settings.snapshot_chunk_bytes);
         let (mut chunks, mut total) = (Vec::new(), 0);
         for (&to, transfer) in &mut office.transfers {
-            if transfer.can_send() && !context.links.is_congested(to) {
+            if transfer.has_more() && has_room(to) && !context.links.is_congested(to) {
                 let (chunk, size) =
                     transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
                 chunks.push((to, chunk));

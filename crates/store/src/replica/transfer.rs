@@ -9,8 +9,7 @@ use liana_wire::peer::raft::Chunk;
 use crate::disk::keys::RawKey;
 use crate::disk::{Area, Engine, Read, Result, Space};
 
-/// How many chunks may be unacknowledged, and for how long.
-const WINDOW: u64 = 8;
+/// How long a chunk may be unacknowledged.
 const TIMEOUT: Millis = 10_000;
 
 pub struct Outgoing {
@@ -36,8 +35,12 @@ impl Outgoing {
         Outgoing { id, view: None, cursor: Some(RawKey::new()), sent: 0, received: 0, last_heard: now.steady }
     }
 
-    pub fn can_send(&self) -> bool {
-        self.cursor.is_some() && self.sent < self.received + WINDOW
+    pub fn has_more(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    pub fn unacknowledged(&self) -> u64 {
+        self.sent - self.received
     }
 
     /// Returns the chunk, and its size.

@@ -58,10 +58,6 @@ impl Store {
         self.set_host(Host { stopping: true, ..(*self.host).clone() });
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.host.stopping
-    }
-
     /// Whether it leads a shard that another could.
     pub fn has_lead_to_pass(&self) -> bool {
         self.replicas().any(|replica| replica.heir().is_some())

@@ -1,15 +1,16 @@
 //! All of a node's replicas.
 
 mod holdings;
+mod snapshots;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
 use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::Links;
-use liana_wire::peer::raft::GroupMessage;
+use liana_wire::peer::raft::{Chunk, GroupMessage};
 
 use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
@@ -38,6 +39,8 @@ pub struct Store {
     resume_at: ShardId,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,
+    /// Chunks of snapshots that wait to be written, after their senders.
+    chunks: VecDeque<(NodeId, ShardId, Chunk)>,
     /// The number of the last flush that needs a sync.
     sync: u64,
     ticks: u64,
@@ -65,6 +68,7 @@ impl Store {
             resume_at: 0,
             awaiting_sync: BTreeSet::new(),
             transferring: BTreeSet::new(),
+            chunks: VecDeque::new(),
             sync: 0,
             ticks: 0,
             allowance: 0,
@@ -105,6 +109,20 @@ impl Store {
     }
 
     pub fn receive(
+        &mut self,
+        from: NodeId,
+        shard: ShardId,
+        message: GroupMessage,
+        links: &mut Links,
+        now: Now,
+    ) -> Result<()> {
+        match message {
+            GroupMessage::Snapshot(chunk) => self.queue_chunk(from, shard, chunk, links, now),
+            message => self.deliver(from, shard, message, links, now),
+        }
+    }
+
+    fn deliver(
         &mut self,
         from: NodeId,
         shard: ShardId,
@@ -162,11 +180,12 @@ impl Store {
 
     /// Whether another flush would find work, with no further input.
     pub fn is_busy(&self) -> bool {
-        !self.touched.is_empty()
+        !self.touched.is_empty() || !self.chunks.is_empty()
     }
 
     /// Ends a turn. The events describe what the engine now holds.
     pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
+        self.write_chunk(links, now)?;
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         let next_sync = self.sync + 1;
         let mut touched = std::mem::take(&mut self.touched);
@@ -187,22 +206,5 @@ impl Store {
         self.draft.write()?;
         self.send_snapshots(links, now)?;
         Ok(std::mem::take(&mut self.events))
-    }
-
-    /// Lower shards go first: a replica is of no use until it is whole, so sharing would only delay all.
-    fn send_snapshots(&mut self, links: &mut Links, now: Now) -> Result<()> {
-        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
-        self.transferring.retain(|shard| self.replicas[shard].is_transferring());
-        for shard in &self.transferring {
-            let replica = self.replicas.get_mut(shard).expect("only replicas transfer");
-            let sent = if self.allowance > 0 { replica.send_chunks(&mut context)? } else { 0 };
-            if sent > 0 {
-                // One at a time, since reading it holds up the turn; but the next turn comes at once.
-                self.allowance -= sent as isize;
-                self.touched.insert(*shard);
-                break;
-            }
-        }
-        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use crate::files::{Sink, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// A replica that restarts loses its pin, and then its shard is begun again.
+/// A shard is begun again if no replica has kept its pin.
 const ATTEMPTS: usize = 3;
 
 #[derive(clap::Args)]

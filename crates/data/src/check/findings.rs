@@ -32,6 +32,10 @@ impl<'p> Findings<'p> {
         self.progress.bar.suspend(|| println!("{what}"));
     }
 
+    pub fn has_differences(&self) -> bool {
+        self.differences.get() > 0
+    }
+
     pub fn not_compared(&self, what: String) {
         self.gaps.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("not compared: {what}"));

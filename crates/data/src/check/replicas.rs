@@ -1,5 +1,7 @@
 //! Compares a shard's replicas. The nearest sends its pages, and the others only their checksums.
 
+use std::cell::RefCell;
+
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use liana_client::Error;
@@ -7,33 +9,59 @@ use liana_client::Error;
 use super::findings::Findings;
 use crate::cluster::{Cluster, Page, Pin, Shard};
 
+/// A replica that restarts or moves has no pin, and then its shard is compared again.
+const ATTEMPTS: usize = 3;
+
 struct Comparison<'a> {
     cluster: &'a Cluster,
     findings: &'a Findings<'a>,
     pin: Pin,
     /// Those that still answer, nearest first.
     replicas: Vec<String>,
+    /// Why the others were dropped, if a new pin might help.
+    dropped: RefCell<Vec<String>>,
 }
 
+/// Each page is visited once, however often the replicas are compared.
 pub async fn compare(
     cluster: &Cluster,
     shard: Shard,
     findings: &Findings<'_>,
-    mut visit: impl FnMut(Page),
+    visit: impl FnMut(Page),
 ) -> Result<()> {
-    let mut replicas = cluster.replicas(shard).await?;
-    replicas.retain(|node| !findings.unreachable.borrow().contains(node));
-    let mut comparison = Comparison { cluster, findings, pin: cluster.pin(shard).await?, replicas };
-    let mut next = Some(Page::FIRST.to_owned());
-    while let Some(cursor) = next {
-        let page = comparison.page(&cursor).await?;
-        next = page.next.clone();
-        visit(page);
+    let mut dropped = Comparison::begin(cluster, shard, findings).await?.run(visit).await?;
+    for _ in 1..ATTEMPTS {
+        if !dropped.is_empty() && !findings.has_differences() {
+            dropped = Comparison::begin(cluster, shard, findings).await?.run(drop).await?;
+        }
     }
+    dropped.into_iter().for_each(|why| findings.not_compared(why));
     Ok(())
 }
 
-impl Comparison<'_> {
+impl<'a> Comparison<'a> {
+    async fn begin(cluster: &'a Cluster, shard: Shard, findings: &'a Findings<'a>) -> Result<Comparison<'a>> {
+        let mut replicas = cluster.replicas(shard).await?;
+        replicas.retain(|node| !findings.unreachable.borrow().contains(node));
+        Ok(Comparison {
+            cluster,
+            findings,
+            pin: cluster.pin(shard).await?,
+            replicas,
+            dropped: RefCell::default(),
+        })
+    }
+
+    async fn run(mut self, mut visit: impl FnMut(Page)) -> Result<Vec<String>> {
+        let mut next = Some(Page::FIRST.to_owned());
+        while let Some(cursor) = next {
+            let page = self.page(&cursor).await?;
+            next = page.next.clone();
+            visit(page);
+        }
+        Ok(self.dropped.into_inner())
+    }
+
     async fn page(&mut self, cursor: &str) -> Result<Page> {
         loop {
             let Some(nearest) = self.replicas.first().cloned() else {
@@ -68,7 +96,7 @@ impl Comparison<'_> {
             Err(error) => error,
         };
         if !matches!(error.downcast_ref(), Some(Error::Unavailable(_))) {
-            self.findings.not_compared(format!("shard {} on {node}: {error}", self.pin.shard));
+            self.dropped.borrow_mut().push(format!("shard {} on {node}: {error}", self.pin.shard));
         } else if self.findings.unreachable.borrow_mut().insert(node.into()) {
             self.findings.not_compared(format!("the replicas on {node}: {error}"));
         }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, Result};
+use futures_util::future::select_ok;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use redis::{FromRedisValue, Value, cmd};
@@ -92,11 +93,21 @@ impl Cluster {
         Ok(self.client.call(cmd("SHARD.REPLICAS").arg(shard)).await?)
     }
 
-    /// Pins the shard, and reads all of it from the nearest replica that is well.
+    /// Pins the shard, and reads all of it from the nearest replica that is well. One that restarts or is new has no
+    /// pin, and then any other takes over, since all have the same pages.
     pub async fn scan(&self, shard: Shard, mut visit: impl FnMut(Page) -> Result<()>) -> Result<()> {
         let (pin, mut next) = (self.pin(shard).await?, Some(Page::FIRST.to_owned()));
+        let mut stand_in: Option<String> = None;
         while let Some(cursor) = next {
-            let mut page = self.page(pin, &cursor, &[]).await?;
+            let options: Vec<_> = stand_in.iter().flat_map(|node| ["REPLICA", node]).collect();
+            let mut page = match self.page(pin, &cursor, &options).await {
+                Ok(page) => page,
+                Err(error) => {
+                    let (node, page) = self.page_from_any(pin, &cursor).await.ok_or(error)?;
+                    stand_in = Some(node);
+                    page
+                }
+            };
             next = page.next.take();
             visit(page)?;
         }
@@ -113,6 +124,15 @@ impl Cluster {
             Ok(List { id, kind: LinkType { name, inverse }, version, count, links })
         })?;
         Ok(Page { next, checksum, objects, lists })
+    }
+
+    async fn page_from_any(&self, pin: Pin, cursor: &str) -> Option<(String, Page)> {
+        let ask = async |node: String| {
+            let page = self.page(pin, cursor, &["REPLICA", &node]).await;
+            page.map(|page| (node, page))
+        };
+        let replicas = self.replicas(pin.shard).await.ok().filter(|replicas| !replicas.is_empty())?;
+        select_ok(replicas.into_iter().map(|node| Box::pin(ask(node)))).await.ok().map(|(first, _)| first)
     }
 
     async fn chore(&self, command: &mut redis::Cmd) -> Result<u64> {

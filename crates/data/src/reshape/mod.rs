@@ -24,7 +24,7 @@ pub struct Args {
     #[arg(long, global = true)]
     no_wait: bool,
     /// How many shards may move at once
-    #[arg(long, global = true, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, global = true, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     at_once: u16,
     #[command(flatten)]
     connect: Connect,

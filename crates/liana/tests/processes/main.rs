@@ -15,6 +15,8 @@ mod init;
 mod limits;
 mod links;
 mod promises;
+mod rescue;
 mod reshape;
 mod rust_client;
 mod security;
+mod tools_under_faults;

@@ -28,3 +28,16 @@ fn a_cluster_that_survives_a_region_keeps_every_promise() {
 fn a_cluster_that_survives_a_node_keeps_every_promise() {
     keeps_every_promise(&["a", "b"], "node");
 }
+
+/// A fill races with a change only if items are written and missed all the time. That takes more load than two cores
+/// can carry through a failover, so there are no faults here.
+#[test]
+fn a_cluster_whose_fills_race_with_its_writes_gives_no_wrong_answer() {
+    let site = Site::new();
+    let tiny = "--followers 2 --threads 1 --follower-memory 32KiB --leader-memory 32KiB";
+    let _dev = Dev::start(&site, &["a", "b", "c"], 40, tiny);
+    let mut verify =
+        site.spawn(&format!("verify --connect {} --seconds 20 --clients 4 --pause-ms 1", site.address()));
+    assert!(verify.wait_up_to(Duration::from_secs(240)).success());
+    println!("{}", verify.output());
+}

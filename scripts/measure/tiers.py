@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What the average follower and leader cost: `idle CLUSTER_FILE`, or `fan-out NAME REPORT`."""
+"""What the average follower and leader cost: `idle CLUSTER_FILE`, or `fan-out REPORT`."""
 
 import json
 import re
@@ -31,7 +31,7 @@ def idle(cluster_file):
         print(f"{len(tier)} {role}s, each: {100 * cores:.2f}% of a core, {memory:.0f} MiB, {links:.1f} links")
 
 
-def fan_out(name, report_file):
+def fan_out(report_file):
     report = json.loads(Path(report_file).read_text())
     seconds, summary = report["seconds"], report["summary"]
 
@@ -48,10 +48,11 @@ def fan_out(name, report_file):
         return 1e6 * total(role, "cpu_seconds") / summary["renders_per_s"]
 
     print(
-        f"{name}: {each('changes'):.1f} changes/s, {each('watermarks'):.0f} watermarks/s,",
+        f"{each('changes'):.1f} changes/s, {each('watermarks'):.0f} watermarks/s,",
         f"{100 * each('hits') / (each('hits') + each('misses')):.1f}% hits,",
         f"{micros('follower'):.0f}+{micros('leader'):.0f} us a render,",
-        f"{100 * summary['on_time_worst_region']:.2f}% on time",
+        f"{100 * summary['on_time_worst_region']:.2f}% on time,",
+        f"{max(server['links'] for server in tier('leader')):.0f} links at a leader",
     )
 
 

@@ -1,6 +1,7 @@
 // Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
 
-/** An id is hot once it is asked for this often, among WINDOW ids for each follower. */
+const SLOTS = 4096n;
+/** An id needs one more follower each time that it is asked for this often, among WINDOW ids for each follower. */
 const HOT = 32;
 const WINDOW = 64;
 
@@ -12,7 +13,8 @@ export class Router {
   readonly #lot = Math.floor(Math.random() * 2 ** 32);
   readonly #counts = new Map<bigint, number>();
   #asked = 0;
-  #hot = new Set<bigint>();
+  /** How many followers each hot id needs. */
+  #hot = new Map<bigint, number>();
 
   constructor(followers: readonly { name: string; address: string }[]) {
     this.addresses = followers.map((follower) => follower.address);
@@ -20,8 +22,10 @@ export class Router {
   }
 
   choose(id: bigint, usable: readonly string[]): string {
-    if (this.#isHot(id)) return usable[this.#lot % usable.length]!;
-    return this.#ranking(mix(word(id)) >> 52n).find((address) => usable.includes(address))!;
+    const needed = this.#followersNeeded(id);
+    if (needed >= this.addresses.length) return usable[this.#lot % usable.length]!;
+    const slot = ((mix(word(id)) >> 52n) + BigInt(this.#lot % needed)) % SLOTS;
+    return this.#ranking(slot).find((address) => usable.includes(address))!;
   }
 
   #ranking(slot: bigint): string[] {
@@ -39,14 +43,15 @@ export class Router {
     return this.#rankings.get(slot)!;
   }
 
-  #isHot(id: bigint): boolean {
+  #followersNeeded(id: bigint): number {
     this.#counts.set(id, (this.#counts.get(id) ?? 0) + 1);
     if (++this.#asked >= WINDOW * this.addresses.length) {
-      this.#hot = new Set([...this.#counts].flatMap(([id, count]) => (count >= HOT ? [id] : [])));
+      const hot = [...this.#counts].filter(([, count]) => count >= HOT);
+      this.#hot = new Map(hot.map(([id, count]) => [id, 1 + Math.floor(count / HOT)]));
       this.#counts.clear();
       this.#asked = 0;
     }
-    return this.#hot.has(id);
+    return this.#hot.get(id) ?? 1;
   }
 }
 

@@ -11,14 +11,17 @@
 //! one hot entry do not contend.
 
 mod arena;
+mod generations;
 mod index;
 
 use liana_graph::change::Change;
+use liana_graph::holdings::Holding;
 use liana_graph::list::Capacity;
 use liana_graph::{Key, ShardId};
 
 pub use crate::arena::Stay;
 use crate::arena::{Arena, Entry};
+use crate::generations::Generations;
 pub use crate::index::Hint;
 use crate::index::{Index, Slot};
 
@@ -33,8 +36,7 @@ pub struct Cache {
     limit: usize,
     index: Index,
     arena: Arena,
-    /// An entry counts only while its generation is its shard's.
-    generations: Vec<u16>,
+    generations: Generations,
 }
 
 impl Cache {
@@ -44,13 +46,13 @@ impl Cache {
             limit,
             index: Index::new(limit, seed),
             arena: Arena::new(limit),
-            generations: vec![0; shards],
+            generations: Generations::new(shards),
         }
     }
 
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
-        self.read(shard, self.index.find(key, &self.arena)?)
+        self.read(shard, key, self.index.find(key, &self.arena)?)
     }
 
     /// A hit waits for memory three times: for the key's slot, for the start of its entry, and for the rest.
@@ -77,7 +79,7 @@ impl Cache {
     #[inline]
     pub fn get_by(&self, hint: Hint, shard: ShardId, key: Key) -> Option<&[u8]> {
         match self.index.follow(hint).map(|slot| (slot, self.arena.entry(slot.location()))) {
-            Some(found) if found.1.key == key => self.read(shard, found),
+            Some(found) if found.1.key == key => self.read(shard, key, found),
             _ => self.get(shard, key),
         }
     }
@@ -91,7 +93,7 @@ impl Cache {
         if state.len() > self.limit / LARGEST_SHARE {
             return self.remove(key);
         }
-        let entry = Entry { key, generation: self.generations[usize::from(shard)], state };
+        let entry = Entry { key, generation: self.generations.of(shard, key), state };
         match self.index.find(key, &self.arena) {
             Some((slot, _)) => {
                 let at = self.arena.replace(slot.location(), entry);
@@ -106,7 +108,7 @@ impl Cache {
     /// is dropped, never patched.
     pub fn apply(&mut self, shard: ShardId, change: &Change) {
         let Some((_, entry)) = self.index.find(change.key, &self.arena) else { return };
-        let trusted = entry.generation == self.generations[usize::from(shard)];
+        let trusted = entry.generation == self.generations.of(shard, change.key);
         match trusted.then(|| change.patch(entry.state, Capacity::CACHE)).flatten() {
             Some(state) => self.insert(shard, change.key, &state),
             None => self.remove(change.key),
@@ -115,17 +117,32 @@ impl Cache {
 
     /// Stops trusting all of a shard's entries, at once. Eviction collects them later.
     pub fn distrust(&mut self, shard: ShardId) {
-        let generation = &mut self.generations[usize::from(shard)];
-        *generation = generation.wrapping_add(1);
-        if *generation == 0 {
-            *self = Cache::new(self.limit, self.generations.len(), self.index.hash(Key::CATALOG));
+        if !self.generations.raise_shard(shard) {
+            self.empty();
         }
+    }
+
+    /// The same for one item, or one slot.
+    pub fn release(&mut self, holding: Holding) {
+        match holding {
+            Holding::Item(key) => self.remove(key),
+            Holding::Whole(slot) if self.generations.raise_slot(slot) => {}
+            Holding::Whole(_) => self.empty(),
+        }
+    }
+
+    /// Whether the item has an entry that was read since the last call, or since eviction last spared it.
+    pub fn take_reads(&self, shard: ShardId, key: Key) -> bool {
+        let Some((slot, entry)) = self.index.find(key, &self.arena) else { return false };
+        let was_read = slot.reads() > 0;
+        slot.set_reads(0);
+        was_read && entry.generation == self.generations.of(shard, key)
     }
 
     /// Like [`Cache::get`], but it does not count as a read.
     pub fn peek(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
         let (_, entry) = self.index.find(key, &self.arena)?;
-        (entry.generation == self.generations[usize::from(shard)]).then_some(entry.state)
+        (entry.generation == self.generations.of(shard, key)).then_some(entry.state)
     }
 
     /// A key chosen by `random`. Its entry may be dead, or no longer trusted.
@@ -143,11 +160,15 @@ impl Cache {
     }
 
     #[inline]
-    fn read<'a>(&self, shard: ShardId, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
-        (entry.generation == self.generations[usize::from(shard)]).then(|| {
+    fn read<'a>(&self, shard: ShardId, key: Key, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
+        (entry.generation == self.generations.of(shard, key)).then(|| {
             slot.set_reads(slot.reads() + 1);
             entry.state
         })
+    }
+
+    fn empty(&mut self) {
+        *self = Cache::new(self.limit, self.generations.shards(), self.index.hash(Key::CATALOG));
     }
 
     fn remove(&mut self, key: Key) {

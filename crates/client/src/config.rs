@@ -10,6 +10,7 @@ pub struct Config {
     pub(crate) password: Option<String>,
     pub(crate) authority: Option<Vec<u8>>,
     pub(crate) retry_for: Duration,
+    pub(crate) gather_reads: bool,
 }
 
 impl Config {
@@ -17,7 +18,14 @@ impl Config {
     /// `rediss://...` for TLS. Give several, with commas between, in case one is down at the start.
     pub fn new(seed: &str) -> Config {
         let seeds = seed.split(',').map(str::to_owned).collect();
-        Config { seeds, user: None, password: None, authority: None, retry_for: Duration::from_secs(10) }
+        Config {
+            seeds,
+            user: None,
+            password: None,
+            authority: None,
+            retry_for: Duration::from_secs(10),
+            gather_reads: false,
+        }
     }
 
     pub fn user(self, user: impl Into<String>) -> Config {
@@ -31,6 +39,12 @@ impl Config {
     /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's.
     pub fn authority(self, pem: impl Into<Vec<u8>>) -> Config {
         Config { authority: Some(pem.into()), ..self }
+    }
+
+    /// Lets reads wait a moment, so that those of many users share a packet: up to 0.1 ms for each follower of the
+    /// region, and never over 8 ms. For a busy client of many followers, it saves most of their CPU.
+    pub fn gather_reads(self) -> Config {
+        Config { gather_reads: true, ..self }
     }
 
     /// No new attempt at a command begins after this long. The default, ten seconds, outlasts a failover.

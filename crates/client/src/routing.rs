@@ -2,7 +2,8 @@
 //! rightly, so this only helps their caches.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicUsize};
+use std::sync::atomic::{AtomicU16, AtomicUsize};
+use std::time::Duration;
 
 use crate::graph::Id;
 
@@ -12,7 +13,9 @@ const WINDOW: usize = 64;
 /// For each follower: enough that few ids share a count with a hot one.
 const COUNTS: usize = 256;
 /// An id that is half of one follower's share hovers between 32 and 64.
-const HOT: u8 = 48;
+const HOT: u16 = 48;
+const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
+const LONGEST_GATHER: Duration = Duration::from_millis(8);
 
 /// How some followers divide the ids. Each is known by its place among the names given.
 pub struct Routes {
@@ -20,7 +23,7 @@ pub struct Routes {
     /// For each slot.
     owners: Vec<u16>,
     /// How often ids were noted lately, by their hash. A lost update does no harm.
-    counts: Vec<AtomicU8>,
+    counts: Vec<AtomicU16>,
     noted: AtomicUsize,
 }
 
@@ -28,7 +31,7 @@ impl Routes {
     pub fn new<'a>(followers: impl IntoIterator<Item = &'a str>) -> Routes {
         let names: Vec<_> = followers.into_iter().map(fnv).collect();
         let owner = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot)).unwrap_or(0) as u16;
-        let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU8::new(0)).collect();
+        let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU16::new(0)).collect();
         Routes { owners: (0..SLOTS).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
     }
 
@@ -42,7 +45,8 @@ impl Routes {
         mix(self.names[follower] ^ slot(id))
     }
 
-    /// Notes a read of the id. Returns its owner, or the follower that `lot` picks if the id is hot.
+    /// Notes a read of the id. Returns its owner, or if it is hot, the one that `lot` picks of as many followers as it
+    /// needs. Each of them must hear its changes, so they are few, and the same for every client.
     pub fn for_read(&self, id: Id, lot: usize) -> usize {
         let noted = self.noted.load(Relaxed) + 1;
         self.noted.store(noted, Relaxed);
@@ -53,7 +57,17 @@ impl Routes {
         let count = &self.counts[mix(id) as usize & (self.counts.len() - 1)];
         let reads = count.load(Relaxed).saturating_add(1);
         count.store(reads, Relaxed);
-        if reads >= HOT { lot % self.names.len() } else { self.owner(id) }
+        match 1 + usize::from(reads / HOT) {
+            1 => self.owner(id),
+            needed if needed >= self.names.len() => lot % self.names.len(),
+            needed => self.owners[(slot(id) as usize + lot % needed) % self.owners.len()].into(),
+        }
+    }
+
+    /// How long a busy client should gather reads for each follower, before it sends them together. A packet costs a
+    /// follower more than the reads in it, and the more followers there are, the fewer reads each gets at a time.
+    pub fn gather_for(&self) -> Duration {
+        LONGEST_GATHER.min(GATHER_PER_FOLLOWER * self.names.len() as u32)
     }
 }
 
@@ -106,6 +120,15 @@ mod tests {
             );
         }
         assert_eq!(asked.len(), 8);
+    }
+
+    #[test]
+    fn a_warm_id_goes_to_only_as_many_followers_as_it_needs() {
+        let routes = routes(80);
+        let id = |turn: usize| if turn.is_multiple_of(41) { 0 } else { turn as Id };
+        let asked = (1..100_000).map(|turn| (id(turn), routes.for_read(id(turn), turn)));
+        let asked: BTreeSet<_> = asked.filter(|&(id, _)| id == 0).collect();
+        assert!((3..=6).contains(&asked.len()), "two followers' shares went to {}", asked.len());
     }
 
     fn shares_count(id: Id) -> bool {

@@ -11,7 +11,11 @@ use liana_graph::{Millis, Now, ShardId};
 
 /// With no more shards than this, all their streams cost less than it would to wait for one to open.
 const FEW_SHARDS: usize = 256;
+/// With no more nodes than this, a follower may as well keep links to the leaders of every region.
+const FEW_NODES: usize = 50;
 const LINGER: Millis = 300_000;
+/// A stream that has brought no fill was only needed for writes, and nothing is lost by closing it.
+const LINGER_UNFILLED: Millis = 5000;
 /// Closing a stream forgets its fills, and hits are not jobs. So each fill keeps it open this much longer.
 const LINGER_PER_FILL: Millis = 100;
 /// A shard that woke less than this long ago may well have no stream yet.
@@ -20,6 +24,8 @@ const OPENING: Millis = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Interest {
     Everything,
+    /// Every shard too, but with no link to a far replica until it is needed.
+    Sparing,
     /// `linger` must be longer than any job may take.
     OnDemand {
         linger: Millis,
@@ -27,15 +33,20 @@ pub enum Interest {
 }
 
 impl Interest {
-    pub fn is_on_demand(self) -> bool {
+    pub fn is_sparing(self) -> bool {
         self != Interest::Everything
     }
 
     pub fn fitting(topology: &Topology) -> Interest {
-        match topology.shards().len() - 1 {
-            ..=FEW_SHARDS => Interest::Everything,
+        match (topology.shards().len() - 1, topology.nodes().len()) {
+            (..=FEW_SHARDS, ..=FEW_NODES) => Interest::Everything,
+            (..=FEW_SHARDS, _) => Interest::Sparing,
             _ => Interest::OnDemand { linger: LINGER },
         }
+    }
+
+    fn is_on_demand(self) -> bool {
+        matches!(self, Interest::OnDemand { .. })
     }
 }
 
@@ -57,8 +68,7 @@ struct Use {
 impl Awake {
     pub fn new(interest: Interest, topology: &Topology, now: Now) -> Awake {
         let catalog = topology.catalog_shard();
-        let standing =
-            topology.shards().filter(|&shard| interest == Interest::Everything || shard == catalog);
+        let standing = topology.shards().filter(|&shard| !interest.is_on_demand() || shard == catalog);
         Awake {
             interest,
             catalog,
@@ -83,7 +93,7 @@ impl Awake {
     /// Notes a job. Returns whether the shard was asleep.
     #[inline]
     pub fn want(&mut self, shard: ShardId, now: Now) -> bool {
-        if self.interest == Interest::Everything {
+        if !self.interest.is_on_demand() {
             return false;
         }
         let before = self.shards.len();
@@ -94,7 +104,7 @@ impl Awake {
 
     #[inline]
     pub fn filled(&mut self, shard: ShardId) {
-        if self.interest != Interest::Everything {
+        if self.interest.is_on_demand() {
             self.shards.entry(shard).and_modify(|used| used.fills += 1);
         }
     }
@@ -102,7 +112,10 @@ impl Awake {
     /// Puts the shard to sleep if it is no longer worth a stream, and returns whether it did.
     pub fn doze(&mut self, shard: ShardId, now: Now) -> bool {
         let Interest::OnDemand { linger } = self.interest else { return false };
-        let idle = |used: &Use| now.since(used.last_job) > linger + used.fills * LINGER_PER_FILL;
+        let idle = |used: &Use| match used.fills {
+            0 => now.since(used.last_job) > LINGER_UNFILLED,
+            fills => now.since(used.last_job) > linger + fills * LINGER_PER_FILL,
+        };
         shard != self.catalog
             && self.shards.get(&shard).is_some_and(idle)
             && self.shards.remove(&shard).is_some()

@@ -6,17 +6,12 @@ use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::{NodeSpec, Topology};
-use liana_graph::filter::{Filter, Mark};
+use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::Lead;
 
 use crate::overload::MissWait;
-
-/// The filters of holdings take about a byte for each entry, within what a leader can keep for every
-/// follower, and what is quickly sent to it.
-const HOLDINGS_SHARE: usize = 256;
-const MAX_HOLDINGS: usize = 2 << 20;
-const MAX_HOLDINGS_EACH: usize = 32 << 10;
+use crate::thrift::Thrift;
 
 /// Every entry that the cache returns is its item's state at the shard's watermark. Watermarks never
 /// fall, so no reader goes back.
@@ -27,9 +22,9 @@ pub struct View {
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
     watermarks: Vec<Watermark>,
-    /// For each shard, every item filled since it was last distrusted. The shard's source keeps the same
-    /// filter, and a new source is handed this one.
-    holdings: Vec<Filter>,
+    /// For each shard. Its source keeps the same, and a new source is handed these.
+    holdings: Vec<Holdings>,
+    pub(crate) thrift: Thrift,
     pub(crate) leads: Vec<Option<Lead>>,
     pub(crate) miss_wait: MissWait,
 }
@@ -38,18 +33,23 @@ impl View {
     pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, seed: u64) -> View {
         let shards = topology.shards().len();
         let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
-        let holdings_bytes =
-            ((cache_bytes / HOLDINGS_SHARE).min(MAX_HOLDINGS) / shards).min(MAX_HOLDINGS_EACH);
+        let thrift = Thrift::default();
         View {
             me,
             topology,
             cache,
             catalog,
             watermarks: vec![Watermark::default(); shards],
-            holdings: vec![Filter::new(holdings_bytes); shards],
+            holdings: vec![Holdings::new(thrift.items_per_slot); shards],
+            thrift,
             leads: vec![None; shards],
             miss_wait: MissWait::default(),
         }
+    }
+
+    /// For a view that is still empty.
+    pub fn with_thrift(self, thrift: Thrift) -> View {
+        View { holdings: vec![Holdings::new(thrift.items_per_slot); self.holdings.len()], thrift, ..self }
     }
 
     pub fn topology(&self) -> &Arc<Topology> {
@@ -89,8 +89,13 @@ impl View {
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         self.cache.insert(shard, key, state);
-        self.holdings[usize::from(shard)].insert(Mark::of_item(key, &self.topology));
+        self.holdings[usize::from(shard)].insert(key);
         self.note_catalog(key, state);
+    }
+
+    pub(crate) fn release(&mut self, shard: ShardId, holding: Holding) {
+        self.cache.release(holding);
+        self.holdings[usize::from(shard)].remove(holding);
     }
 
     /// The shard's stream is closed, so nothing keeps its entries true. Its watermark stays.
@@ -104,7 +109,7 @@ impl View {
         self.holdings[usize::from(shard)].clear();
     }
 
-    pub(crate) fn holdings(&self, shard: ShardId) -> &Filter {
+    pub(crate) fn holdings(&self, shard: ShardId) -> &Holdings {
         &self.holdings[usize::from(shard)]
     }
 

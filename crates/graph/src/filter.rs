@@ -1,15 +1,11 @@
 //! A Bloom filter: it may claim to have what it was never given, but never denies what it was.
 //!
-//! Each member sets four bits of one word, so a look-up reads memory once. Members that are near in
-//! `place` share words, and so a crowded part of the filter does not blur the rest.
+//! Each member sets four bits of one word, so a look-up reads memory once.
 
-use serde::{Deserialize, Serialize};
+use crate::Id;
+use crate::cluster::scramble;
 
-use crate::cluster::{Topology, scramble};
-use crate::{Id, Key};
-
-/// A filter with no words has everything.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Filter(Vec<u64>);
 
 /// A member, hashed.
@@ -23,15 +19,6 @@ impl Mark {
     pub fn of_id(id: Id) -> Mark {
         let hash = scramble(id);
         Mark { place: (hash >> 32) as u32, bits: bits(hash) }
-    }
-
-    /// For a filter of one shard's items. Clients route by the hash that chooses the shard, so the items
-    /// of one slot lie together. Every filter has the catalog.
-    #[inline]
-    pub fn of_item(key: Key, topology: &Topology) -> Mark {
-        let hash = scramble(key.id);
-        let place = ((hash >> 32) as u32).wrapping_mul(topology.spec().shards.into());
-        Mark { place, bits: if key == Key::CATALOG { 0 } else { bits(scramble(hash ^ u64::from(key.kind))) } }
     }
 }
 
@@ -51,16 +38,12 @@ impl Filter {
     #[inline]
     pub fn insert(&mut self, mark: Mark) {
         let at = self.word_of(mark);
-        self.0.get_mut(at).into_iter().for_each(|word| *word |= mark.bits);
+        self.0[at] |= mark.bits;
     }
 
     #[inline]
     pub fn may_have(&self, mark: Mark) -> bool {
-        self.0.get(self.word_of(mark)).is_none_or(|word| word & mark.bits == mark.bits)
-    }
-
-    pub fn clear(&mut self) {
-        self.0.fill(0);
+        self.0[self.word_of(mark)] & mark.bits == mark.bits
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -9,6 +9,7 @@ pub mod change;
 pub mod cluster;
 pub mod command;
 pub mod filter;
+pub mod holdings;
 pub mod json;
 pub mod list;
 pub mod name;

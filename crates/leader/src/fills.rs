@@ -117,10 +117,12 @@ impl Fills {
         self.enqueue(Job { shard, key, task: Task::Consult { follower, request, queries, watermark: 0 } });
     }
 
-    /// Merged changes and rosters need the item's state, though no follower may be missing it.
-    pub fn keep_cached(&mut self, shard: ShardId, key: Key) {
-        if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
-            self.begin_fill(shard, key, 2 * FIRST_PAGE);
+    /// A long list that is both read and much written will soon be asked about, and its roster is slow to make.
+    pub fn note_hot(&mut self, shard: ShardId, key: Key) {
+        self.keep_cached(shard, key);
+        let list = self.cache.peek(shard, key).filter(|_| !key.is_object()).map(List::decode);
+        if list.is_some_and(|list| self.rosters.foresee(key, list.count)) {
+            self.begin_roster(shard, key);
         }
     }
 
@@ -189,6 +191,13 @@ impl Fills {
                     self.rosters.walked(key, number, states.as_ref().and_then(|s| s.first()))
                 }
             }
+        }
+    }
+
+    /// Merged changes and rosters need the item's state, though no follower may be missing it.
+    fn keep_cached(&mut self, shard: ShardId, key: Key) {
+        if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
+            self.begin_fill(shard, key, 2 * FIRST_PAGE);
         }
     }
 

@@ -44,7 +44,7 @@ impl Leader {
         let topology = store.topology().clone();
         Ok(Leader {
             snapshots_installed: 0,
-            streams: Streams::new(topology.clone(), &store, &settings),
+            streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             mirrors: Mirrors::default(),
             scans: Scans::default(),
@@ -104,7 +104,7 @@ impl Leader {
         self.fills.rosters.tick();
         let (streams, mut out) = self.streams();
         for key in streams.tick(beat, &mut out) {
-            self.fills.keep_cached(self.topology.shard_of(key.id), key);
+            self.fills.note_hot(self.topology.shard_of(key.id), key);
         }
     }
 
@@ -207,6 +207,9 @@ impl Leader {
             }
             Message::Await { shard, version } => {
                 self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
+            }
+            Message::Release { shard, holding } => {
+                self.streams.release(shard, from, holding, &mut Outlet { links, cache: &self.fills.cache })
             }
             Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
             Message::Fetch { key, depth } => {

@@ -32,7 +32,7 @@ impl Replies<'_> {
             return self.shed(follower, key, Some(request));
         };
         let answer = StreamEvent::Answer { request, states };
-        self.streams.answer(self.shard, follower, answer, &mut Outlet { links: self.links, cache });
+        self.streams.answer(self.shard, follower, key, answer, &mut Outlet { links: self.links, cache });
     }
 
     pub fn shed(&mut self, follower: NodeId, key: Key, request: Option<u64>) {

@@ -1,7 +1,8 @@
 //! Answers "did I like this?" for a hot list, without the store.
 //!
 //! Each viewer asks about a different link, and for most there is none, so no cache helps. A list that is
-//! asked so often gets a *roster*: a filter of every id that it has linked to. It takes the ids that are
+//! asked so often, or is long and hot, gets a *roster*:
+//! a filter of every id that it has linked to. It takes the ids that are
 //! added from the moment that it is begun, and the older ones from one walk of the store.
 
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use liana_graph::{Key, Map, ShardId};
 /// denies 199 in 200 of the ids that it was not given.
 const BYTES_PER_LINK: u64 = 4;
 const MAX_BYTES: usize = 64 << 20;
+/// A list of this many times the heat takes so long to walk that its roster is begun before any question comes.
+const LONG: u64 = 128;
 /// Questions are counted for this many ticks, and a roster that none needs for this many is dropped.
 const COUNT_FOR: u64 = 10;
 const KEEP_FOR: u64 = 300;
@@ -65,6 +68,12 @@ impl Rosters {
         let count = self.questions.entry(key).or_default();
         *count += 1;
         *count > self.heat
+    }
+
+    /// The list is hot, so its roster is kept. Returns whether it lacks one that it should have.
+    pub fn foresee(&mut self, key: Key, links: u64) -> bool {
+        let kept = self.rosters.get_mut(&key).map(|roster| roster.used_at = self.ticks).is_some();
+        !kept && links > LONG * self.heat
     }
 
     /// Returns the size of the filter that the walk must make, if there is memory for it.

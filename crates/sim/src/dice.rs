@@ -2,6 +2,7 @@
 
 use std::ops::RangeBounds;
 
+#[derive(Clone)]
 pub struct Dice(fastrand::Rng);
 
 impl Dice {

@@ -19,6 +19,7 @@ const READ_SIZE: usize = 32 << 10;
 /// No more than this is read from one connection at a time. A caller that handled a whole backlog before it sent
 /// anything would leave the server idle meanwhile, and then be idle itself while the server caught up.
 const MOST_AT_ONCE: usize = 128 << 10;
+const GATHERED: usize = 4 << 10;
 
 pub struct Pipe<T> {
     address: SocketAddr,
@@ -176,8 +177,13 @@ impl<T> Pipes<T> {
 
     /// Sends what has been requested, with one system call for each connection.
     pub fn send(&mut self) {
-        for pipe in &mut self.all {
-            if pipe.send().is_err() {
+        self.send_but(0);
+    }
+
+    /// The same, but the first `gathering` keep what they have, unless that would fill a few packets.
+    pub fn send_but(&mut self, gathering: usize) {
+        for (index, pipe) in self.all.iter_mut().enumerate() {
+            if (index >= gathering || pipe.output.len() >= GATHERED) && pipe.send().is_err() {
                 pipe.close();
             }
         }

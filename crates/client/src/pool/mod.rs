@@ -51,6 +51,8 @@ pub struct Pool {
     region: RwLock<Arc<Region>>,
     seeds: Vec<Dialer>,
     retry_for: Duration,
+    /// If reads gather, the moment from which their departures are counted.
+    timetable: Option<Instant>,
 }
 
 /// The last error, and whether any attempt was left without an outcome.
@@ -63,7 +65,8 @@ impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
         let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
         let region = RwLock::new(Region::new(ask_seeds(&seeds, &[]).await?));
-        let pool = Arc::new(Pool { region, seeds, retry_for: config.retry_for });
+        let timetable = config.gather_reads.then(Instant::now);
+        let pool = Arc::new(Pool { region, seeds, retry_for: config.retry_for, timetable });
         tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
         tokio::spawn(every(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
         Ok(pool)
@@ -76,6 +79,13 @@ impl Pool {
             let choose = || region.choose(Aim { id, first: Some(region.routes.for_read(id, lot)) }, &[]);
             *chosen.entry(id).or_insert_with(choose)
         }
+    }
+
+    /// Returns at the next departure. Commands that are sent together on a connection share a packet.
+    pub async fn gather(&self) {
+        let Some(began) = self.timetable else { return };
+        let period = self.region().routes.gather_for().as_micros();
+        sleep(Duration::from_micros((period - began.elapsed().as_micros() % period) as u64)).await;
     }
 
     /// Tries until there is an answer, an error that will not pass, or no more time.

@@ -115,6 +115,7 @@ impl Asker<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut questions = Vec::new();
         batch.ask(&mut questions);
+        self.pool.gather().await;
         let mut route = self.pool.router();
         let mut routed: Vec<_> = (questions.into_iter().enumerate())
             .map(|(place, question)| Routed { follower: route(question.id), place, question })

@@ -94,6 +94,7 @@ impl Follower {
                 let asked_at = self.misses.answered(request, &states, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
+            StreamEvent::Released(holding) => view.release(shard, holding),
             StreamEvent::Busy { key, request } => self.misses.shed(key, request),
         }
     }
@@ -144,6 +145,7 @@ impl Follower {
             self.auditor.saw_change(change.key);
         }
         self.uplink.detours.note_ids(shard, changes.iter().map(|change| change.key.id));
+        self.waste.weigh(shard, changes, view, &mut self.uplink);
         view.advance(shard, watermark, changes, now);
         let source = &mut self.uplink.sources[usize::from(shard)];
         if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {
@@ -168,6 +170,7 @@ impl Follower {
         let Some(next) = gossip::hear(from, message, &view.topology, &mut self.uplink.links) else { return };
         view.topology = next.into();
         gossip::spread(&view.topology, &mut self.uplink.links);
+        self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
     }
 }

@@ -19,6 +19,7 @@ use crate::reads::{Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
+use crate::thrift::Waste;
 use crate::uplink::Uplink;
 use crate::view::View;
 use crate::writes::Writes;
@@ -39,6 +40,7 @@ pub struct Follower {
     misses: Misses,
     writes: Writes,
     scans: Scans,
+    waste: Waste,
     /// The view's catalog has been filled, and no change to it missed since.
     has_catalog: bool,
 }
@@ -47,7 +49,7 @@ impl Follower {
     /// `nonce` must be random, and new at every start.
     pub fn new(view: &View, interest: Interest, nonce: u64, now: Now) -> Follower {
         let (me, topology) = (view.me, &view.topology);
-        let sparing = interest.is_on_demand();
+        let sparing = interest.is_sparing();
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
@@ -72,6 +74,7 @@ impl Follower {
             misses: Misses::default(),
             writes,
             scans: Scans::default(),
+            waste: Waste::new(view),
             has_catalog: false,
         }
     }

@@ -1,6 +1,6 @@
 //! Weighs the replicas' answers to probes, and takes up the best.
 
-use liana_graph::filter::Filter;
+use liana_graph::holdings::Holdings;
 use liana_graph::{Millis, NodeId, Now, Version};
 use liana_wire::peer::{Health, Links, Message};
 
@@ -32,7 +32,7 @@ impl Source {
     }
 
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
-    pub fn choose(&mut self, watermark: Version, holdings: &Filter, links: &mut Links, now: Now) {
+    pub fn choose(&mut self, watermark: Version, holdings: &Holdings, links: &mut Links, now: Now) {
         let worthy = |&&Replica { node, cost }: &&Replica| {
             let offer = self.offers.get(&node).filter(|_| Some(node) != self.peer());
             offer.is_some_and(|offer| self.is_worth_taking(offer, cost, watermark, now))

@@ -5,16 +5,15 @@
 //! answer, which must not be ahead of its watermark; and otherwise on the next beat. While an item is hot,
 //! tellings are kept a little apart, so that its changes [merge](past).
 
+mod audience;
 mod past;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use liana_cache::Cache;
 use liana_graph::change::Change;
-use liana_graph::cluster::Topology;
-use liana_graph::filter::Mark;
+use liana_graph::holdings::Holding;
 use liana_graph::{Key, NodeId, Now, ShardId, Version};
 use liana_store::{Replica, Store};
 use liana_wire::peer::{Lead, Links, StreamEvent};
@@ -30,7 +29,6 @@ pub struct Outlet<'a> {
 }
 
 pub struct Streams {
-    topology: Arc<Topology>,
     settings: Settings,
     streams: BTreeMap<ShardId, Stream>,
     /// Those with something to tell as soon as their pause is over.
@@ -38,9 +36,8 @@ pub struct Streams {
 }
 
 impl Streams {
-    pub fn new(topology: Arc<Topology>, store: &Store, settings: &Settings) -> Streams {
-        let mut streams =
-            Streams { topology, settings: *settings, streams: BTreeMap::new(), pausing: BTreeSet::new() };
+    pub fn new(store: &Store, settings: &Settings) -> Streams {
+        let mut streams = Streams { settings: *settings, streams: BTreeMap::new(), pausing: BTreeSet::new() };
         streams.open_all(store);
         streams
     }
@@ -82,10 +79,7 @@ impl Streams {
     }
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
-        let Some(stream) = self.streams.get_mut(&replica.shard()) else { return };
-        let marked = changes.into_iter().map(|change| (Mark::of_item(change.key, &self.topology), change));
-        stream.advance(replica, marked, out, now);
-        self.pausing.extend(stream.is_pausing().then_some(replica.shard()));
+        self.with(replica.shard(), |stream| stream.advance(replica, changes, out, now));
     }
 
     /// The follower has something waiting for that version.
@@ -95,12 +89,22 @@ impl Streams {
 
     /// `state` must be true at the shard's watermark.
     pub fn fill(&mut self, shard: ShardId, follower: NodeId, fill: (Key, u64, &[u8]), out: &mut Outlet) {
-        let mark = Mark::of_item(fill.0, &self.topology);
-        self.streams.get_mut(&shard).into_iter().for_each(|stream| stream.fill(follower, mark, fill, out));
+        self.streams.get_mut(&shard).into_iter().for_each(|stream| stream.fill(follower, fill, out));
     }
 
-    pub fn answer(&mut self, shard: ShardId, follower: NodeId, answer: StreamEvent, out: &mut Outlet) {
-        self.with(shard, |stream| stream.answer(follower, answer, out));
+    pub fn release(&mut self, shard: ShardId, follower: NodeId, holding: Holding, out: &mut Outlet) {
+        self.with(shard, |stream| stream.release(follower, holding, out));
+    }
+
+    pub fn answer(
+        &mut self,
+        shard: ShardId,
+        follower: NodeId,
+        key: Key,
+        answer: StreamEvent,
+        out: &mut Outlet,
+    ) {
+        self.with(shard, |stream| stream.answer(follower, key, answer, out));
     }
 
     /// The replica has jumped ahead, so its stream cannot go on.
@@ -112,7 +116,7 @@ impl Streams {
         self.with(shard, |stream| stream.announce(lead, links));
     }
 
-    /// Returns the items that were hot in the last tick.
+    /// Returns the items that were hot in the last tick, and that some follower holds.
     pub fn tick(&mut self, beat: bool, out: &mut Outlet) -> Vec<Key> {
         self.streams.values_mut().flat_map(|stream| stream.tick(beat, out)).collect()
     }

@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use liana_cache::Cache;
 use liana_graph::change::{Change, Effect};
-use liana_graph::filter::{Filter, Mark};
+use liana_graph::holdings::Holdings;
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
-use liana_graph::{Key, Map, ShardId, Version, Watermark};
-use liana_wire::peer::Health;
+use liana_graph::{Key, Map, NodeId, ShardId, Version, Watermark};
+use liana_wire::peer::{Health, Links, Message, StreamEvent};
 
 pub struct Past {
     pub shard: ShardId,
@@ -19,7 +19,7 @@ pub struct Past {
     pub watermark: Watermark,
     pub health: Health,
     /// Every change after the version `after`.
-    changes: VecDeque<(Mark, Change)>,
+    changes: VecDeque<Change>,
     after: Version,
     bytes: usize,
     /// More changes to a list than this are merged.
@@ -40,33 +40,29 @@ impl Past {
         version >= self.after && version > 0
     }
 
-    pub fn push(&mut self, mark: Mark, change: Change) {
+    pub fn push(&mut self, change: Change) {
         self.bytes += change.size();
-        self.changes.push_back((mark, change));
+        self.changes.push_back(change);
     }
 
     /// Every subscriber must have been told.
     pub fn trim(&mut self, limit: usize) {
         while self.bytes > limit {
-            let Some((_, oldest)) = self.changes.pop_front() else { break };
+            let Some(oldest) = self.changes.pop_front() else { break };
             self.bytes -= oldest.size();
             self.after = oldest.version;
         }
     }
 
-    /// The changes after a version, to items that the filter may have.
-    pub fn since<'a>(
-        &'a self,
-        version: Version,
-        holdings: &'a Filter,
-    ) -> impl Iterator<Item = &'a Change> + Clone {
-        let first = self.changes.partition_point(|(_, change)| change.version <= version);
-        self.changes.range(first..).filter(|(mark, _)| holdings.may_have(*mark)).map(|(_, change)| change)
+    pub fn send(&self, follower: NodeId, event: StreamEvent, links: &mut Links) {
+        links.send(follower, &Message::Stream { shard: self.shard, event });
     }
 
-    /// The same, merged. `depth` is how many of a hot list's links the follower has asked for.
-    pub fn merged(&self, version: Version, holdings: &Filter, depth: u64, cache: &Cache) -> Vec<Change> {
-        let changes = self.since(version, holdings);
+    /// The changes after a version to the items that are held, merged. `depth` is how many of a hot list's links the
+    /// follower has asked for.
+    pub fn merged(&self, version: Version, holdings: &Holdings, depth: u64, cache: &Cache) -> Vec<Change> {
+        let first = self.changes.partition_point(|change| change.version <= version);
+        let changes = self.changes.range(first..).filter(|change| holdings.has(change.key));
         if changes.clone().nth(self.heat as usize).is_none() {
             return changes.cloned().collect();
         }

@@ -1,14 +1,15 @@
-//! One shard's subscribers, and how far each has been told.
+//! One shard's stream: who may join it, and when its [audience](super::audience) is told.
 
 use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
-use liana_graph::filter::{Filter, Mark};
+use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::{Key, Map, Millis, NodeId, Now, Version};
 use liana_store::Replica;
 use liana_wire::peer::{Health, Lead, Links, Message, StreamEvent};
 
 use super::Outlet;
+use super::audience::Audience;
 use super::past::{Past, page};
 
 /// Between tellings, while an item is hot.
@@ -23,26 +24,13 @@ pub struct Applicant {
     /// The stream's number, and the follower's watermark.
     pub number: u64,
     pub from: Version,
-    pub holdings: Filter,
-}
-
-struct Subscriber {
-    /// Its watermark, once all that was sent has arrived.
-    told: Version,
-    awaits: Version,
-    /// Has every item that it was filled with since it last forgot the shard. Evictions are not noted,
-    /// so none can race with a fill: the worst that comes of one is a needless change.
-    holdings: Filter,
-    /// Of the deepest fill since the stream became hot.
-    depth: u64,
-    /// They go after the next telling.
-    answers: Vec<StreamEvent>,
+    pub holdings: Holdings,
 }
 
 pub struct Stream {
     past: Past,
     pub replay_bytes: usize,
-    subscribers: BTreeMap<NodeId, Subscriber>,
+    audience: Audience,
     /// A watermark never falls, so followers that are ahead of this replica wait here.
     applicants: BTreeMap<NodeId, Applicant>,
     announced: Option<Lead>,
@@ -50,8 +38,8 @@ pub struct Stream {
     counts: Map<Key, u64>,
     heat: u64,
     hot: bool,
-    /// Subscribers have been looked at for all the changes up to this version, and last at this time.
-    offered: Version,
+    were_hot: Vec<Key>,
+    /// When those who were due were last told.
     offered_at: Millis,
     pausing: bool,
 }
@@ -61,20 +49,20 @@ impl Stream {
         Stream {
             past: Past::new(replica.shard(), replica.watermark(), heat),
             replay_bytes,
-            subscribers: BTreeMap::new(),
+            audience: Audience::default(),
             applicants: BTreeMap::new(),
             announced: None,
             counts: Map::default(),
             heat,
             hot: false,
-            offered: 0,
+            were_hot: Vec::new(),
             offered_at: 0,
             pausing: false,
         }
     }
 
     pub fn has(&self, follower: NodeId) -> bool {
-        self.subscribers.contains_key(&follower)
+        self.audience.has(follower)
     }
 
     pub fn is_pausing(&self) -> bool {
@@ -82,12 +70,12 @@ impl Stream {
     }
 
     pub fn apply(&mut self, follower: NodeId, applicant: Applicant) {
-        self.subscribers.remove(&follower);
+        self.audience.remove(follower);
         self.applicants.insert(follower, applicant);
     }
 
     pub fn remove(&mut self, follower: NodeId) {
-        self.subscribers.remove(&follower);
+        self.audience.remove(follower);
         self.applicants.remove(&follower);
     }
 
@@ -105,38 +93,30 @@ impl Stream {
                 holdings.clear();
             }
             let opened = StreamEvent::Opened { stream: number, watermark, missed, health };
-            send(past, follower, opened, out.links);
-            send(past, follower, StreamEvent::Lead(lead), out.links);
-            let subscriber =
-                Subscriber { told: watermark.version, awaits: 0, holdings, depth: 0, answers: Vec::new() };
-            self.subscribers.insert(follower, subscriber);
+            past.send(follower, opened, out.links);
+            past.send(follower, StreamEvent::Lead(lead), out.links);
+            self.audience.add(follower, watermark.version, holdings);
         }
     }
 
-    pub fn advance(
-        &mut self,
-        replica: &Replica,
-        changes: impl Iterator<Item = (Mark, Change)>,
-        out: &mut Outlet,
-        now: Now,
-    ) {
+    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
+        let (after, mut last) = (self.past.watermark.version, None);
         (self.past.watermark, self.past.health) = (replica.watermark(), replica.health(now));
-        for (mark, change) in changes {
+        for change in changes {
             let count = self.counts.entry(change.key).or_default();
             *count += 1;
             self.hot |= *count > self.heat;
-            self.past.push(mark, change);
+            if last.replace(change.key) != Some(change.key) {
+                self.audience.concern(change.key, after);
+            }
+            self.past.push(change);
         }
         self.pausing = true;
         if self.past.bytes() > self.replay_bytes + SLACK {
             self.tell_all(out);
         }
         if self.resume(out, now) && !self.is_patient() {
-            for (&follower, subscriber) in &mut self.subscribers {
-                if subscriber.awaits > subscriber.told {
-                    subscriber.tell(follower, &self.past, out);
-                }
-            }
+            self.audience.tell_waiting(&self.past, out);
         }
     }
 
@@ -145,42 +125,35 @@ impl Stream {
         if self.hot && now.since(self.offered_at) < PAUSE {
             return self.pausing;
         }
-        for (&follower, subscriber) in &mut self.subscribers {
-            let unseen = subscriber.told.max(self.offered);
-            let concerned = || self.past.since(unseen, &subscriber.holdings).next().is_some();
-            if subscriber.awaits > subscriber.told || !subscriber.answers.is_empty() || concerned() {
-                subscriber.tell(follower, &self.past, out);
-            }
-        }
-        (self.offered, self.offered_at, self.pausing) = (self.past.watermark.version, now.steady, false);
+        self.audience.tell_due(&self.past, out);
+        (self.offered_at, self.pausing) = (now.steady, false);
         false
     }
 
     pub fn awaits(&mut self, follower: NodeId, version: Version, out: &mut Outlet) {
         let patient = self.is_patient();
-        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
-        if subscriber.told >= version {
-            return;
-        }
+        let Some(subscriber) = self.audience.stir(follower).filter(|it| it.told < version) else { return };
         subscriber.awaits = subscriber.awaits.max(version);
         if patient { self.pausing = true } else { subscriber.tell(follower, &self.past, out) }
     }
 
-    pub fn fill(&mut self, follower: NodeId, mark: Mark, fill: (Key, u64, &[u8]), out: &mut Outlet) {
-        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
-        let (key, depth, state) = fill;
-        subscriber.tell(follower, &self.past, out);
-        subscriber.holdings.insert(mark);
-        if self.hot && self.counts.get(&key).is_some_and(|&count| count > 1) {
+    pub fn fill(&mut self, follower: NodeId, (key, depth, state): (Key, u64, &[u8]), out: &mut Outlet) {
+        let is_hot = self.hot && self.counts.get(&key).is_some_and(|&count| count > 1);
+        let Some(subscriber) = self.audience.hold(follower, key, &self.past, out) else { return };
+        if is_hot {
             subscriber.depth = subscriber.depth.max(depth);
         }
-        let fill = StreamEvent::Fill { key, depth, state: page(key, state, depth) };
-        send(&self.past, follower, fill, out.links);
+        self.past.send(follower, StreamEvent::Fill { key, depth, state: page(key, state, depth) }, out.links);
     }
 
-    pub fn answer(&mut self, follower: NodeId, answer: StreamEvent, out: &mut Outlet) {
-        let patient = self.is_patient();
-        let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
+    pub fn release(&mut self, follower: NodeId, holding: Holding, out: &mut Outlet) {
+        self.audience.release(follower, holding, &self.past, out);
+    }
+
+    pub fn answer(&mut self, follower: NodeId, key: Key, answer: StreamEvent, out: &mut Outlet) {
+        // A hot item's neighbours are seldom asked about, and need not suffer for it.
+        let patient = self.is_patient() && (self.counts.contains_key(&key) || self.were_hot.contains(&key));
+        let Some(subscriber) = self.audience.stir(follower) else { return };
         subscriber.answers.push(answer);
         if patient && subscriber.answers.len() < MAX_HELD_ANSWERS {
             self.pausing = true
@@ -201,50 +174,30 @@ impl Stream {
         }
     }
 
-    /// Returns the items that were hot in the last tick.
+    /// Returns the items that were hot in the last tick, and that some follower holds.
     pub fn tick(&mut self, beat: bool, out: &mut Outlet) -> Vec<Key> {
         if beat {
             self.tell_all(out);
         }
-        let hot: Vec<_> = self.counts.drain().filter(|item| item.1 > self.heat).map(|item| item.0).collect();
+        self.were_hot = self.counts.drain().filter(|item| item.1 > self.heat).map(|item| item.0).collect();
         self.counts.shrink_to(256);
-        if std::mem::replace(&mut self.hot, !hot.is_empty()) && hot.is_empty() {
-            self.subscribers.values_mut().for_each(|subscriber| subscriber.depth = 0);
+        if std::mem::replace(&mut self.hot, !self.were_hot.is_empty()) && !self.hot {
+            self.audience.cool();
         }
-        hot
+        self.were_hot.iter().copied().filter(|&key| self.audience.holds(key)).collect()
     }
 
     /// Whether even a follower with a client waiting must wait for the pause to end.
     fn is_patient(&self) -> bool {
-        self.hot && self.subscribers.len() > FEW.min(self.heat as usize - 1)
+        self.hot && self.audience.len() > FEW.min(self.heat as usize - 1)
     }
 
     fn tell_all(&mut self, out: &mut Outlet) {
-        for (&follower, subscriber) in &mut self.subscribers {
-            subscriber.tell(follower, &self.past, out);
-        }
+        self.audience.tell_all(&self.past, out);
         self.past.trim(self.replay_bytes);
     }
 
     pub fn broadcast(&self, event: StreamEvent, links: &mut Links) {
-        links.broadcast(self.subscribers.keys().copied(), &Message::Stream { shard: self.past.shard, event });
+        links.broadcast(self.audience.followers(), &Message::Stream { shard: self.past.shard, event });
     }
-}
-
-impl Subscriber {
-    #[inline]
-    fn tell(&mut self, follower: NodeId, past: &Past, out: &mut Outlet) {
-        let Past { watermark, health, .. } = *past;
-        if self.told < watermark.version {
-            let changes = past.merged(self.told, &self.holdings, self.depth, out.cache);
-            let advance = StreamEvent::Advance { follows: self.told, watermark, changes, health };
-            send(past, follower, advance, out.links);
-            self.told = watermark.version;
-        }
-        self.answers.drain(..).for_each(|answer| send(past, follower, answer, out.links));
-    }
-}
-
-fn send(past: &Past, follower: NodeId, event: StreamEvent, links: &mut Links) {
-    links.send(follower, &Message::Stream { shard: past.shard, event });
 }

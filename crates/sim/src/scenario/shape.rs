@@ -1,6 +1,6 @@
 //! Draws a cluster. Limits are tiny, so that a few seconds reach what takes a real node hours.
 
-use liana_follower::Interest;
+use liana_follower::{Interest, Thrift};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::MS;
@@ -25,7 +25,17 @@ pub fn draw(dice: &mut Dice) -> Plan {
     if dice.one_in(3) {
         plan.interest = Interest::OnDemand { linger: 5000 };
     }
-    plan
+    // With dice of their own, so that the rest of each seed's run is drawn as it was without them.
+    let dice = &mut dice.clone().fork();
+    if plan.interest == Interest::Everything && dice.one_in(4) {
+        plan.interest = Interest::Sparing;
+    }
+    Plan { thrift: thrift(dice), ..plan }
+}
+
+fn thrift(dice: &mut Dice) -> Thrift {
+    let (items_per_slot, grace) = (dice.pick(&[0, 1, 2, 32]), dice.pick(&[0, 0, 300]));
+    Thrift { items_per_slot, grace, few_followers: dice.pick(&[0, 4]) }
 }
 
 fn spec(dice: &mut Dice) -> ClusterSpec {

@@ -89,7 +89,8 @@ impl Machine {
         self.mesh = Mesh::new(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
-                let view = View::new(topology, self.me, plan.follower_cache_bytes, nonce);
+                let view =
+                    View::new(topology, self.me, plan.follower_cache_bytes, nonce).with_thrift(plan.thrift);
                 Process::Follower(Box::new(FollowerProcess::new(
                     view,
                     plan.interest,

@@ -1,6 +1,6 @@
 //! What a world is built from.
 
-use liana_follower::Interest;
+use liana_follower::{Interest, Thrift};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::{MS, Micros};
@@ -11,6 +11,7 @@ pub struct Plan {
     pub leader: liana_leader::Settings,
     pub follower_cache_bytes: usize,
     pub interest: Interest,
+    pub thrift: Thrift,
     /// That of a machine with nothing wrong.
     pub pace: Pace,
 }
@@ -37,6 +38,7 @@ impl Plan {
             },
             follower_cache_bytes: 1 << 20,
             interest: Interest::Everything,
+            thrift: Thrift::default(),
             pace: Pace { turn: 0, sync: 2 * MS, read: MS },
         }
     }

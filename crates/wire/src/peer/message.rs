@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::command::{Command, Outcome};
-use liana_graph::filter::Filter;
+use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::query::Query;
 use liana_graph::scan::{NoPage, Page, Scan};
 use liana_graph::{Key, NodeId, ShardId, Version, Watermark};
@@ -32,7 +32,7 @@ pub enum Message {
         shard: ShardId,
         stream: u64,
         from: Version,
-        holdings: Filter,
+        holdings: Holdings,
     },
     /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
     Await {
@@ -104,6 +104,12 @@ pub enum Message {
     Severed {
         leader: NodeId,
     },
+
+    /// Asks to hear no more of these items.
+    Release {
+        shard: ShardId,
+        holding: Holding,
+    },
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an
@@ -142,6 +148,8 @@ pub enum StreamEvent {
         request: Option<u64>,
     },
     Closed,
+    /// No more of these items' changes will come, so their entries must go.
+    Released(Holding),
 }
 
 /// How good a source a replica is, from worst to best.

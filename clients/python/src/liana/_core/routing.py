@@ -5,7 +5,8 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 _WORD = 2**64 - 1
-# An id is hot once it is asked for this often, among _WINDOW ids for each follower.
+_SLOTS = 4096
+# An id needs one more follower each time that it is asked for this often, among _WINDOW ids for each follower.
 _HOT = 32
 _WINDOW = 64
 
@@ -18,11 +19,15 @@ class Router:
         self._rankings: dict[int, list[str]] = {}
         # A list, because other threads may still add to it while it is counted.
         self._asked: list[int] = []
-        self._hot: set[int] = set()
+        # How many followers each hot id needs.
+        self._hot: dict[int, int] = {}
+        self._lot = random.getrandbits(32)
 
     def choose(self, id: int, usable: Collection[str]) -> str:
-        # Each client has its own order of addresses, so that many clients spread a hot id among them.
-        ranking = self.addresses if self._is_hot(id) else self._ranking(_mix(id & _WORD) >> 52)
+        # Each client has its own lot and order of addresses, so that many clients spread a hot id among them.
+        needed = self._followers_needed(id)
+        slot = ((_mix(id & _WORD) >> 52) + self._lot % needed) % _SLOTS
+        ranking = self.addresses if needed >= len(self.addresses) else self._ranking(slot)
         return next(address for address in ranking if address in usable)
 
     def _ranking(self, slot: int) -> list[str]:
@@ -30,12 +35,12 @@ class Router:
             self._rankings[slot] = sorted(self.addresses, key=lambda it: -_mix(self._hashes[it] ^ slot))
         return self._rankings[slot]
 
-    def _is_hot(self, id: int) -> bool:
+    def _followers_needed(self, id: int) -> int:
         self._asked.append(id)
         if len(self._asked) >= _WINDOW * len(self.addresses):
             asked, self._asked = self._asked, []
-            self._hot = {id for id, count in Counter(asked).items() if count >= _HOT}
-        return id in self._hot
+            self._hot = {id: 1 + count // _HOT for id, count in Counter(asked).items() if count >= _HOT}
+        return self._hot.get(id, 1)
 
 
 def _mix(value: int) -> int:

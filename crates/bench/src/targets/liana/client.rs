@@ -1,7 +1,7 @@
 //! One thread's connections to the followers of a region.
 
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use arrayvec::ArrayVec;
@@ -16,8 +16,9 @@ use crate::op::{Answers, MOST_READS, Read, Write};
 use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteSession};
 
 /// Replies come in order, so a write that crosses the world holds up those behind it. Writes
-/// therefore have connections of their own, several to each follower.
-const WRITE_CONNECTIONS: usize = 8;
+/// therefore have connections of their own, about this many in all, but within these bounds for each follower.
+const WRITE_CONNECTIONS: usize = 64;
+const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 
 pub struct LianaClient<'a> {
     /// The first `readers` carry reads, and the others writes. Pipe `n` leads to follower `n % followers`.
@@ -27,6 +28,8 @@ pub struct LianaClient<'a> {
     followers: usize,
     /// Without them, a whole round goes to any follower, as with a stock client.
     routes: Option<Routes>,
+    /// When the reads that have gathered are next sent.
+    next_send: Instant,
     /// By ticket.
     gatherings: Vec<Gathering>,
     answers: Answers,
@@ -40,12 +43,15 @@ impl<'a> LianaClient<'a> {
         routes: Option<Routes>,
         payloads: &'a Payloads,
     ) -> anyhow::Result<Self> {
-        let addresses = followers.iter().copied().cycle().take(followers.len() * (each + WRITE_CONNECTIONS));
+        let (fewest, most) = WRITE_CONNECTIONS_EACH;
+        let writers = (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most);
+        let addresses = followers.iter().copied().cycle().take(followers.len() * (each + writers));
         Ok(LianaClient {
             pipes: Pipes::open(addresses)?,
             readers: followers.len() * each,
             followers: followers.len(),
             routes,
+            next_send: Instant::now(),
             gatherings: Vec::new(),
             answers: Answers::default(),
             payloads,
@@ -118,6 +124,12 @@ impl Client for LianaClient<'_> {
     }
 
     fn send(&mut self) {
+        let now = Instant::now();
+        if now < self.next_send {
+            return self.pipes.send_but(self.readers);
+        }
+        let period = self.routes.as_ref().map_or(Duration::ZERO, Routes::gather_for);
+        self.next_send = now.max(self.next_send + period);
         self.pipes.send();
     }
 

@@ -150,7 +150,7 @@ impl Mesh {
             }
         }
         dead.into_iter().for_each(|key| self.close(key, "it fell silent"));
-        if self.listener.is_none() && liana_follower::Interest::fitting(&self.topology).is_on_demand() {
+        if self.listener.is_none() && liana_follower::Interest::fitting(&self.topology).is_sparing() {
             self.close_idle(now);
         }
     }

@@ -1,0 +1,138 @@
+//! What one follower may hold of one shard, and so must hear the changes to.
+//!
+//! Clients route by *slot*. So a follower holds much of a few slots, and of the others only the odd hot item. Items
+//! are named exactly until a slot has many, and from then on the whole slot is held. That bounds the memory, however
+//! large the cache.
+//!
+//! The follower and its source each keep a copy, and change it only at the same points of the stream.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::scramble;
+use crate::{Id, Key, Map};
+
+pub const SLOTS: usize = 4096;
+
+pub type Slot = u16;
+
+/// It is cut from the same hash as the shard, so a slot lies within few shards.
+#[inline]
+pub fn slot_of(id: Id) -> Slot {
+    (scramble(id) >> (u64::BITS - SLOTS.ilog2())) as Slot
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Holding {
+    Item(Key),
+    Whole(Slot),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    slots: Map<Slot, Held>,
+    /// One more makes a slot whole.
+    most_items: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Held {
+    /// Never empty.
+    Items(Vec<Key>),
+    Whole {
+        fills: u64,
+    },
+}
+
+impl Holding {
+    pub fn slot(self) -> Slot {
+        match self {
+            Holding::Item(key) => slot_of(key.id),
+            Holding::Whole(slot) => slot,
+        }
+    }
+}
+
+impl Holdings {
+    pub fn new(most_items: u8) -> Holdings {
+        Holdings { slots: Map::default(), most_items }
+    }
+
+    /// Notes a fill. Returns whether nothing of its slot was held before.
+    #[inline]
+    pub fn insert(&mut self, key: Key) -> bool {
+        let before = self.slots.len();
+        let held = self.slots.entry(slot_of(key.id)).or_insert(Held::Items(Vec::new()));
+        match held {
+            Held::Whole { fills } => *fills = fills.saturating_add(1),
+            Held::Items(items) if items.contains(&key) => {}
+            Held::Items(items) if items.len() < self.most_items.into() => items.push(key),
+            Held::Items(items) => *held = Held::Whole { fills: items.len() as u64 + 1 },
+        }
+        self.slots.len() > before
+    }
+
+    /// An item cannot be taken out of a whole slot, and stays held.
+    pub fn remove(&mut self, holding: Holding) {
+        let is_gone = match (holding, self.slots.get_mut(&holding.slot())) {
+            (Holding::Whole(_), _) => true,
+            (Holding::Item(key), Some(Held::Items(items))) => {
+                items.retain(|&item| item != key);
+                items.is_empty()
+            }
+            (Holding::Item(_), _) => false,
+        };
+        if is_gone {
+            self.slots.remove(&holding.slot());
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.slots = Map::default();
+    }
+
+    /// The holding that the item is part of, and how many fills went into that.
+    #[inline]
+    pub fn find(&self, key: Key) -> Option<(Holding, u64)> {
+        let slot = slot_of(key.id);
+        match self.slots.get(&slot)? {
+            Held::Whole { fills } => Some((Holding::Whole(slot), *fills)),
+            Held::Items(items) => items.contains(&key).then_some((Holding::Item(key), 1)),
+        }
+    }
+
+    #[inline]
+    pub fn has(&self, key: Key) -> bool {
+        self.find(key).is_some()
+    }
+
+    pub fn touches(&self, slot: Slot) -> bool {
+        self.slots.contains_key(&slot)
+    }
+
+    /// Those of which anything is held.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.slots.keys().copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_are_held_one_by_one_until_their_slot_has_too_many() {
+        let (mut holdings, [first, second, third, fourth]) =
+            (Holdings::new(2), [1, 2, 3, 4].map(|kind| Key::list(7, kind)));
+        assert_eq!([first, second, first].map(|key| holdings.insert(key)), [true, false, false]);
+        holdings.remove(Holding::Item(first));
+        assert_eq!([first, second, third].map(|key| holdings.has(key)), [false, true, false]);
+
+        [first, third].into_iter().for_each(|key| _ = holdings.insert(key));
+        holdings.remove(Holding::Item(fourth));
+        assert_eq!(holdings.find(fourth), Some((Holding::Whole(slot_of(7)), 3)));
+        assert!(!holdings.has(Key::object(8)));
+
+        holdings.remove(Holding::Whole(slot_of(7)));
+        assert_eq!(holdings, Holdings::new(2));
+    }
+}

@@ -3,8 +3,8 @@
 # there are a leader, a generator and 2,000 users, and each tier's caches hold a quarter of the graph.
 #
 #   FOLLOWERS   for each region; one cluster for each number   10 80
-#   EACH        renders a second for each follower             100
-#   RUNS        of ten seconds each, after one to warm up      3
+#   EACH        renders a second for each follower             60
+#   RUNS        of eight seconds each                          3
 #   DEV_FLAGS, RUN_FLAGS   more flags for `liana dev`; others for `liana bench run`
 . "$(dirname "$0")/scale.sh"
 
@@ -15,9 +15,11 @@ for followers in ${FOLLOWERS:-10 80}; do
     shape=(--followers "$followers" --leaders "$tens" --follower-memory 450KiB --leader-memory 4500KiB --threads 1)
     fresh_cluster "${shape[@]}" ${DEV_FLAGS:-}
     "$liana" bench load "${graph[@]}" --route >/dev/null
-    for _ in $(seq 0 "${RUNS:-3}"); do
-        "$liana" bench run "${graph[@]}" ${RUN_FLAGS:---route --threads $tens} --rate $((5 * followers * ${EACH:-100})) \
-            --warm-up 4 --json "$scratch/run.json" >/dev/null
+    # Long enough for every cache to fill, and for a leader to stop naming the items of a follower's own slots.
+    "$liana" bench run "${graph[@]}" --route --rate 60000 --reads-per-write 0 --warm-up 20 --seconds 1 >/dev/null
+    for _ in $(seq "${RUNS:-3}"); do
+        "$liana" bench run "${graph[@]}" ${RUN_FLAGS:---route --threads $tens} --rate $((5 * followers * ${EACH:-60})) \
+            --warm-up 3 --seconds 8 --json "$scratch/run.json" >/dev/null
         scripts/measure/tiers.py fan-out "$scratch/run.json"
-    done | tail -n +2
+    done
 done

@@ -11,7 +11,7 @@ hits too. Useful work then falls to nothing.
 - *Two states.* A queue that has held over 150 ms of work for 2 s switches shedding on. It is then held to 20 ms, until
   nothing has been shed for a second.
 
-**Chosen:** two states, for both of a follower's queues: misses waiting for leaders, and commands waiting to be read.
+**Chosen at first:** two states, for both of a follower's queues: misses waiting for leaders, and commands waiting to be read.
 
 **What happened.** One region on two cores, offered twice its highest rate. The figure is renders on time, against that rate.
 
@@ -27,10 +27,48 @@ A routed render needs both followers to favour the same client. They rank client
 by the order of connecting, which they do not; and in this test every client had the same address. That is the likely cause,
 but it was not confirmed. The first 2 to 4 s of an overload are lost in any case.
 
-The server cannot see which commands make one render. Keeping 80% probably needs the application to start fewer pages when
-it is told `OVERLOADED`. The benchmark does not, since it stands for load that does not yield.
+At the time we concluded that the server cannot see which commands make one render, and that 80% would need the application
+to yield. The first half is true. But the application can say.
 
-**Writes** had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and
+## A bar, and priorities
+
+Any command may name a priority, the same for all of a page. A follower raises a bar until commands wait about 18 ms, and
+refuses those below it. Followers need not agree on anything: their bars settle at about the same height, so they refuse the
+same pages, and at the first round, before any work is spent on them. A command with no priority takes its connection's.
+WeChat's DAGOR is the same idea.
+
+It replaced both queues' rules with one, because a render waits for the sum of them. Three more things changed:
+
+- *The wait for leaders is taken from their answers.* Counting the misses that still wait would let one dead leader in ten
+  raise the bar on every read.
+- *The length of a turn counts as waiting.* With thousands of connections there is no backlog on any one of them.
+- *Writes are shed too, but only while reads are.* Twice the writes would take a leader's whole thread, and leave no misses
+  answered however many reads were refused.
+
+Renders on time at twice the highest rate, against that rate, over 12 s from its onset. Twelve cores of a busy machine.
+
+| Attempt | Three regions | One region, with more generators |
+|---|---|---|
+| The two states above | 2% | |
+| The bar, aiming at 12 ms | 83%, 61%, 87%, 47% | |
+| The generator sends between parts of a backlog | 75% | 84%, 85% |
+| Aiming at 20 ms | | 95%, 86% |
+| Stock clients: no priorities, no routing | 94%, 79% | 50% |
+
+The stock clients' figures are against the routing clients' highest rate, which is above their own. They lose the first three
+seconds whole, and we left that: it is the price of serving a long pipeline without errors.
+
+**Wrong guess:** that the 47% was the bar swinging. A trace showed it steady, with waits of 12 ms, while renders took 100. The
+queue was in the generator. It handled megabytes of replies before it sent anything, so it, the followers and the leader took
+turns at one convoy, each idle half the time. Our own machine was also short of cores for generators at twice the rate.
+
+**A trap:** 12 ms is less than commands wait at the highest rate that can be carried. So once a hiccup had started shedding, it
+never ended: 1 to 2% of renders were still refused at 70% load. At 20 ms, a third of the renders that were served took nearly
+100 ms. We chose 18, and end shedding by where the bar rests, not by its every twitch.
+
+## Writes
+
+They had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and
 answered about 550,000 attempts with `UNKNOWN` while loading 1.3 million: the work was done, too late, and then done again. A
 follower now narrows its window when writes take over 1.8 s, so the excess waits there and is refused with `OVERLOADED`. That
 halved the `UNKNOWN`s and loaded 13% faster, in one run of each. It did not end them: the first window, 16,384 for each follower,

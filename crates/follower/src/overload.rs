@@ -13,8 +13,9 @@ use liana_wire::client::{PRIORITIES, Priority};
 
 use crate::job::ClientId;
 
-/// While shedding, commands should wait this long.
-const SHORT_WAIT: f32 = 12.0;
+/// While shedding, commands should wait this long. It is more than they do at the highest load that can be
+/// carried, or shedding would never end there.
+const SHORT_WAIT: f32 = 18.0;
 /// The bar is moved this often.
 const STEP: Millis = 10;
 /// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
@@ -23,8 +24,9 @@ const STEP: Millis = 10;
 const FULL_EXCESS: f32 = 100.0;
 const CREEP: f32 = 200.0;
 const MAX_CREEPING_EXCESS: f32 = 30.0;
-/// Shedding ends when the bar has been down for this long.
-const CALM: Millis = 700;
+/// Shedding ends when the bar has rested this low for this long.
+const DOWN: f32 = 0.02;
+const CALM: Millis = 500;
 /// A connection's priority is drawn again this often, so that none is refused throughout.
 const REDRAW: Millis = 8000;
 
@@ -109,6 +111,7 @@ impl Overload {
         self.with_priority.note(wait, &WITH_PRIORITY, now);
         self.without.note(wait, &WITHOUT, now);
         if !self.with_priority.is_on && !self.without.is_on {
+            self.raised_at = now.steady;
             return;
         }
         let excess = wait as f32 - SHORT_WAIT;
@@ -118,7 +121,7 @@ impl Overload {
             self.resting_bar = (self.resting_bar + creep).clamp(0.0, 1.0);
         }
         self.bar = (self.resting_bar + excess / FULL_EXCESS).clamp(0.0, 1.0);
-        if self.bar > 0.0 {
+        if self.resting_bar > DOWN || self.bar == 1.0 {
             self.raised_at = now.steady;
         } else if now.since(self.raised_at) > CALM {
             *self = Overload { stepped_at: now.steady, ..Overload::default() };
@@ -208,7 +211,7 @@ mod tests {
         let mut follower = Follower { names_priorities: true, ..Follower::default() };
         follower.offer(200, 1500);
         let (refused, wait) = follower.offer(200, 1000);
-        assert!(refused.iter().all(|&priority| priority < 55) && wait < 20);
+        assert!(refused.iter().all(|&priority| priority < 55) && wait < 25);
         assert!((99_000..101_000).contains(&refused.len()));
     }
 
@@ -219,7 +222,7 @@ mod tests {
         let (mut refused, wait) = follower.offer(200, 1000);
         refused.sort_unstable();
         refused.dedup();
-        assert!(refused.len() < 60 && wait < 20);
+        assert!(refused.len() < 60 && wait < 25);
     }
 
     #[test]

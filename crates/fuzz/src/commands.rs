@@ -69,8 +69,9 @@ const ITEMS: &[&str] = &[
     "PAGE id type n id n",
     "LINK id type id",
 ];
-const READ: &[&str] = &["", "", "", "SESSION token", "MAXAGE n", "FRESH", "FRESH MAXAGE n SESSION token"];
-const WRITE: &[&str] = &["", "", "SESSION token", "ONCE name", "ONCE data SESSION token"];
+const READ: &[&str] =
+    &["", "", "", "SESSION token", "MAXAGE n", "PRIORITY n", "FRESH", "FRESH MAXAGE n SESSION token"];
+const WRITE: &[&str] = &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
 const JSON: &[&str] =
     &["{}", "null", "[1,2]", r#"{"a":1e400}"#, r#"{"a":{"b":null},"a":2}"#, r#"{"\ud800":1}"#];
 

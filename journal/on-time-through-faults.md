@@ -1,0 +1,32 @@
+# On time through faults
+
+**Problem.** At 70% of the highest rate, a follower's cold return, a leader's return beside a second copy, and a region's
+heal each cost 1 to 4% of a run's renders. The share on time in each second showed that the fault itself cost nothing. All
+of the loss came in the second or two after the *return*.
+
+Three regions on twelve cores, 107,000 renders/s, a fault of 12 s in a run of 26. The worst region, and its worst seconds:
+
+| | A follower returns | A region heals |
+|---|---|---|
+| Before | 99.3% (82%) | 98.3% (70%, 85%) |
+| Short turns | 100% | 97.0% (82%, 41%) |
+| And patience after a cut | | 100% |
+
+**Short turns.** A leader applied up to 64 KiB of one replica's log in a turn, which is some 35 ms of work. A miss needs two
+turns, one to start the read and one to send it, and a render has three rounds. Replies are in order, so on a shared
+connection every render then waits. Now a turn takes 8 KiB of a replica's log, and ends after 200 rows, not 1,000. With that, a
+leader's return beside a second copy was 100% on time too. We had expected a cold follower to need a slow start in the clients,
+or to keep its port shut until its streams were open. Neither was needed, though with one run each we cannot say that short
+turns are the whole reason.
+
+**Patience after a cut.** The log showed followers moving to another region's replica 1.6 s after the heal, and back within
+0.4 s. In between every miss crossed the WAN, and everything behind it waited. The 1.6 s was sized for a replica that falls
+behind with no fault, where the five seconds are partly gone already. After a cut they start at the heal, so the near replica
+now gets 3 s less six round trips to the far one.
+
+**What is left.** Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
+promise 4, and their region's renders are late until they can come back.
+
+**Reasoned, and not built:** take changes from the far replica, but fills from the near one, for items that have not changed
+since. It fails on the order of replies. Changed items are the popular ones, so some miss always has to go far, and one in a
+hundred is enough to hold up a whole connection.

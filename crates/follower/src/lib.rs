@@ -23,6 +23,7 @@ mod source;
 mod thrift;
 mod uplink;
 mod view;
+mod waste;
 mod writes;
 
 pub use activity::Activity;

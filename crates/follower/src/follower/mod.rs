@@ -19,9 +19,9 @@ use crate::reads::{Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
-use crate::thrift::Waste;
 use crate::uplink::Uplink;
 use crate::view::View;
+use crate::waste::Waste;
 use crate::writes::Writes;
 
 /// How often the follower must be ticked.

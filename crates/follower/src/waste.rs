@@ -1,0 +1,83 @@
+//! Gives up what a follower hears about and no longer serves: an item that was hot and has cooled, one that was evicted,
+//! or a slot where it stood in for another follower.
+//!
+//! A change is *wasted* if its entry is gone, or has not been read since the change before. A holding goes when a run
+//! of wasted changes has cost about as much as it would to fill it again. The follower only asks, and drops the entries
+//! when its source says so on the stream. So no release can race with a fill.
+
+use liana_graph::change::Change;
+use liana_graph::cluster::{Role, Topology};
+use liana_graph::holdings::Holding;
+use liana_graph::{Key, Map, Millis, NodeId, ShardId};
+use liana_wire::peer::Message;
+
+use crate::thrift::Thrift;
+use crate::uplink::Uplink;
+use crate::view::View;
+
+const CHANGES_PER_FILL: u64 = 2;
+/// So that even a slot that was served for months is given up in the end.
+const LONGEST_RUN: u64 = 1 << 16;
+/// Past this, they are all forgotten, which only puts their releases off.
+const MAX_RUNS: usize = 1 << 16;
+
+pub(crate) struct Waste {
+    thrift: Thrift,
+    matters: bool,
+    runs: Map<(ShardId, Holding), Run>,
+}
+
+/// Wasted changes, with no fill or useful change among them.
+#[derive(Clone, Copy)]
+struct Run {
+    began: Millis,
+    changes: u64,
+    /// The holding's, when it began.
+    fills: u64,
+}
+
+impl Waste {
+    pub fn new(view: &View) -> Waste {
+        let mut waste = Waste { thrift: view.thrift, matters: false, runs: Map::default() };
+        waste.reshape(&view.topology, view.me);
+        waste
+    }
+
+    pub fn reshape(&mut self, topology: &Topology, me: NodeId) {
+        let region = &topology.node(me).region;
+        let followers =
+            topology.present_nodes().filter(|node| node.role == Role::Follower && node.region == *region);
+        self.matters = followers.count() > self.thrift.few_followers;
+    }
+
+    /// To be called with the changes that a stream brings, before they are applied.
+    pub fn weigh(&mut self, shard: ShardId, changes: &[Change], view: &View, uplink: &mut Uplink) {
+        if !self.matters {
+            return;
+        }
+        for key in changes.iter().map(|change| change.key).filter(|&key| key != Key::CATALOG) {
+            let Some((holding, fills)) = view.holdings(shard).find(key) else { continue };
+            if view.cache.take_reads(shard, key) {
+                self.runs.remove(&(shard, holding));
+            } else if self.ends_patience((shard, holding), fills, uplink.now.steady) {
+                self.runs.remove(&(shard, holding));
+                uplink.send(shard, &Message::Release { shard, holding });
+            }
+        }
+    }
+
+    /// Counts a wasted change.
+    fn ends_patience(&mut self, of: (ShardId, Holding), fills: u64, now: Millis) -> bool {
+        if self.runs.len() >= MAX_RUNS {
+            self.runs.clear();
+        }
+        let new = Run { began: now, changes: 0, fills };
+        let run = self.runs.entry(of).or_insert(new);
+        if run.fills != fills {
+            *run = new;
+        }
+        run.changes += 1;
+        run.changes >= fills.saturating_mul(CHANGES_PER_FILL).min(LONGEST_RUN)
+            && now >= run.began + self.thrift.grace
+    }
+}

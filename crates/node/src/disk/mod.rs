@@ -2,6 +2,8 @@
 
 mod folder;
 mod rocks;
+mod scribe;
 
 pub use folder::DataFolder;
 pub use rocks::Rocks;
+pub use scribe::Scribe;

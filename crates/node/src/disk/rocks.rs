@@ -174,15 +174,22 @@ impl Read for Rocks {
 }
 
 impl Engine for Rocks {
-    fn write(&self, batch: &Batch) -> Result<()> {
-        let mut write = WriteBatch::default();
+    fn write(&self, batch: Arc<Batch>) -> Result<()> {
+        // In order, each key finds its place in the memtable from where the last one went.
+        let mut values: Vec<_> =
+            batch.values.iter().map(|((space, key), value)| (*space, &key[..], value)).collect();
+        values.sort_unstable_by_key(|&(space, key, _)| (space, key));
+        let bytes =
+            values.iter().map(|(_, key, value)| 16 + key.len() + value.as_ref().map_or(0, Bytes::len));
+        let mut write = WriteBatch::with_capacity_bytes(bytes.sum());
+        let families = [Space::Graph, Space::Log].map(|space| handle(&self.0, space));
         for (space, range) in &batch.cleared {
-            write.delete_range_cf(handle(&self.0, *space), &range.start, &range.end);
+            write.delete_range_cf(families[*space as usize], &range.start, &range.end);
         }
-        for ((space, key), value) in &batch.values {
+        for (space, key, value) in values {
             match value {
-                Some(value) => write.put_cf(handle(&self.0, *space), key, value),
-                None => write.delete_cf(handle(&self.0, *space), key),
+                Some(value) => write.put_cf(families[space as usize], key, value),
+                None => write.delete_cf(families[space as usize], key),
             }
         }
         let began = Instant::now();

@@ -8,7 +8,7 @@ use liana_leader::{ReadBatch, ReadResults};
 use liana_store::disk::{Result, keys_of_replica};
 use mio::Waker;
 
-use crate::disk::Rocks;
+use crate::disk::{Rocks, Scribe};
 
 /// Results that the turn thread has not yet taken. Beyond this, the crew waits.
 const FINISHED: usize = 16;
@@ -37,7 +37,12 @@ pub struct Crew {
 }
 
 impl Crew {
-    pub fn start<'s>(scope: &'s Scope<'s, '_>, rocks: &'s Rocks, waker: &'s Waker, readers: usize) -> Crew {
+    pub fn start<'s>(
+        scope: &'s Scope<'s, '_>,
+        (rocks, scribe): (&'s Rocks, &'s Scribe),
+        waker: &'s Waker,
+        readers: usize,
+    ) -> Crew {
         let (report, finished) = bounded(FINISHED);
         let report = move |result| report.send(result).is_ok() && waker.wake().is_ok();
         let ((syncs, wanted), (quick_reads, quick), (slow_reads, slow)) =
@@ -52,12 +57,12 @@ impl Crew {
         spawn(scope, "sync", move || {
             wanted.iter().all(|first| {
                 let last = wanted.try_iter().last().unwrap_or(first);
-                report(rocks.sync().map(|()| Finished::Sync(last)))
+                report(scribe.catch_up().and_then(|()| rocks.sync()).map(|()| Finished::Sync(last)))
             })
         });
         let (upkeep, due) = unbounded();
         spawn(scope, "upkeep", move || {
-            due.iter().for_each(|task| match task {
+            due.iter().take_while(|_| scribe.catch_up().is_ok()).for_each(|task| match task {
                 Upkeep::Sweep(shard) => rocks.compact(keys_of_replica(shard)),
                 Upkeep::Flush => rocks.flush(),
             });

@@ -15,7 +15,7 @@ use mio::{Events, Poll, Token, Waker};
 
 use super::crew::{Crew, Finished, Upkeep};
 use crate::clock::{self, Ticker};
-use crate::disk::{DataFolder, Rocks};
+use crate::disk::{DataFolder, Rocks, Scribe};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::pacer::Pacer;
@@ -78,12 +78,13 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         heat: Settings::HEAT,
         store,
     };
-    let leader = Leader::open(rocks.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
+    let scribe = Arc::new(Scribe::start(rocks.clone()));
+    let leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     std::thread::scope(|scope| {
-        let crew = Crew::start(scope, &rocks, &waker, plan.options.threads.max(LEAST_READERS));
+        let crew = Crew::start(scope, (&rocks, &scribe), &waker, plan.options.threads.max(LEAST_READERS));
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
         let (pacer, sync_pace) = (Pacer::new(BUSY_TURN, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
         let mut turns = Turns {

@@ -25,10 +25,9 @@ impl Draft {
         &self.engine
     }
 
-    /// Does not see this turn's [`Draft::clear`]: nothing reads a range again once it has cleared it.
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
         let key = (Space::Graph, key);
-        self.batch.values.get(&key).cloned().map_or_else(|| self.engine.get(key.0, &key.1), Ok)
+        self.batch.find(&key).map_or_else(|| self.engine.get(key.0, &key.1), Ok)
     }
 
     pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
@@ -58,8 +57,13 @@ impl Draft {
     }
 
     pub fn write(&mut self) -> Result<()> {
-        let batch = std::mem::take(&mut self.batch);
-        if batch.is_empty() { Ok(()) } else { self.engine.write(&batch) }
+        if self.batch.is_empty() {
+            return Ok(());
+        }
+        // The next turn is likely to be of the same size.
+        let mut next = Batch::default();
+        next.values.reserve(self.len());
+        self.engine.write(Arc::new(std::mem::replace(&mut self.batch, next)))
     }
 }
 

@@ -1,10 +1,10 @@
 //! What the store needs of an engine.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_graph::Map;
 
 use super::keys::RawKey;
 
@@ -20,7 +20,7 @@ pub enum DiskError {
 pub type Result<T> = std::result::Result<T, DiskError>;
 
 /// The log is written once and soon deleted, and the graph is read for ever, so they are kept apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Space {
     Graph,
     Log,
@@ -40,7 +40,7 @@ pub trait Read: Send + Sync {
 pub trait Engine: Read {
     /// Makes the batch visible at once. A crash may lose the batches since the last sync, but only
     /// whole ones, and never an earlier one without the later ones.
-    fn write(&self, batch: &Batch) -> Result<()>;
+    fn write(&self, batch: Arc<Batch>) -> Result<()>;
 
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;
@@ -51,11 +51,18 @@ pub struct Batch {
     /// Deleted first.
     pub cleared: Vec<(Space, Range<RawKey>)>,
     /// `None` deletes the key.
-    pub values: BTreeMap<(Space, RawKey), Option<Bytes>>,
+    pub values: Map<(Space, RawKey), Option<Bytes>>,
 }
 
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.cleared.is_empty() && self.values.is_empty()
+    }
+
+    /// What the batch makes of the key, if it touches it.
+    pub fn find(&self, key: &(Space, RawKey)) -> Option<Option<Bytes>> {
+        let is_cleared =
+            || self.cleared.iter().any(|(space, range)| *space == key.0 && range.contains(&key.1));
+        self.values.get(key).cloned().or_else(|| is_cleared().then_some(None))
     }
 }

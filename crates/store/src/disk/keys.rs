@@ -55,10 +55,17 @@ impl Area {
         join(&[&self.shard.to_be_bytes(), &[self.second.into()], rest])
     }
 
+    /// It is inlined so that each part is copied with its length known.
+    #[inline(always)]
     fn of(self, table: Table, parts: &[&[u8]]) -> RawKey {
-        let mut key = self.key(&[table as u8]);
-        parts.iter().for_each(|part| key.extend_from_slice(part));
-        key
+        let (mut key, mut length) = ([0; 32], Area::PREFIX + 1);
+        let [high, low] = self.shard.to_be_bytes();
+        key[..length].copy_from_slice(&[high, low, self.second.into(), table as u8]);
+        for part in parts {
+            key[length..][..part.len()].copy_from_slice(part);
+            length += part.len();
+        }
+        RawKey::from_buf_and_len(key, length)
     }
 
     pub(crate) fn all(self) -> Range<RawKey> {

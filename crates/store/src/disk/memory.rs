@@ -16,7 +16,7 @@ struct Image(OrdMap<(Space, RawKey), Bytes>);
 struct State {
     visible: Image,
     durable: Image,
-    unsynced: Vec<Batch>,
+    unsynced: Vec<Arc<Batch>>,
     full: bool,
 }
 
@@ -90,13 +90,13 @@ impl Read for MemoryEngine {
 }
 
 impl Engine for MemoryEngine {
-    fn write(&self, batch: &Batch) -> Result<()> {
+    fn write(&self, batch: Arc<Batch>) -> Result<()> {
         let mut state = self.state();
         if state.full {
             return Err(DiskError::Failed("no space left".into()));
         }
-        state.visible.apply(batch);
-        state.unsynced.push(batch.clone());
+        state.visible.apply(&batch);
+        state.unsynced.push(batch);
         Ok(())
     }
 

@@ -3,6 +3,8 @@
 //! The receiver writes the chunks into its spare area, and goes on answering from the other. One small
 //! write switches them at the end, so a crash or a cut half-way costs nothing but the transfer.
 
+use std::sync::Arc;
+
 use liana_graph::command::Outcome;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::raft::{Chunk, GroupMessage};
@@ -113,13 +115,13 @@ impl Replica {
         }
         self.incoming = Some(Incoming { from, id: transfer, next: number + 1 }).filter(|_| !last);
         let (spare, engine) = (self.machine.area().other(), context.draft.engine());
-        engine.write(&Batch {
+        engine.write(Arc::new(Batch {
             cleared: (number == 0).then(|| (Space::Graph, spare.all())).into_iter().collect(),
             values: rows
                 .into_iter()
                 .map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value)))
                 .collect(),
-        })?;
+        }))?;
         let whole = last.then(|| Machine::open(&**engine, spare, &self.host.topology)).transpose()?;
         // Raft panics at a huge index, and at a term of 0, which it takes to match an entry that it lacks.
         let is_plausible = |(index, of_term)| index < MAX_COUNTER && (1..=term).contains(&of_term);

@@ -52,6 +52,10 @@ impl Lane {
         self.queue.push_back(write);
     }
 
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
     /// How many writes in flight have run out of time.
     pub fn overdue(&self, now: Now) -> usize {
         self.in_flight.values().filter(|(_, write)| write.deadline() <= now.steady).count()

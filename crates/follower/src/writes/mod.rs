@@ -111,8 +111,8 @@ impl Writes {
     }
 
     pub fn flush(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        for shard in std::mem::take(&mut self.due) {
-            self.lanes[usize::from(shard)].send(self.window.share(self.busy.len()), view, uplink, now);
+        if !self.due.is_empty() {
+            self.send(view, uplink, now);
         }
         let is_visible = |(write, receipt): &mut (Pending, Receipt)| {
             write.marks(receipt).all(|(shard, version)| view.watermark(shard).version >= version)
@@ -125,6 +125,17 @@ impl Writes {
         let marks = self.committed.iter().rev().flat_map(|(write, receipt)| write.marks(receipt));
         for (shard, version) in marks.filter(|&(shard, version)| view.watermark(shard).version < version) {
             uplink.hurry(shard, version);
+        }
+    }
+
+    fn send(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        let mut in_flight: usize =
+            self.busy.iter().map(|&shard| self.lanes[usize::from(shard)].in_flight()).sum();
+        for shard in std::mem::take(&mut self.due) {
+            let lane = &mut self.lanes[usize::from(shard)];
+            let others = in_flight - lane.in_flight();
+            lane.send(self.window.room(self.busy.len(), others), view, uplink, now);
+            in_flight = others + lane.in_flight();
         }
     }
 

@@ -33,7 +33,10 @@ impl Window {
         self.0 = (self.0 + step).clamp(LEAST, MOST);
     }
 
-    pub fn share(&self, lanes: usize) -> usize {
-        (self.0 as usize).div_ceil(lanes.max(1))
+    /// How many writes a lane may have in flight, beside `others`: its equal share, or all that they leave.
+    /// Traffic is uneven, and one hot list can put half of it on one lane.
+    pub fn room(&self, lanes: usize, others: usize) -> usize {
+        let size = self.0 as usize;
+        size.div_ceil(lanes.max(1)).max(size.saturating_sub(others))
     }
 }

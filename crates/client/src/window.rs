@@ -10,11 +10,11 @@ const FIRST: f64 = 4096.0;
 
 /// As many as the cluster has saved in about the last two seconds.
 ///
-/// While answers come sooner than that, each makes room for two writes, and the window grows. Once the cluster is
-/// as busy as it can be, the window holds two seconds of its work, however fast or slow it is. A write that fails
-/// makes no room, so retries cannot keep a queue long.
+/// Once the cluster is as busy as it can be, the window holds two seconds of its work, however fast or slow it is.
+/// Until then answers come sooner and count for more, so it doubles in each round trip. A write that fails makes
+/// no room, so retries cannot keep a queue long.
 pub struct Window {
-    /// Each saved write counts as one at first, and fades.
+    /// Each write's part in this fades.
     saved: f64,
     as_of: Instant,
 }
@@ -24,8 +24,9 @@ impl Window {
         Window { saved: FIRST, as_of: now }
     }
 
-    pub fn note_saved(&mut self, writes: usize, now: Instant) {
-        *self = Window { saved: self.faded(now) + writes as f64, as_of: now };
+    pub fn note_saved(&mut self, sent_at: Instant, now: Instant) {
+        let weight = QUEUE.div_duration_f64((now - sent_at).clamp(QUEUE / 2, QUEUE));
+        *self = Window { saved: self.faded(now) + weight, as_of: now };
     }
 
     pub fn size(&self, now: Instant) -> usize {
@@ -53,8 +54,10 @@ mod tests {
             sent.resize(sent.len().max(window.size(*now)), *now);
             *now += STEP;
             let done = sent.partition_point(|&at| *now - at >= ROUND_TRIP).min(rate / 100);
-            longest = sent.drain(..done).fold(longest, |longest, at| longest.max(*now - at));
-            window.note_saved(done, *now);
+            for sent_at in sent.drain(..done) {
+                longest = longest.max(*now - sent_at);
+                window.note_saved(sent_at, *now);
+            }
             saved += done;
         }
         (saved, longest)
@@ -70,6 +73,13 @@ mod tests {
             assert!(saved > 19 * rate, "{saved} at {rate} a second");
             assert!(longest < Duration::from_millis(3200), "{longest:?} at {rate} a second");
         }
+    }
+
+    #[test]
+    fn it_opens_in_a_few_round_trips_and_does_not_overshoot() {
+        let mut now = Instant::now();
+        let (saved, longest) = load(&mut Window::new(now), &mut now, 50_000, 10);
+        assert!(saved > 8 * 50_000 && longest < Duration::from_millis(2800), "{saved}, {longest:?}");
     }
 
     #[test]

@@ -50,9 +50,10 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
 /// The writes in flight. Each is harmless to repeat, so any that fails is sent again.
 #[derive(Default)]
 struct Loading {
-    in_flight: Slab<Write>,
+    in_flight: Slab<(Write, Instant)>,
     again: Vec<Write>,
-    saved: usize,
+    /// When each of those that were just saved had been sent.
+    saved: Vec<Instant>,
     retries: u64,
     last_error: String,
 }
@@ -67,7 +68,8 @@ pub fn write_all(
     let (mut loading, mut window) = (Loading::default(), Window::new(Instant::now()));
     let mut last_progress = Instant::now();
     while writes.peek().is_some() || !loading.in_flight.is_empty() || !loading.again.is_empty() {
-        let size = window.size(Instant::now());
+        let now = Instant::now();
+        let size = window.size(now);
         while loading.in_flight.len() < size
             && let Some(write) = loading.again.pop().or_else(|| writes.next())
         {
@@ -75,7 +77,7 @@ pub fn write_all(
                 loading.again.push(write);
                 break;
             }
-            loading.in_flight.insert(write);
+            loading.in_flight.insert((write, now));
         }
         client.send();
         thread::sleep(Duration::from_millis(1));
@@ -83,10 +85,10 @@ pub fn write_all(
         if loading.last_error.starts_with("ERR") {
             bail!("a write was rejected: {}", loading.last_error);
         }
-        if loading.saved > 0 {
+        if !loading.saved.is_empty() {
             last_progress = Instant::now();
-            window.note_saved(loading.saved, last_progress);
-            progress.inc(std::mem::take(&mut loading.saved) as u64);
+            progress.inc(loading.saved.len() as u64);
+            loading.saved.drain(..).for_each(|sent_at| window.note_saved(sent_at, last_progress));
         }
         ensure!(
             last_progress.elapsed() < GIVE_UP_AFTER,
@@ -101,13 +103,13 @@ impl Replies for Loading {
     fn read(&mut self, _: Ticket, _: Result<ReadReply, Failure>) {}
 
     fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>) {
-        let write = self.in_flight.remove(ticket);
+        let (write, sent_at) = self.in_flight.remove(ticket);
         if let Err(failure) = reply {
             self.again.push(write);
             self.retries += 1;
             self.last_error = failure.message();
         } else {
-            self.saved += 1;
+            self.saved.push(sent_at);
         }
     }
 }

@@ -30,8 +30,8 @@ pub struct Loader<T> {
     client: Client,
     window: Window,
     most: usize,
-    /// Each gives its name and its size.
-    sent: JoinSet<(Name, usize, Outcome<T>)>,
+    /// Each gives its name, its size and when it was sent.
+    sent: JoinSet<(Name, usize, Instant, Outcome<T>)>,
     /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
     /// files give a link and its inverse on lines side by side.
     behind: HashMap<Name, VecDeque<Write<T>>>,
@@ -66,9 +66,11 @@ impl<T: Send + 'static> Loader<T> {
 
     /// `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, outcome) = self.sent.join_next().await?.expect("a write does not panic");
+        let (name, bytes, sent_at, outcome) = self.sent.join_next().await?.expect("a write does not panic");
         (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
-        self.window.note_saved(outcome.1.is_ok().into(), Instant::now());
+        if outcome.1.is_ok() {
+            self.window.note_saved(sent_at, Instant::now());
+        }
         match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
             Some(write) => self.send(write),
             None => _ = self.behind.remove(&name),
@@ -77,8 +79,8 @@ impl<T: Send + 'static> Loader<T> {
     }
 
     fn send(&mut self, (kind, row, note): Write<T>) {
-        let (client, name, bytes) = (self.client.clone(), name(&row), row.data().len());
-        self.sent.spawn(async move { (name, bytes, (note, write(&client, &kind, row).await)) });
+        let (client, name, bytes, now) = (self.client.clone(), name(&row), row.data().len(), Instant::now());
+        self.sent.spawn(async move { (name, bytes, now, (note, write(&client, &kind, row).await)) });
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
+use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit, table_prefix};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB,
     DBCompactionStyle, DBCompressionType, DBRecoveryMode, Env, ErrorKind, LogLevel, Options, ReadOptions,
@@ -99,7 +99,7 @@ fn name(space: Space) -> &'static str {
 }
 
 fn family(space: Space, cache: &Cache) -> Options {
-    let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
+    let (mut options, mut table) = (with_hints(space), BlockBasedOptions::default());
     table.set_block_cache(cache);
     // Indexes and filters grow with the data, so they live in the cache too, in pieces small enough to evict.
     table.set_cache_index_and_filter_blocks(true);
@@ -132,6 +132,14 @@ fn family(space: Space, cache: &Cache) -> Options {
     options.set_max_write_buffer_number(3);
     options.set_block_based_table_factory(&table);
     options
+}
+
+/// The memtable remembers where each table of each shard was last written. Half of all keys go just there: the next
+/// entry of a log, the next duty, or a shard's progress once more.
+fn with_hints(space: Space) -> Options {
+    let hints =
+        format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", table_prefix(space));
+    Options::default().get_options_from_string(hints).expect("RocksDB knows the option")
 }
 
 fn classify(error: rocksdb::Error) -> DiskError {

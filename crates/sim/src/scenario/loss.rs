@@ -31,7 +31,7 @@ pub fn suffer_twice(stage: &mut Stage) -> Checked {
 pub fn suffer(stage: &mut Stage) -> Checked {
     let (world, dice) = (&stage.cluster.world, &mut stage.dice);
     let (topology, region) = (world.topology().clone(), dice.one_in(2));
-    let lost = match region {
+    let mut lost = match region {
         true => world.region(dice.roll(..topology.regions().len() as u64) as RegionId),
         false => vec![dice.pick(&world.tier(Role::Leader))],
     };
@@ -46,6 +46,11 @@ pub fn suffer(stage: &mut Stage) -> Checked {
     let reads = if strike(&lost, stage) == Fault::Pause && region { None } else { reads };
     stage.cluster.clients.expect(Expectations { reads, ..Expectations::default() });
     await_writes(&lost, &writable, stage)?;
+    // A follower that had only just started cannot learn the link types once their last copy is gone.
+    if topology.group(topology.catalog_shard()).replicas().all(|node| lost.contains(&node)) {
+        let world = &stage.cluster.world;
+        lost.extend(world.nodes().into_iter().filter(|&node| world.lacks_catalog(node)));
+    }
     stage.cluster.clients.expect(Expectations { reads, converged: false, writable, lost });
     stage.run_for(1500 * MS)?;
     stage.cluster.clients.excuse();

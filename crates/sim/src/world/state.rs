@@ -180,6 +180,11 @@ impl World {
         process.follower.is_ready(&process.view, self.clocks(node))
     }
 
+    /// Whether the follower has yet to learn any link type.
+    pub fn lacks_catalog(&self, node: NodeId) -> bool {
+        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.view.catalog().names().len() == 0)
+    }
+
     /// A client's bytes reach a follower.
     pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
         if let Some(follower) = self.follower(node) {

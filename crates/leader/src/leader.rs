@@ -108,9 +108,9 @@ impl Leader {
         }
     }
 
-    /// Whether a hot shard's followers are waiting for a later turn, which should come within milliseconds.
+    /// Whether a hot shard's followers, or a busy shard's writes, are waiting for a later turn, which should come within milliseconds.
     pub fn is_pausing(&self) -> bool {
-        self.streams.is_pausing()
+        self.streams.is_pausing() || self.store().is_gathering()
     }
 
     /// See [`Store::sync_wanted`].

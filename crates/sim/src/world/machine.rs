@@ -19,6 +19,7 @@ use crate::{Checked, MS, Micros, Promise};
 
 /// The true wall time at which every run starts.
 const EPOCH: Micros = 1_800_000_000_000_000;
+const PAUSED_TURN: Micros = 5 * MS;
 
 pub enum Process {
     Leader(Box<LeaderProcess>),
@@ -44,6 +45,8 @@ pub struct Machine {
     pub read_only: bool,
     started_at: Micros,
     turn_due: bool,
+    /// When a leader that is pausing takes a turn, though nothing has come.
+    pause_ends: Micros,
     /// The next tick is set only when this one is taken, so none is made up after a pause.
     tick_due: bool,
 }
@@ -65,6 +68,7 @@ impl Machine {
             read_only: false,
             started_at: 0,
             turn_due: false,
+            pause_ends: 0,
             tick_due: false,
         }
     }
@@ -170,6 +174,10 @@ impl Machine {
             {
                 Ok(work) => {
                     work.into_iter().for_each(|work| leader::schedule(work, node, life, self.pace, outside));
+                    if process.leader.is_pausing() && self.pause_ends <= outside.now() {
+                        self.pause_ends = outside.now() + PAUSED_TURN;
+                        outside.agenda.at(self.pause_ends, Event::Turn(node));
+                    }
                     (liana_store::TICK, process.leader.store().is_busy())
                 }
                 Err(DiskError::Failed(_)) if !self.read_only => {

@@ -3,7 +3,7 @@
 //! it, and meanwhile later turns add to the next.
 
 use liana_graph::command::{Outcome, Refusal};
-use liana_graph::{NodeId, Now};
+use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use raft::eraftpb::{self, MessageType};
@@ -17,10 +17,16 @@ use crate::machine::{Entry, MAX_EFFORT, Verdict, is_pin};
 use crate::reader::Reader;
 use crate::scan::Pinned;
 
+/// An entry costs every replica two rows and four messages, however little it holds. So while one is on its way,
+/// the next waits for the next slot of this length. All of a node's shards have the same slots, and share packets.
+const SLOT: Millis = 8;
+
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
     pub(crate) fn flush(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
-        self.log_proposals(context);
+        if !self.is_gathering(context.now) {
+            self.log_proposals(context);
+        }
         if self.leads() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
         }
@@ -37,6 +43,15 @@ impl Replica {
     /// Whether another flush would find work at once.
     pub(crate) fn is_busy(&self) -> bool {
         self.raft.has_ready() || !self.backlog.is_empty()
+    }
+
+    /// Whether it holds proposals back for a later flush, which should come within milliseconds.
+    pub(crate) fn is_gathering(&self, now: Now) -> bool {
+        let last_entry_at = self.office.as_ref().and_then(|office| office.last_entry_at);
+        let log = &self.raft.raft.raft_log;
+        self.proposals.any_unlogged()
+            && log.committed < log.last_index()
+            && last_entry_at.is_some_and(|at| at / SLOT == now.steady / SLOT)
     }
 
     /// Returns whether it still waits for a later sync.

@@ -86,7 +86,9 @@ impl Store {
 
     fn delete(&mut self, shard: ShardId) {
         self.replicas.remove(&shard);
-        for shards in [&mut self.touched, &mut self.awaiting_sync, &mut self.transferring] {
+        for shards in
+            [&mut self.touched, &mut self.gathering, &mut self.awaiting_sync, &mut self.transferring]
+        {
             shards.remove(&shard);
         }
         [Space::Graph, Space::Log]

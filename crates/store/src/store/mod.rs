@@ -37,6 +37,7 @@ pub struct Store {
     touched: BTreeSet<ShardId>,
     /// Where it starts, so that none is put off for ever.
     resume_at: ShardId,
+    gathering: BTreeSet<ShardId>,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,
     /// Chunks of snapshots that wait to be written, after their senders.
@@ -66,6 +67,7 @@ impl Store {
             events: Vec::new(),
             touched: BTreeSet::new(),
             resume_at: 0,
+            gathering: BTreeSet::new(),
             awaiting_sync: BTreeSet::new(),
             transferring: BTreeSet::new(),
             chunks: VecDeque::new(),
@@ -183,12 +185,22 @@ impl Store {
         !self.touched.is_empty() || !self.chunks.is_empty()
     }
 
+    /// Whether some proposals wait for a later flush, which should come within milliseconds.
+    pub fn is_gathering(&self) -> bool {
+        !self.gathering.is_empty()
+    }
+
     /// Ends a turn. The events describe what the engine now holds.
     pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
         self.write_chunk(links, now)?;
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         let next_sync = self.sync + 1;
         let mut touched = std::mem::take(&mut self.touched);
+        self.gathering.retain(|shard| {
+            let waits = self.replicas[shard].is_gathering(now);
+            touched.extend((!waits).then_some(shard));
+            waits
+        });
         for shard in touched.split_off(&self.resume_at).into_iter().chain(touched) {
             if context.draft.len() > ROWS_PER_TURN {
                 self.touched.insert(shard);
@@ -199,6 +211,7 @@ impl Store {
             if replica.flush(next_sync, &mut context)? {
                 self.sync = next_sync;
             }
+            self.gathering.extend(replica.is_gathering(now).then_some(shard));
             self.awaiting_sync.extend(replica.awaits_sync().then_some(shard));
             self.transferring.extend(replica.is_transferring().then_some(shard));
             self.touched.extend(replica.is_busy().then_some(shard));

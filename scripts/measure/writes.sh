@@ -1,13 +1,14 @@
 #!/usr/bin/env bash
-# In five regions: a lone write's latency beside the round trip that it must make, and the rate of loading links.
+# In five regions: the rate of loading the main job's graph, a lone write's latency beside the round trip that it must
+# make, and the rate of importing links through one region.
 #
-#   LINKS   2000000
-#   PORT    the first of a thousand ports    8000
-set -euo pipefail
-cd "$(dirname "$0")/../.."
-. scripts/server.sh
-port=${PORT:-8000}
-start_server dev --dir "$scratch/dev" --port "$port"
+#   LINKS   to import    2000000
+. "$(dirname "$0")/common.sh"
+
+start_and_load
+stop_server
+rm -rf "$scratch/dev"
+start_cluster
 
 python3 - "$scratch/dev/cluster.toml" <<'PYTHON'
 import socket, statistics, sys, time, tomllib
@@ -29,5 +30,4 @@ PYTHON
 
 awk -v links="${LINKS:-2000000}" 'BEGIN { print "id1,id2"; for (i = 0; i < links; i++) print int(links / 10 * rand() ^ 2) "," i }' \
     >"$scratch/links.csv"
-printf 'LINK.DEFINE follows\r\nQUIT\r\n' | { cat >&3 && cat <&3 >/dev/null; } 3<>"/dev/tcp/127.0.0.1/$port"
-"$liana" import --connect "127.0.0.1:$port" --links follows "$scratch/links.csv"
+"$liana" import --connect "127.0.0.1:$port" --links follows --no-inverse "$scratch/links.csv"

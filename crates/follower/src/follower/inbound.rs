@@ -77,7 +77,7 @@ impl Follower {
                 source.lose(from, &mut self.uplink.links, now)
             }
             StreamEvent::Lead(lead) => {
-                source.set_lead(lead);
+                source.set_lead(lead, now);
                 view.leads[usize::from(shard)] = source.lead();
                 self.writes.stir();
             }

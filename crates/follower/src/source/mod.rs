@@ -71,6 +71,8 @@ pub struct Source {
     moved_at: Millis,
     health: Health,
     lead: Option<Lead>,
+    /// The highest term heard of, and when it first was.
+    elected: (u64, Millis),
     /// When writes last had a route.
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
@@ -93,6 +95,7 @@ impl Source {
             moved_at: now.steady,
             health: Health::Behind,
             lead: None,
+            elected: (0, 0),
             routed_at: now.steady,
             offers: BTreeMap::new(),
             probed_at: None,
@@ -114,9 +117,11 @@ impl Source {
         self.lead
     }
 
+    /// A stream that has stalled is no way for writes, unless a leader has just been elected: its first commit
+    /// is still a round trip away, and they need not wait for that.
     pub fn route(&self, now: Now) -> Option<Route> {
         let route = Route { via: self.peer()?, lead: self.lead? };
-        (now.since(self.moved_at) < STALLED).then_some(route)
+        (now.since(self.moved_at.max(self.elected.1)) < STALLED).then_some(route)
     }
 
     /// For how long writes have had no route.
@@ -172,8 +177,11 @@ impl Source {
         }
     }
 
-    pub fn set_lead(&mut self, lead: Option<Lead>) {
+    pub fn set_lead(&mut self, lead: Option<Lead>, now: Now) {
         self.lead = lead;
+        if let Some(lead) = lead.filter(|lead| lead.term > self.elected.0) {
+            self.elected = (lead.term, now.steady);
+        }
     }
 
     pub fn sleep(&mut self, links: &mut Links, now: Now) {

@@ -147,7 +147,10 @@ impl Engine for Scribe {
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {
-        self.promise().map_or_else(|| self.desk.engine.snapshot(), |promised| promised)
+        match self.promise() {
+            Some(promised) => promised,
+            None => self.desk.engine.snapshot(),
+        }
     }
 }
 

@@ -34,3 +34,19 @@ fn voters_in_doubt_do_not_split_the_vote_whenever_they_start() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn writes_resume_within_five_seconds_though_every_round_trip_takes_600_ms() -> Checked {
+    for phase in 0..6 {
+        let mut plan = three_regions();
+        plan.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 600.0);
+        let (mut cluster, id) = begin(plan)?;
+        cluster.run_for(SECOND + phase * 50 * MS)?;
+        cluster.world.isolate(&HOME.nodes());
+        let lost_at = cluster.world.now();
+        cluster.run_for(3 * SECOND)?;
+        save(&mut cluster, FAR.follower, put(id, "after"))?;
+        assert!(cluster.world.now() - lost_at < 5 * SECOND, "in phase {phase}");
+    }
+    Ok(())
+}

@@ -170,7 +170,7 @@ impl Fills {
     }
 
     pub fn finish(&mut self, results: ItemsFound, streams: &mut Streams, links: &mut Links) {
-        for (job, states) in results.0 {
+        for ((_, job), states) in results.jobs.into_iter().zip(results.found) {
             self.reading[usize::from(job.is_slow())] -= 1;
             let Job { shard, key, task } = job;
             let replies = &mut Replies { shard, streams, links };
@@ -179,11 +179,13 @@ impl Fills {
                     self.finish_fill(key, number, states.and_then(|mut s| s.pop()), replies)
                 }
                 Task::Answer { follower, request, .. } if replies.streams.has(shard, follower) => {
-                    replies.answer(follower, (key, request), states, &self.cache)
+                    replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
                 }
                 Task::Answer { .. } => {}
                 Task::Consult { follower, request, watermark, .. } => {
-                    if let Some(states) = states.filter(|_| !links.is_congested(follower)) {
+                    if let Some(states) =
+                        states.filter(|_| !links.is_congested(follower)).map(SmallVec::into_vec)
+                    {
                         links.send(follower, &Message::Consulted { request, watermark, states });
                     }
                 }

@@ -86,6 +86,14 @@ impl Leader {
         self.parting == Parting::Done
     }
 
+    /// A hint that the event will be handled soon. Given for a turn's events first, their waits for memory overlap.
+    #[inline]
+    pub fn anticipate(&self, event: &LinkEvent) {
+        if let LinkEvent::Message(Message::Fetch { key, .. }) = event {
+            self.fills.cache.prefetch_slot(*key);
+        }
+    }
+
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, now: Now) -> Result<()> {
         match event {
             LinkEvent::Message(message) => return self.receive(peer, message, now),

@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use liana_graph::query::Query;
 use liana_graph::{Key, NodeId, ShardId, Version};
-use liana_store::Reader;
 use liana_store::disk::{Area, Result};
+use liana_store::{Item, Reader};
+use smallvec::{SmallVec, smallvec};
 
 use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
+/// Heads are read this many at a time, which at their largest is as much again.
+const TOGETHER: usize = 16;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
 
@@ -57,8 +60,13 @@ pub struct ItemReads {
     pub(crate) jobs: Vec<(Area, Job)>,
 }
 
-/// The states that each job found, or `None` if it was shed.
-pub struct ItemsFound(pub(crate) Vec<(Job, Option<Vec<Bytes>>)>);
+pub struct ItemsFound {
+    pub(crate) jobs: Vec<(Area, Job)>,
+    /// For each job, or `None` if it was shed.
+    pub(crate) found: Vec<Option<States>>,
+}
+
+type States = SmallVec<[Bytes; 1]>;
 
 impl Job {
     pub fn is_slow(&self) -> bool {
@@ -75,6 +83,15 @@ impl Job {
             }
             Task::Roster { .. } => true,
         }
+    }
+
+    fn run(&self, item: Item) -> Result<States> {
+        Ok(match &self.task {
+            Task::Fill { depth, .. } => smallvec![item.fill(*depth)?],
+            Task::Roster { bytes, .. } => smallvec![item.ids(*bytes)?.encode().into()],
+            Task::Consult { .. } if self.key.is_object() => smallvec![item.fill(0)?],
+            Task::Answer { queries, .. } | Task::Consult { queries, .. } => item.answer(queries)?.into(),
+        })
     }
 }
 
@@ -96,24 +113,19 @@ impl ReadBatch {
 
 impl ItemReads {
     fn run(self) -> Result<ItemsFound> {
-        let (mut results, mut bytes) = (Vec::with_capacity(self.jobs.len()), 0);
-        for (area, job) in self.jobs {
-            let states = match &job.task {
-                _ if bytes > BATCH_BYTES => None,
-                Task::Fill { depth, .. } => Some(vec![self.reader.fill(area, job.key, *depth)?]),
-                Task::Roster { bytes, .. } => {
-                    Some(vec![self.reader.ids(area, job.key, *bytes)?.encode().into()])
-                }
-                Task::Consult { .. } if job.key.is_object() => {
-                    Some(vec![self.reader.fill(area, job.key, 0)?])
-                }
-                Task::Answer { queries, .. } | Task::Consult { queries, .. } => {
-                    Some(self.reader.answer(area, job.key, queries)?)
-                }
-            };
-            bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
-            results.push((job, states));
+        let (mut found, mut bytes) = (Vec::with_capacity(self.jobs.len()), 0);
+        for jobs in self.jobs.chunks(TOGETHER) {
+            if bytes > BATCH_BYTES {
+                break;
+            }
+            let items = self.reader.items(jobs.iter().map(|(area, job)| (*area, job.key)))?;
+            for ((_, job), item) in jobs.iter().zip(items) {
+                let states = (bytes <= BATCH_BYTES).then(|| job.run(item)).transpose()?;
+                bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
+                found.push(states);
+            }
         }
-        Ok(ItemsFound(results))
+        found.resize(self.jobs.len(), None);
+        Ok(ItemsFound { jobs: self.jobs, found })
     }
 }

@@ -19,7 +19,7 @@ mod store;
 
 pub use event::{Event, Ticket};
 pub use machine::{Account, Entry, Members, Verdict, Waiting};
-pub use reader::Reader;
+pub use reader::{Item, Reader};
 pub use replica::{Replica, TICK};
 pub use scan::Pinned;
 pub use settings::{Settings, Start};

@@ -15,6 +15,14 @@ use crate::disk::{Area, Read, Result, Space, decode, keys};
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<dyn Read>);
 
+/// An item whose head has been read: an object's state, or the start of a list.
+pub struct Item<'a> {
+    reader: &'a Reader,
+    area: Area,
+    key: Key,
+    head: Bytes,
+}
+
 /// For some offsets in a list, the position that each comes after.
 type Starts = BTreeMap<u64, Position>;
 
@@ -37,115 +45,11 @@ impl Found {
 }
 
 impl Reader {
-    /// The item's state. A list's holds `depth` links or more, if it has them and a cache can.
-    pub fn fill(&self, area: Area, key: Key, depth: u64) -> Result<Bytes> {
-        let head = self.head(area, key)?;
-        let list = List::decode(&head);
-        let depth = depth.min(list.count).min(Capacity::CACHE.links);
-        if key.is_object() || list.held >= depth {
-            return Ok(head);
-        }
-        let mut found = Found::default();
-        self.rows(area, key, Position::TOP, |link| {
-            let fits = found.bytes.len() + link.data.len() < Capacity::CACHE.bytes;
-            fits.then(|| found.push(link)).is_some() && found.count < depth
-        })?;
-        Ok(found.as_part_of(&list))
-    }
-
-    /// For each query, a state that holds exactly its answer; or none, if they would be too large.
-    pub fn answer(&self, area: Area, key: Key, queries: &[Query]) -> Result<Vec<Bytes>> {
-        let head = self.head(area, key)?;
-        let (list, mut states, mut room) = (List::decode(&head), Vec::new(), MAX_ANSWER);
-        let starts = self.starts(area, key, &list, queries)?;
-        for query in queries {
-            let mut found = Found::default();
-            match query.select(&list) {
-                Some(selection) => selection.links().for_each(|link| found.push(link)),
-                None => self.search(area, key, query, &starts, &mut found, room)?,
-            }
-            let Some(left) = room.checked_sub(found.bytes.len()) else { return Ok(Vec::new()) };
-            room = left;
-            states.push(found.as_part_of(&list));
-        }
-        Ok(states)
-    }
-
-    /// A filter of that size, with every id that the list links to.
-    pub fn ids(&self, area: Area, key: Key, bytes: usize) -> Result<Filter> {
-        let mut ids = Filter::new(bytes);
-        let head = self.head(area, key)?;
-        List::decode(&head).links.for_each(|link| ids.insert(Mark::of_id(link.position.id2)));
-        self.rows(area, key, Position::TOP, |link| {
-            ids.insert(Mark::of_id(link.position.id2));
-            true
-        })?;
-        Ok(ids)
-    }
-
-    /// An offset is found only by counting links, so one walk finds all that the queries name.
-    fn starts(&self, area: Area, key: Key, list: &List, queries: &[Query]) -> Result<Starts> {
-        let offsets = queries.iter().filter_map(|query| match *query {
-            Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
-            _ => None,
-        });
-        let mut starts: Starts = offsets.map(|offset| (offset, Position::TOP)).collect();
-        let (mut sought, mut passed) = (starts.iter_mut().peekable(), 0);
-        if sought.peek().is_some() {
-            self.rows(area, key, Position::TOP, |link| {
-                passed += 1;
-                if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
-                    *start = link.position;
-                }
-                sought.peek().is_some()
-            })?;
-        }
-        Ok(starts)
-    }
-
-    /// Stops early once `found` is larger than `room`.
-    fn search(
-        &self,
-        area: Area,
-        key: Key,
-        query: &Query,
-        starts: &Starts,
-        found: &mut Found,
-        room: usize,
-    ) -> Result<()> {
-        let (position, low, limit) = match *query {
-            Query::Range { offset: 0, limit } => (Position::TOP, 0, limit),
-            Query::Range { offset, limit } => (starts[&offset], 0, limit),
-            Query::After { position, low, limit } => (position, low, limit),
-            Query::Pick(ref ids) => return self.pick(area, key, ids, found),
-            Query::Object | Query::Count => return Ok(()),
-        };
-        self.rows(area, key, position, |link| {
-            if link.position.time < low {
-                return false;
-            }
-            found.push(link);
-            found.count < limit && found.bytes.len() <= room
-        })
-    }
-
-    fn pick(&self, area: Area, key: Key, ids: &[Id], found: &mut Found) -> Result<()> {
-        let mut positions = Vec::new();
-        for &id2 in ids {
-            if let Some(time) = self.0.get(Space::Graph, &area.time(key, id2))? {
-                positions.push(Position { time: decode(&time)?, id2 });
-            }
-        }
-        positions.sort_unstable();
-        for position in positions {
-            let data = self.0.get(Space::Graph, &area.row(key, position))?.unwrap_or_default();
-            found.push(Link { position, data: &data });
-        }
-        Ok(())
-    }
-
-    fn head(&self, area: Area, key: Key) -> Result<Bytes> {
-        Ok(self.0.get(Space::Graph, &area.item(key))?.unwrap_or_default())
+    /// They are cheaper to read together.
+    pub fn items(&self, wanted: impl Iterator<Item = (Area, Key)> + Clone) -> Result<Vec<Item<'_>>> {
+        let keys: Vec<_> = wanted.clone().map(|(area, key)| area.item(key)).collect();
+        let heads = self.0.get_many(Space::Graph, &keys)?.into_iter().map(Option::unwrap_or_default);
+        Ok(wanted.zip(heads).map(|((area, key), head)| Item { reader: self, area, key, head }).collect())
     }
 
     pub(crate) fn rows(
@@ -159,5 +63,108 @@ impl Reader {
         self.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, data| {
             visit(Link { position: keys::position_of_row(row), data })
         })
+    }
+}
+
+impl Item<'_> {
+    /// The item's state. A list's holds `depth` links or more, if it has them and a cache can.
+    pub fn fill(self, depth: u64) -> Result<Bytes> {
+        let list = List::decode(&self.head);
+        let depth = depth.min(list.count).min(Capacity::CACHE.links);
+        if self.key.is_object() || list.held >= depth {
+            return Ok(self.head);
+        }
+        let mut found = Found::default();
+        self.rows(Position::TOP, |link| {
+            let fits = found.bytes.len() + link.data.len() < Capacity::CACHE.bytes;
+            fits.then(|| found.push(link)).is_some() && found.count < depth
+        })?;
+        Ok(found.as_part_of(&list))
+    }
+
+    /// For each query, a state that holds exactly its answer; or none, if they would be too large.
+    pub fn answer(&self, queries: &[Query]) -> Result<Vec<Bytes>> {
+        let (list, mut states, mut room) = (List::decode(&self.head), Vec::new(), MAX_ANSWER);
+        let starts = self.starts(&list, queries)?;
+        for query in queries {
+            let mut found = Found::default();
+            match query.select(&list) {
+                Some(selection) => selection.links().for_each(|link| found.push(link)),
+                None => self.search(query, &starts, &mut found, room)?,
+            }
+            let Some(left) = room.checked_sub(found.bytes.len()) else { return Ok(Vec::new()) };
+            room = left;
+            states.push(found.as_part_of(&list));
+        }
+        Ok(states)
+    }
+
+    /// A filter of that size, with every id that the list links to.
+    pub fn ids(&self, bytes: usize) -> Result<Filter> {
+        let mut ids = Filter::new(bytes);
+        List::decode(&self.head).links.for_each(|link| ids.insert(Mark::of_id(link.position.id2)));
+        self.rows(Position::TOP, |link| {
+            ids.insert(Mark::of_id(link.position.id2));
+            true
+        })?;
+        Ok(ids)
+    }
+
+    /// An offset is found only by counting links, so one walk finds all that the queries name.
+    fn starts(&self, list: &List, queries: &[Query]) -> Result<Starts> {
+        let offsets = queries.iter().filter_map(|query| match *query {
+            Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
+            _ => None,
+        });
+        let mut starts: Starts = offsets.map(|offset| (offset, Position::TOP)).collect();
+        let (mut sought, mut passed) = (starts.iter_mut().peekable(), 0);
+        if sought.peek().is_some() {
+            self.rows(Position::TOP, |link| {
+                passed += 1;
+                if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
+                    *start = link.position;
+                }
+                sought.peek().is_some()
+            })?;
+        }
+        Ok(starts)
+    }
+
+    /// Stops early once `found` is larger than `room`.
+    fn search(&self, query: &Query, starts: &Starts, found: &mut Found, room: usize) -> Result<()> {
+        let (position, low, limit) = match *query {
+            Query::Range { offset: 0, limit } => (Position::TOP, 0, limit),
+            Query::Range { offset, limit } => (starts[&offset], 0, limit),
+            Query::After { position, low, limit } => (position, low, limit),
+            Query::Pick(ref ids) => return self.pick(ids, found),
+            Query::Object | Query::Count => return Ok(()),
+        };
+        self.rows(position, |link| {
+            if link.position.time < low {
+                return false;
+            }
+            found.push(link);
+            found.count < limit && found.bytes.len() <= room
+        })
+    }
+
+    fn pick(&self, ids: &[Id], found: &mut Found) -> Result<()> {
+        let mut positions = Vec::new();
+        for &id2 in ids {
+            if let Some(time) = self.reader.0.get(Space::Graph, &self.area.time(self.key, id2))? {
+                positions.push(Position { time: decode(&time)?, id2 });
+            }
+        }
+        positions.sort_unstable();
+        for position in positions {
+            let data =
+                self.reader.0.get(Space::Graph, &self.area.row(self.key, position))?.unwrap_or_default();
+            found.push(Link { position, data: &data });
+        }
+        Ok(())
+    }
+
+    fn rows(&self, after: Position, visit: impl FnMut(Link) -> bool) -> Result<()> {
+        self.reader.rows(self.area, self.key, after, visit)
     }
 }

@@ -3,6 +3,7 @@
 mod folder;
 mod rocks;
 mod scribe;
+mod tuning;
 
 pub use folder::DataFolder;
 pub use rocks::Rocks;

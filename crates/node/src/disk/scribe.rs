@@ -9,7 +9,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
 
 const FEW_KEYS: usize = 128;
 /// With this many tasks waiting, a write waits too.
@@ -174,6 +174,10 @@ impl Read for Promised {
         self.view()?.get(space, key)
     }
 
+    fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
+        self.view()?.get_many(space, keys)
+    }
+
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.view()?.scan(space, range, visit)
     }
@@ -181,7 +185,7 @@ impl Read for Promised {
 
 #[cfg(test)]
 mod tests {
-    use liana_store::disk::{MemoryEngine, RawKey};
+    use liana_store::disk::MemoryEngine;
 
     use super::*;
 

@@ -1,8 +1,9 @@
 //! The threads that wait for the disk, so that the turn thread need not.
 
 use std::thread::Scope;
+use std::time::Duration;
 
-use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
 use liana_graph::ShardId;
 use liana_leader::{ReadBatch, ReadResults};
 use liana_store::disk::{Result, keys_of_replica};
@@ -12,6 +13,7 @@ use crate::disk::{Rocks, Scribe};
 
 /// Results that the turn thread has not yet taken. Beyond this, the crew waits.
 const FINISHED: usize = 16;
+const FIT_INDEXES_EVERY: Duration = Duration::from_secs(2);
 
 pub enum Upkeep {
     /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
@@ -62,11 +64,16 @@ impl Crew {
         });
         let (upkeep, due) = unbounded();
         spawn(scope, "upkeep", move || {
-            due.iter().take_while(|_| scribe.catch_up().is_ok()).for_each(|task| match task {
-                Upkeep::Sweep(shard) => rocks.compact(keys_of_replica(shard)),
-                Upkeep::Flush => rocks.flush(),
-            });
-            true
+            loop {
+                rocks.fit_indexes();
+                match due.recv_timeout(FIT_INDEXES_EVERY) {
+                    Ok(_) if scribe.catch_up().is_err() => break true,
+                    Ok(Upkeep::Sweep(shard)) => rocks.compact(keys_of_replica(shard)),
+                    Ok(Upkeep::Flush) => rocks.flush(),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => break true,
+                }
+            }
         });
         Crew { upkeep, syncs, quick_reads, slow_reads, last_sync: 0, finished }
     }

@@ -129,6 +129,7 @@ impl Turns<'_> {
             self.mesh.tick(self.leader.links(), now);
         }
         let work = self.mesh.events.len();
+        self.mesh.events.iter().for_each(|(_, event)| self.leader.anticipate(event));
         for (peer, event) in self.mesh.events.drain(..) {
             self.leader.handle(peer, event, now)?;
         }

@@ -96,6 +96,7 @@ impl Witness {
 
 fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
     let truth = model.items.last_where(key, |state| state.version <= replica.watermark().version);
+    let item = reader.items(std::iter::once((replica.area(), key))).ok()?.pop()?;
     if key.is_object() {
         let expected = match &truth.value {
             Value::Object { kind, data } => {
@@ -103,10 +104,10 @@ fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Optio
             }
             _ => None,
         };
-        return Some(Object::decode(&reader.fill(replica.area(), key, 0).ok()?) == expected);
+        return Some(Object::decode(&item.fill(0).ok()?) == expected);
     }
     let everything = [Query::Range { offset: 0, limit: MAX_LIMIT }];
-    let state = reader.answer(replica.area(), key, &everything).ok()?.pop()?;
+    let state = item.answer(&everything).ok()?.pop()?;
     let list = List::decode(&state);
     let expected =
         truth.links().iter().map(|link| (link.time, link.id2, &model.ledger.link_data(link.data)[..]));

@@ -32,6 +32,11 @@ pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 pub trait Read: Send + Sync {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>>;
 
+    /// An engine may do this for less than the gets would cost one at a time.
+    fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
+        keys.iter().map(|key| self.get(space, key)).collect()
+    }
+
     /// Visits keys in ascending order.
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
 }

@@ -1,0 +1,100 @@
+//! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
+
+use liana_store::disk::{Space, table_prefix};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
+    DBCompressionType, DBRecoveryMode, Env, LogLevel, Options,
+};
+
+const GRAPH_BUFFER: usize = 32 << 20;
+const LOG_BUFFER: usize = 4 << 20;
+
+/// How a new file of the graph keeps its index and its filter. Both live in the block cache, so that they
+/// count against the node's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Indexes {
+    /// They stay there for as long as the file lasts, and a get goes straight to them.
+    Whole,
+    /// In pieces small enough to evict, each of which a get must first look up.
+    InPieces,
+}
+
+impl Indexes {
+    /// Whole, while all of them would leave a quarter of the cache free.
+    pub fn fitting(cache_bytes: u64, keys: u64, file_bytes: u64) -> Indexes {
+        if 2 * keys + file_bytes / 100 < cache_bytes / 4 * 3 { Indexes::Whole } else { Indexes::InPieces }
+    }
+
+    /// To change a store that is open.
+    pub fn option(self) -> (&'static str, &'static str) {
+        let value = match self {
+            Indexes::Whole => "{index_type=kBinarySearch;partition_filters=false}",
+            Indexes::InPieces => "{index_type=kTwoLevelIndexSearch;partition_filters=true}",
+        };
+        ("block_based_table_factory", value)
+    }
+}
+
+pub fn database() -> Result<Options, rocksdb::Error> {
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    // The default silently drops everything after damage in the middle of the write-ahead log.
+    options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
+    options.set_max_total_wal_size(256 << 20);
+    options.set_max_background_jobs(4);
+    // Compaction can wait for an idle core, and a miss cannot.
+    let mut env = Env::new()?;
+    env.lower_thread_pool_cpu_priority();
+    options.set_env(&env);
+    // Only the turn thread writes.
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(3);
+    Ok(options)
+}
+
+/// It starts with [`Indexes::InPieces`], which suits any size.
+pub fn family(space: Space, cache: &Cache) -> Options {
+    let (mut options, mut table) = (with_hints(space), BlockBasedOptions::default());
+    table.set_block_cache(cache);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(space == Space::Graph);
+    match space {
+        Space::Graph => {
+            // Nearly half of all lists are empty, so many fills look for a key that is not there.
+            table.set_bloom_filter(10.0, false);
+            table.set_partition_filters(true);
+            table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+            // A get copies and checks a whole block, and searches the index for it.
+            table.set_block_size(2 << 10);
+            table.set_metadata_block_size(8 << 10);
+            table.set_index_block_restart_interval(4);
+            options.set_memtable_whole_key_filtering(true);
+            options.set_memtable_prefix_bloom_ratio(0.02);
+            options.set_write_buffer_size(GRAPH_BUFFER);
+            options.set_compression_type(DBCompressionType::Lz4);
+        }
+        Space::Log => {
+            options.set_write_buffer_size(LOG_BUFFER);
+            options.set_compression_type(DBCompressionType::None);
+            // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
+            options.set_compaction_style(DBCompactionStyle::Universal);
+            options.set_level_zero_file_num_compaction_trigger(32);
+            options.set_level_zero_slowdown_writes_trigger(256);
+            options.set_level_zero_stop_writes_trigger(512);
+        }
+    }
+    options.set_max_write_buffer_number(3);
+    options.set_block_based_table_factory(&table);
+    options
+}
+
+/// The memtable remembers where each table of each shard was last written. Half of all keys go just there: the next
+/// entry of a log, the next duty, or a shard's progress once more.
+fn with_hints(space: Space) -> Options {
+    let hints =
+        format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", table_prefix(space));
+    Options::default().get_options_from_string(hints).expect("RocksDB knows the option")
+}

@@ -12,6 +12,7 @@ const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
 /// Of the processor's cache.
 const LINE: usize = 64;
+const WALK_AHEAD: usize = 2048;
 
 /// For entries under 32 bytes, under 64, and so on. The last takes all of 2 KiB and more: from there on,
 /// the cost of a miss grows with its size too.
@@ -216,6 +217,11 @@ impl Taken {
         let mut offset = 0;
         std::iter::from_fn(move || {
             let entry = Entry::decode(self.bytes.get(offset..).filter(|rest| !rest.is_empty())?);
+            // Each header says where the next is, so the walk would wait for memory at every step.
+            let ahead = offset + WALK_AHEAD;
+            (ahead..ahead + entry.size().min(WALK_AHEAD))
+                .step_by(LINE)
+                .for_each(|at| prefetch_index(&self.bytes, at));
             let at = Location { segment: self.number, offset: offset as u32 };
             offset += entry.size();
             Some((at, entry))

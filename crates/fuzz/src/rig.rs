@@ -125,13 +125,13 @@ impl Rig {
         for answer in follower.flush(view, desk.now).filter(|answer| answer.client == *client) {
             session.deliver(answer, desk);
         }
-        let sent = session.sendable().len();
-        self.replies.extend_from_slice(session.sendable());
-        session.consume(sent);
+        let before = self.replies.len();
+        session.sendable().for_each(|piece| self.replies.extend_from_slice(piece));
+        session.consume(self.replies.len() - before);
         if session.is_paused() {
             session.resume(view, desk);
         }
-        !desk.jobs.is_empty() || !session.sendable().is_empty()
+        !desk.jobs.is_empty() || session.sendable().next().is_some()
     }
 
     fn carry(&mut self, from: NodeId, to: NodeId) {

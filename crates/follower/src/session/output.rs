@@ -1,7 +1,8 @@
 //! A connection's replies, in the order of its commands though they are not ready in that order.
 //!
-//! Whatever can be answered at once is appended to one buffer. Whatever cannot leaves a *hole* at its
-//! place. A command's reply goes out when it, and every one before it, has no hole left.
+//! Whatever can be answered at once is appended to the *text*. Whatever cannot leaves a *hole* at its
+//! place. A command's reply goes out when it, and every one before it, has no hole left. It goes out in
+//! pieces, from where they lie: a busy connection always has a hole, and joining them would copy every byte.
 
 use std::collections::VecDeque;
 
@@ -9,10 +10,10 @@ use liana_wire::buffer::discard;
 
 use crate::job::Hole;
 
-/// Replies are joined up for sending only while less than this is waiting to go.
-const SEND_AHEAD: usize = 256 << 10;
+/// Text that cannot all be sent is kept in chunks of about this size, each freed as soon as it has gone.
+const CHUNK: usize = 16 << 10;
 
-/// Counts bytes from the start of the connection.
+/// Counts bytes of text from the start of the connection.
 type Offset = usize;
 
 struct Gap {
@@ -26,36 +27,41 @@ struct Gap {
 
 #[derive(Default)]
 pub struct Output {
-    held: Vec<u8>,
-    /// The offsets of `held[0]`, and of the first byte not yet moved to `ready`.
+    /// The text is the closed chunks, and then the open one.
+    closed: VecDeque<Vec<u8>>,
+    open: Vec<u8>,
+    /// A chunk that has gone, kept because its memory is warm.
+    spare: Vec<u8>,
+    /// The offsets of the first chunk, of the open one, and of the first byte not yet sent.
+    first_chunk: Offset,
     base: Offset,
-    released: Offset,
+    sent: Offset,
     gaps: VecDeque<Gap>,
     first_hole: Hole,
     /// How many gaps at the front are filled, and the bytes in all the filled ones.
     filled: usize,
     filled_bytes: usize,
+    /// How much of the first gap has been sent.
+    sent_of_gap: usize,
     unanswered_writes: usize,
     command: (Offset, Hole),
-    ready: Vec<u8>,
-    sent: usize,
 }
 
 impl Output {
     /// Starts a command's reply.
     #[inline]
     pub fn begin(&mut self) {
-        self.command = (self.base + self.held.len(), self.next_hole());
+        self.command = (self.end(), self.next_hole());
     }
 
     #[inline]
     pub fn buffer(&mut self) -> &mut Vec<u8> {
-        &mut self.held
+        &mut self.open
     }
 
     /// Takes back all of the present command's reply.
     pub fn rewind(&mut self) {
-        self.held.truncate(self.command.0 - self.base);
+        self.open.truncate(self.command.0 - self.base);
         self.gaps.truncate((self.command.1 - self.first_hole) as usize);
     }
 
@@ -65,12 +71,7 @@ impl Output {
 
     pub fn hole_for_write(&mut self, written: usize) -> Hole {
         self.unanswered_writes += written;
-        self.gaps.push_back(Gap {
-            at: self.base + self.held.len(),
-            command: self.command,
-            written,
-            bytes: None,
-        });
+        self.gaps.push_back(Gap { at: self.end(), command: self.command, written, bytes: None });
         self.next_hole() - 1
     }
 
@@ -94,62 +95,95 @@ impl Output {
         self.gaps.len() - self.filled
     }
 
+    /// Those not yet sent.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.base + self.held.len() - self.released + self.filled_bytes + self.ready.len() - self.sent
+        self.end() - self.sent + self.filled_bytes - self.sent_of_gap
     }
 
-    /// The bytes that may go out now.
-    pub fn sendable(&mut self) -> &[u8] {
-        if self.gaps.is_empty() && self.ready.is_empty() && self.released == self.base {
-            std::mem::swap(&mut self.held, &mut self.ready);
-            self.base += self.ready.len();
-            self.released = self.base;
-        } else if self.ready.len() - self.sent < SEND_AHEAD {
-            self.release();
+    /// Those that take up memory.
+    #[inline]
+    pub fn kept_bytes(&self) -> usize {
+        self.end() - self.first_chunk + self.filled_bytes
+    }
+
+    /// The pieces that may go out now. None is empty.
+    pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
+        let everything = (self.end(), self.next_hole());
+        let (end, end_hole) = self.gaps.get(self.filled).map_or(everything, |open| open.command);
+        let mut gaps = self.gaps.range(..(end_hole - self.first_hole) as usize).peekable();
+        let mut chunks = self.closed.iter().chain([&self.open]);
+        let mut text = &chunks.next().expect("one is open")[self.sent - self.first_chunk..];
+        let (mut at, mut sent_of_gap) = (self.sent, self.sent_of_gap);
+        std::iter::from_fn(move || {
+            if let Some(gap) = gaps.next_if(|gap| gap.at == at) {
+                return Some(&gap.bytes.as_ref()?[std::mem::take(&mut sent_of_gap)..]);
+            }
+            if text.is_empty() {
+                text = chunks.next()?;
+            }
+            let length = (gaps.peek().map_or(end, |gap| gap.at) - at).min(text.len());
+            at += length;
+            text.split_off(..length).filter(|piece| !piece.is_empty())
+        })
+    }
+
+    /// Must not come in the middle of a command's reply.
+    pub fn consume(&mut self, mut count: usize) {
+        while let Some(gap) = self.gaps.front().filter(|gap| gap.at < self.sent + count) {
+            let length = gap.bytes.as_ref().expect("it was sendable").len();
+            count = count - (gap.at - self.sent) + std::mem::take(&mut self.sent_of_gap);
+            self.sent = gap.at;
+            if count < length {
+                self.sent_of_gap = std::mem::take(&mut count);
+            } else {
+                self.gaps.pop_front();
+                (self.first_hole, self.filled) = (self.first_hole + 1, self.filled - 1);
+                (count, self.filled_bytes) = (count - length, self.filled_bytes - length);
+            }
         }
-        &self.ready[self.sent..]
-    }
-
-    pub fn consume(&mut self, count: usize) {
         self.sent += count;
-        if self.sent * 2 >= self.ready.len() {
-            discard(&mut self.ready, self.sent);
-            self.sent = 0;
-        }
+        self.recycle();
+    }
+
+    #[inline]
+    fn end(&self) -> Offset {
+        self.base + self.open.len()
     }
 
     fn next_hole(&self) -> Hole {
         self.first_hole + self.gaps.len() as Hole
     }
 
-    fn release(&mut self) {
-        let everything = (self.base + self.held.len(), self.next_hole());
-        let (end, end_hole) = self.gaps.get(self.filled).map_or(everything, |open| open.command);
-        while self.first_hole < end_hole {
-            let Gap { at, bytes, .. } = self.gaps.pop_front().expect("it is before the end");
-            let bytes = bytes.expect("it is before the first open one");
-            self.release_held(at);
-            self.ready.extend_from_slice(&bytes);
-            (self.first_hole, self.filled, self.filled_bytes) =
-                (self.first_hole + 1, self.filled - 1, self.filled_bytes - bytes.len());
+    fn recycle(&mut self) {
+        while self.closed.front().is_some_and(|chunk| self.first_chunk + chunk.len() <= self.sent) {
+            let mut chunk = self.closed.pop_front().expect("there is a front");
+            self.first_chunk += chunk.len();
+            if chunk.capacity() <= 8 * CHUNK {
+                chunk.clear();
+                self.spare = chunk;
+            }
         }
-        self.release_held(end);
-        if (self.released - self.base) * 4 >= self.held.len() * 3 {
-            discard(&mut self.held, self.released - self.base);
-            self.base = self.released;
+        if self.sent == self.end() {
+            discard(&mut self.open, self.sent - self.base);
+            (self.first_chunk, self.base) = (self.sent, self.sent);
+        } else if self.open.len() >= CHUNK {
+            self.base = self.end();
+            self.spare.reserve(2 * CHUNK);
+            self.closed.push_back(std::mem::replace(&mut self.open, std::mem::take(&mut self.spare)));
         }
-    }
-
-    fn release_held(&mut self, until: Offset) {
-        self.ready.extend_from_slice(&self.held[self.released - self.base..until - self.base]);
-        self.released = until;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
+
+    fn sendable(output: &Output) -> Vec<u8> {
+        output.sendable().flatten().copied().collect()
+    }
 
     #[test]
     fn a_reply_waits_for_its_own_holes_and_for_those_before_it() {
@@ -161,11 +195,43 @@ mod tests {
         };
         ["a", "_", "[_b_]", "c"].into_iter().for_each(&mut command);
         output.fill(1, b"1".into());
-        assert_eq!(output.sendable(), b"a");
+        assert_eq!(sendable(&output), b"a");
         output.fill(0, b"0".into());
-        assert_eq!(output.sendable(), b"a0");
+        assert_eq!(sendable(&output), b"a0");
         output.consume(2);
         output.fill(2, b"2".into());
-        assert_eq!(output.sendable(), b"[1b2]c");
+        assert_eq!(sendable(&output), b"[1b2]c");
+    }
+
+    proptest! {
+        /// A step is a command of some pieces, each text or a hole; a hole to fill; and how much the socket takes.
+        #[test]
+        fn every_byte_goes_out_once_and_in_order_however_little_the_socket_takes(
+            steps in prop::collection::vec(
+                (prop::collection::vec((any::<bool>(), 1..9000usize), 0..4), any::<usize>(), 0..20_000usize), 0..60),
+        ) {
+            let (mut output, mut holes) = (Output::default(), Vec::new());
+            let (mut all, mut gone) = (Vec::new(), Vec::new());
+            for (pieces, lot, room) in steps {
+                output.begin();
+                for (is_hole, length) in pieces {
+                    let bytes: Vec<u8> = (all.len()..all.len() + length).map(|at| (at % 251) as u8).collect();
+                    all.extend_from_slice(&bytes);
+                    if is_hole { holes.push((output.hole(), bytes)) } else { output.buffer().extend(bytes) }
+                }
+                if let Some(place) = lot.checked_rem(holes.len()) {
+                    let (hole, bytes) = holes.swap_remove(place);
+                    output.fill(hole, bytes);
+                }
+                let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
+                output.consume(taken.len());
+                gone.extend(taken);
+            }
+            holes.into_iter().for_each(|(hole, bytes)| output.fill(hole, bytes));
+            let rest = sendable(&output);
+            prop_assert_eq!(output.bytes(), rest.len());
+            output.consume(rest.len());
+            prop_assert!([gone, rest].concat() == all && output.kept_bytes() == 0);
+        }
     }
 }

@@ -159,10 +159,14 @@ impl Session {
     /// About how much memory its unanswered commands and unsent replies take.
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.input.len() + self.bytes_ahead() + self.output.bytes() + self.output.holes() * size_of::<Read>()
+        self.input.len()
+            + self.bytes_ahead()
+            + self.output.kept_bytes()
+            + self.output.holes() * size_of::<Read>()
     }
 
-    pub fn sendable(&mut self) -> &[u8] {
+    /// The replies that may go out now, in pieces.
+    pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
         self.output.sendable()
     }
 

@@ -1,6 +1,6 @@
 //! One thread's clients.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
@@ -12,6 +12,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
+use smallvec::SmallVec;
 
 use super::client::{Budget, Client};
 use super::mail::Mail;
@@ -22,6 +23,8 @@ use crate::plan::Plan;
 /// A client's id is `serial number, worker, place in that worker`.
 const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
+/// As many as one system call takes.
+const PIECES: usize = 1024;
 
 pub struct Worker<'a> {
     plan: &'a Plan,
@@ -231,14 +234,27 @@ impl<'a> Worker<'a> {
 impl Client {
     /// Returns whether there is more to do without waiting for an event.
     fn write(&mut self, view: &ShardedLock<View>, desk: &mut Desk) -> io::Result<bool> {
-        let sendable = self.session.sendable();
-        let (length, sent) = (sendable.len(), self.socket.write(sendable)?);
-        self.session.consume(sent);
+        let sent_all = self.send()?;
         if self.session.is_paused() {
             self.session.resume(&read(view), desk);
         }
-        let more_to_send = sent == length && !self.session.sendable().is_empty();
+        let more_to_send = sent_all && self.session.sendable().next().is_some();
         let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;
         Ok(more_to_send || (more_to_take && self.session.wants_input()))
+    }
+
+    /// Returns whether the socket took all that there was.
+    fn send(&mut self) -> io::Result<bool> {
+        loop {
+            let mut pieces = SmallVec::<[_; 16]>::new();
+            pieces.extend(self.session.sendable().take(PIECES).map(IoSlice::new));
+            let (is_last, length) = (pieces.len() < PIECES, pieces.iter().map(|piece| piece.len()).sum());
+            let sent = self.socket.write_vectored(&mut pieces)?;
+            drop(pieces);
+            self.session.consume(sent);
+            if is_last || sent < length {
+                return Ok(sent == length);
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! A non-blocking connection that remembers what it is ready for, and so makes no call in vain. Its users
 //! see the same bytes with TLS as without.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
 
 use mio::event::Event;
@@ -84,11 +84,18 @@ impl Socket {
     /// Returns how many bytes it took. If not all, an event will say when it can take more. It must be
     /// called after every event, if only with no bytes, since TLS has bytes of its own to send.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else { return self.wire.write(bytes) };
-        tls.clear.drain(..self.wire.write(&tls.clear)?);
+        self.write_vectored(&mut [IoSlice::new(bytes)])
+    }
+
+    /// The same, of bytes in pieces. It uses `pieces` up.
+    pub fn write_vectored(&mut self, mut pieces: &mut [IoSlice]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return self.wire.write(pieces) };
+        tls.clear.drain(..self.wire.write(&mut [IoSlice::new(&tls.clear)])?);
         let mut taken = 0;
         while self.wire.writable {
-            taken += tls.connection.writer().write(&bytes[taken..])?;
+            let count = tls.connection.writer().write_vectored(pieces)?;
+            IoSlice::advance_slices(&mut pieces, count);
+            taken += count;
             if !tls.connection.wants_write() {
                 break;
             }
@@ -123,10 +130,15 @@ impl Wire {
         Ok(&buffer[..count])
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+    fn write(&mut self, mut pieces: &mut [IoSlice]) -> io::Result<usize> {
         let mut sent = 0;
-        while self.writable && sent < bytes.len() {
-            sent += self.attempt(|stream| stream.write(&bytes[sent..]))?;
+        while self.writable && pieces.iter().any(|piece| !piece.is_empty()) {
+            let count = self.attempt(|stream| match &*pieces {
+                [piece] => stream.write(piece),
+                pieces => stream.write_vectored(pieces),
+            })?;
+            IoSlice::advance_slices(&mut pieces, count);
+            sent += count;
         }
         Ok(sent)
     }

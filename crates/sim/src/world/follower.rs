@@ -90,9 +90,9 @@ impl FollowerProcess {
                 session.resume(&self.view, &mut self.desks[thread(client)]);
                 resumed |= !session.is_paused();
             }
-            while let bytes @ [_, ..] = session.sendable() {
-                let bytes = bytes.to_vec();
-                session.consume(bytes.len());
+            let bytes = session.sendable().collect::<Vec<_>>().concat();
+            session.consume(bytes.len());
+            if !bytes.is_empty() {
                 self.output.push((client, bytes));
             }
         }

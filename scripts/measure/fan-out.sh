@@ -5,6 +5,7 @@
 #   FOLLOWERS   for each region; one cluster for each number   10 80
 #   EACH        renders a second for each follower             60
 #   RUNS        of eight seconds each                          3
+#   WARM_RATE   renders a second in all, while the caches fill     60,000
 #   DEV_FLAGS, RUN_FLAGS   more flags for `liana dev`; others for `liana bench run`
 . "$(dirname "$0")/scale.sh"
 
@@ -16,7 +17,7 @@ for followers in ${FOLLOWERS:-10 80}; do
     fresh_cluster "${shape[@]}" ${DEV_FLAGS:-}
     "$liana" bench load "${graph[@]}" --route >/dev/null
     # Long enough for every cache to fill, and for a leader to stop naming the items of a follower's own slots.
-    "$liana" bench run "${graph[@]}" --route --rate 60000 --reads-per-write 0 --warm-up 20 --seconds 1 >/dev/null
+    "$liana" bench run "${graph[@]}" --route --rate "${WARM_RATE:-60000}" --reads-per-write 0 --warm-up 20 --seconds 1 >/dev/null
     for _ in $(seq "${RUNS:-3}"); do
         "$liana" bench run "${graph[@]}" ${RUN_FLAGS:---route --threads $tens} --rate $((5 * followers * ${EACH:-60})) \
             --warm-up 3 --seconds 8 --json "$scratch/run.json" >/dev/null

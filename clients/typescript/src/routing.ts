@@ -1,7 +1,7 @@
 // Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
 
 const SLOTS = 4096n;
-/** An id needs one more follower each time that it is asked for this often, among WINDOW ids for each follower. */
+/** An id needs one more follower for each HOT reads of it, among WINDOW for each follower. */
 const HOT = 32;
 const WINDOW = 64;
 

@@ -43,7 +43,10 @@ impl Uplink {
     #[inline]
     pub fn want(&mut self, shard: ShardId) {
         if self.awake.want(shard, self.now) {
-            self.sources[usize::from(shard)].wake(&self.lost, &mut self.links, self.now);
+            // The catalog's stream is always open, so it is the first to know.
+            let cut_off =
+                self.sources.last().is_some_and(|catalog| catalog.is_cut_off(&self.links, self.now));
+            self.sources[usize::from(shard)].wake(&self.lost, cut_off, &mut self.links, self.now);
         }
     }
 

@@ -89,8 +89,12 @@ impl View {
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         self.cache.insert(shard, key, state);
-        self.holdings[usize::from(shard)].insert(key);
         self.note_catalog(key, state);
+    }
+
+    /// Must come with every fill of an item that the cache lacks.
+    pub(crate) fn hold(&mut self, shard: ShardId, key: Key) {
+        self.holdings[usize::from(shard)].insert(key);
     }
 
     pub(crate) fn release(&mut self, shard: ShardId, holding: Holding) {

@@ -51,11 +51,11 @@ impl Auditor {
         self.awaited = Some(key);
     }
 
-    /// To be called with every fill, before it enters the cache.
+    /// To be called with every fill, before it enters the cache. Returns whether it was the audit of an entry.
     #[inline]
-    pub fn check(&mut self, shard: ShardId, key: Key, fill: &[u8], view: &View, uplink: &mut Uplink) {
+    pub fn check(&mut self, shard: ShardId, key: Key, fill: &[u8], view: &View, uplink: &mut Uplink) -> bool {
         let awaited = self.awaited.take_if(|awaited| *awaited == key);
-        let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return };
+        let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return false };
         uplink.activity.audits += 1;
         if !agree(key, cached, fill) {
             self.mismatches += 1;
@@ -71,6 +71,7 @@ impl Auditor {
                 "a cached entry differed from the leader's, and was replaced"
             );
         }
+        true
     }
 }
 

@@ -82,10 +82,13 @@ impl Follower {
                 self.writes.stir();
             }
             StreamEvent::Fill { key, depth, state } => {
-                self.auditor.check(shard, key, &state, view, &mut self.uplink);
+                // An audit is no sign that anyone wants the item.
+                if !self.auditor.check(shard, key, &state, view, &mut self.uplink) {
+                    view.hold(shard, key);
+                    self.uplink.awake.filled(shard);
+                }
                 self.uplink.detours.note_state(shard, key, &state);
                 view.fill(shard, key, &state);
-                self.uplink.awake.filled(shard);
                 self.has_catalog |= key == Key::CATALOG;
                 let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);

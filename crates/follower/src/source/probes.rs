@@ -16,13 +16,19 @@ const FAR_TURN: Millis = 2000;
 
 impl Source {
     /// Starts to look for a stream, after a time in which none was wanted. Near replicas that are known to be
-    /// `lost` get no head start.
-    pub fn wake(&mut self, lost: &BTreeSet<NodeId>, links: &mut Links, now: Now) {
+    /// `lost` get no head start. In a region that is `cut_off`, reads do not wait in vain for a current replica.
+    pub fn wake(&mut self, lost: &BTreeSet<NodeId>, cut_off: bool, links: &mut Links, now: Now) {
         let waited =
             if self.near().iter().all(|replica| lost.contains(&replica.node)) { NEAR_OFFER } else { 0 };
         (self.moved_at, self.routed_at) = (now.steady.saturating_sub(waited), now.steady);
-        self.waking = Some(now.steady);
+        self.waking = (!cut_off).then_some(now.steady);
         self.probe(links, now);
+    }
+
+    /// Whether the near replica's stream has stalled, and no far one can be reached.
+    pub fn is_cut_off(&self, links: &Links, now: Now) -> bool {
+        let far = &self.replicas[self.near().len()..];
+        self.is_near() && now.since(self.moved_at) >= STALLED && !far.iter().any(|it| links.is_up(it.node))
     }
 
     /// A read that was held up behind its connection's write has less time left to wait for a better stream.

@@ -5,6 +5,7 @@ mod caches;
 mod cast;
 mod disks;
 mod elections;
+mod holdings;
 mod logs;
 mod moves;
 mod regrouping;

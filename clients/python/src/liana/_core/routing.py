@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping
 
 _WORD = 2**64 - 1
 _SLOTS = 4096
-# An id needs one more follower each time that it is asked for this often, among _WINDOW ids for each follower.
+# An id needs one more follower for each _HOT reads of it, among _WINDOW for each follower.
 _HOT = 32
 _WINDOW = 64
 

@@ -1,7 +1,8 @@
 //! Loads the graph through deep pipelines.
 
-use std::thread;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
+use std::{iter, thread};
 
 use anyhow::{bail, ensure};
 use indicatif::ProgressBar;
@@ -13,6 +14,7 @@ use crate::graph::Piece;
 use crate::op::Write;
 use crate::targets::{Client, Failure, ReadReply, Replies, Target, Ticket, WriteReply};
 
+const SLICES: u64 = 256;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
 /// Loads one of `parts` parts of the graph, and says how fast.
@@ -22,16 +24,22 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
     target.prepare()?;
     let progress = progress_bar(census.objects + census.links, "loading".into());
     let began = Instant::now();
-    let load_share = |lane: u64, region: usize| {
-        let writes = graph.pieces(part + parts * lane, parts * lanes.len() as u64).map(|piece| match piece {
+    // Some regions are nearer to the homes than others, so each thread takes the next slice when it is ready.
+    let taken = AtomicU64::new(0);
+    let next_slice = || Some(taken.fetch_add(1, Ordering::Relaxed)).filter(|&slice| slice < SLICES);
+    let load_share = |region: usize| {
+        let pieces = iter::from_fn(next_slice)
+            .fuse()
+            .flat_map(|slice| graph.pieces(part + parts * slice, parts * SLICES));
+        let writes = pieces.map(|piece| match piece {
             Piece::Object(id) => Write::PutObject { id, stamp: 0 },
             Piece::Link(list, link) => Write::AddLink(list, link),
         });
         write_all(target.connect(&regions[region], &graph.payloads)?, writes, &progress)
     };
     let retries: u64 = thread::scope(|scope| {
-        let spawn = |(lane, &region)| scope.spawn(move || load_share(lane, region));
-        (0..).zip(&lanes).map(spawn).collect::<Vec<_>>().into_iter().map(join).sum::<anyhow::Result<_>>()
+        let spawn = |&region| scope.spawn(move || load_share(region));
+        lanes.iter().map(spawn).collect::<Vec<_>>().into_iter().map(join).sum::<anyhow::Result<_>>()
     })?;
     let seconds = began.elapsed().as_secs_f64();
     progress.finish_and_clear();

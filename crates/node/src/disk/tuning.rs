@@ -42,7 +42,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     // The default silently drops everything after damage in the middle of the write-ahead log.
     options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
     options.set_max_total_wal_size(256 << 20);
-    options.set_max_background_jobs(4);
+    // A quarter of these are for flushes. With only one, the log's would wait behind the graph's, and stop all writes.
+    options.set_max_background_jobs(8);
     // Compaction can wait for an idle core, and a miss cannot.
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
@@ -74,10 +75,13 @@ pub fn family(space: Space, cache: &Cache) -> Options {
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
             options.set_write_buffer_size(GRAPH_BUFFER);
+            options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::Lz4);
         }
         Space::Log => {
             options.set_write_buffer_size(LOG_BUFFER);
+            // Enough to ride out a slow flush. They take memory only until it is done.
+            options.set_max_write_buffer_number(8);
             options.set_compression_type(DBCompressionType::None);
             // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
             options.set_compaction_style(DBCompactionStyle::Universal);
@@ -86,7 +90,6 @@ pub fn family(space: Space, cache: &Cache) -> Options {
             options.set_level_zero_stop_writes_trigger(512);
         }
     }
-    options.set_max_write_buffer_number(3);
     options.set_block_based_table_factory(&table);
     options
 }

@@ -14,11 +14,13 @@ use super::keys::RawKey;
 pub struct Draft {
     engine: Arc<dyn Engine>,
     batch: Batch,
+    /// Where a record is encoded, so that it then takes one allocation of the right size.
+    scratch: Vec<u8>,
 }
 
 impl Draft {
     pub fn new(engine: Arc<dyn Engine>) -> Draft {
-        Draft { engine, batch: Batch::default() }
+        Draft { engine, batch: Batch::default(), scratch: Vec::new() }
     }
 
     pub fn engine(&self) -> &Arc<dyn Engine> {
@@ -39,7 +41,10 @@ impl Draft {
     }
 
     pub fn save(&mut self, space: Space, key: RawKey, value: &impl Serialize) {
-        self.put(space, key, postcard::to_stdvec(value).expect("a record always encodes"));
+        self.scratch.clear();
+        self.scratch =
+            postcard::to_extend(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
+        self.put(space, key, Bytes::copy_from_slice(&self.scratch));
     }
 
     pub fn delete(&mut self, space: Space, key: RawKey) {

@@ -7,7 +7,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
 - [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
-- [Keeping a pipeline's writes in order](order-of-writes.md): one route at a time, inverse links, and `ONCE`.
+- [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
@@ -17,6 +17,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [One encoding for the store, the wire and both caches](one-state-everywhere.md): most fills are one lookup.
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
+- [What a write costs](commit-path.md): three windows, one thread and one disk.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
 - [Which changes a follower hears](fan-out.md): routing, filters, and streams that sleep.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.

@@ -68,7 +68,7 @@ two cores kept every promise.
 
 ## Limits that remain
 
-- With round trips of 500 to 600 ms, a failover took up to 5.6 s. That misses promise 6.
+- With round trips of 500 to 600 ms, a failover took up to 5.6 s. That missed promise 6, and [has since been mended](order-of-writes.md#how-soon-writes-resume).
 - 50,000 pipelined `FRESH` reads in a cut-off region took 9.4 s to fail, since those past 32,768 wait in the socket.
 - Of 200 pipelined cold reads of 1 MiB, 78 got `OVERLOADED` at `--max-replies`, though the client was reading.
 - Of 100 pipelined pages, by offset, of a million links, 22 got `OVERLOADED`. So do most of 70,000 pipelined `LINK.DEFINE`s.

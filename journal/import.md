@@ -20,9 +20,9 @@ takes two commits: on Deezer, 32,768 gave 15,700 rows a second where 8,192 gave 
 
 But no fixed window is right. With the machine busier, a restore into five regions with 32,768 stopped, twice.
 Writes queued past their five seconds and ended in `UNKNOWN`, and their retries kept the queue long: `liana status`
-showed no write succeeding, and 1,271 failing a second. So the window now starts at 1,024, grows while answers take
-under 1.5 s, and shrinks when they do not. The same restore, with the same limit and a load of about 200, then
-finished at 5,300 rows a second.
+showed no write succeeding, and 1,271 failing a second. So the window was made to start at 1,024, grow while answers took
+under 1.5 s, and shrink when they did not. The same restore, with the same limit and a load of about 200, then
+finished at 5,300 rows a second. [Every loader now shares one window](commit-path.md#the-loaders-window).
 
 ## Rows that name the same link
 

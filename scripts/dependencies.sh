@@ -13,8 +13,8 @@ if ! cargo deny --version >/dev/null 2>&1; then
 fi
 
 cargo deny --locked check licenses sources
-if cargo deny fetch db >/dev/null 2>&1; then
+if complaint=$(cargo deny fetch db 2>&1); then
     cargo deny --locked check advisories
 else
-    echo "SKIPPED: advisories, since their database cannot be fetched here."
+    echo "SKIPPED: advisories, since their database cannot be fetched here: $(tail -n 1 <<<"$complaint")"
 fi

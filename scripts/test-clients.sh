@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Tests the clients, the examples and the tutorial against real clusters. Name suites to run only those.
-# PORT moves the ports that they use.
+# PORT moves the ports that they use, which reach to 1,010 above it.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/server.sh

@@ -173,7 +173,7 @@ impl Leader {
             return;
         }
         let router = &mut self.router;
-        router.draining = next != Parting::HandingOver;
+        router.draining = next.refuses_writes();
         for replica in router.store.replicas() {
             if next.dismisses(replica, router) {
                 self.streams.restart(replica, &mut router.links);

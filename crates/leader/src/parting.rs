@@ -8,27 +8,38 @@ use liana_store::Replica;
 
 use crate::routing::Router;
 
+/// For the heirs to be elected, and the writes that waited for them to be passed on, so that none waits twice.
+const SETTLE: Millis = 500;
 /// For the answers to the writes that it has passed on, which may have to cross the world twice.
-const LINGER: Millis = 1000;
+const LINGER: Millis = 1500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Parting {
     NotAsked,
     HandingOver,
+    Settling { since: Millis },
     Draining { since: Millis },
     Done,
 }
 
 impl Parting {
     pub fn next(self, router: &Router, now: Now) -> Parting {
-        let store = &router.store;
-        let is_drained =
-            || router.unanswered == 0 && store.replicas().all(|replica| replica.lead().is_some());
         match self {
-            Parting::HandingOver if !store.has_lead_to_pass() => Parting::Draining { since: now.steady },
-            Parting::Draining { since } if is_drained() || now.since(since) >= LINGER => Parting::Done,
+            Parting::HandingOver if !router.store.has_lead_to_pass() => {
+                Parting::Settling { since: now.steady }
+            }
+            Parting::Settling { since } if now.since(since) >= SETTLE => {
+                Parting::Draining { since: now.steady }
+            }
+            Parting::Draining { since } if router.unanswered == 0 || now.since(since) >= LINGER => {
+                Parting::Done
+            }
             same => same,
         }
+    }
+
+    pub fn refuses_writes(self) -> bool {
+        matches!(self, Parting::Draining { .. } | Parting::Done)
     }
 
     /// Whether the replica's followers should have another source by now.
@@ -37,10 +48,8 @@ impl Parting {
         let region = |node| router.topology.region_of(node);
         match self {
             Parting::NotAsked => false,
-            Parting::HandingOver | Parting::Draining { .. } => {
-                others.any(|node| region(node) == region(router.me))
-            }
             Parting::Done => others.next().is_some(),
+            _ => others.any(|node| region(node) == region(router.me)),
         }
     }
 }

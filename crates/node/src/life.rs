@@ -44,11 +44,17 @@ impl Life {
     /// Saves each new shape, so that the node's cluster file may grow old. Returns once one has removed the node.
     pub async fn follow_shapes(&self, me: NodeId, folder: &DataFolder) {
         let mut shapes = self.shape.subscribe();
+        let started_as = shapes.borrow().node(me).clone();
         while shapes.changed().await.is_ok() {
             let shape = shapes.borrow_and_update().clone();
             tracing::info!(epoch = shape.epoch(), "the cluster has a new shape");
             if let Err(error) = folder.save_shape(&shape) {
                 tracing::warn!("cannot save the shape: {error:#}");
+            }
+            if *shape.node(me) != started_as {
+                tracing::warn!(
+                    "this node has new addresses, and will not listen on them until it is restarted"
+                );
             }
             if shape.is_removed(me) {
                 return tracing::info!("this node has been removed from the cluster");

@@ -5,7 +5,7 @@ mod wish;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use liana_graph::cluster::{Edit, Topology};
+use liana_graph::cluster::{Edit, Role, Topology};
 
 use self::moves::Shapes;
 use self::wish::Wish;
@@ -48,7 +48,12 @@ async fn reshape(args: &Args, cluster: &Cluster) -> Result<()> {
     let edits = args.wish.edits(&present)?;
     let edited = present.edited(&edits).context("refused")?;
     let wished = edited.as_ref().unwrap_or(&present);
-    describe(wished);
+    ensure!(
+        keeps_a_follower(wished, &cluster.region),
+        "refused: this command would lose its own way in; --connect to a follower in another region"
+    );
+    describe_nodes(&present, wished);
+    describe_moves(wished);
     let probes = stream::iter(wished.wanted_moves()).map(|(shard, _)| shapes.probe(shard, &present));
     probes.buffer_unordered(PROBES_AT_ONCE).try_for_each(async |_| Ok(())).await?;
     if args.dry_run {
@@ -77,7 +82,24 @@ async fn record(edits: &[Edit], shapes: &mut Shapes<'_>) -> Result<Topology> {
     }
 }
 
-fn describe(shape: &Topology) {
+fn keeps_a_follower(shape: &Topology, region: &str) -> bool {
+    let mut nodes = (0..).zip(shape.nodes());
+    nodes.any(|(id, node)| node.role == Role::Follower && node.region == region && !shape.is_removed(id))
+}
+
+fn describe_nodes(present: &Topology, wished: &Topology) {
+    for (id, node) in (0..).zip(wished.nodes()) {
+        let leaves = !wished.changes().is_staying(id) && !present.is_removed(id);
+        match present.nodes().get(usize::from(id)) {
+            None => println!("{} will join {}, as a {}.", node.name, node.region, node.role.as_str()),
+            Some(_) if leaves => println!("{} will be removed for good.", node.name),
+            Some(old) if old != node => println!("{} will have new addresses.", node.name),
+            Some(_) => {}
+        }
+    }
+}
+
+fn describe_moves(shape: &Topology) {
     let moves = shape.wanted_moves();
     for (id, node) in (0..).zip(shape.nodes()) {
         let count = |had: bool| {

@@ -77,7 +77,11 @@ impl<'a> Shapes<'a> {
                     next.wanted_moves().len()
                 );
             } else if shape.moving().count() == 0 {
-                println!("Done in {:.1?}. The shape's epoch is {}.", began.elapsed(), shape.epoch());
+                println!(
+                    "Done in {:.1} s. The shape's epoch is {}.",
+                    began.elapsed().as_secs_f64(),
+                    shape.epoch()
+                );
                 return Ok(());
             } else if spoke_at.elapsed() > LINE_EVERY {
                 println!("{}", awaited(&shape));

@@ -61,6 +61,8 @@ impl Wish {
         };
         match self {
             Wish::Add(new) => {
+                let is_new_name = new.replace.as_ref() != Some(&new.name);
+                ensure!(is_new_name, "a node cannot replace itself; give the new one a new name");
                 [Ok(Edit::Add(new.spec()))].into_iter().chain(new.replace.iter().map(remove)).collect()
             }
             Wish::Remove { nodes } => nodes.iter().map(remove).collect(),
@@ -81,7 +83,13 @@ impl Wish {
         let path = write.clone().unwrap_or_else(|| format!("{name}.toml").into());
         std::fs::write(&path, toml::to_string(shape.spec())?)
             .with_context(|| format!("cannot write {}", path.display()))?;
-        println!("Start it with: liana serve --cluster {} --node {name} --data DIR", path.display());
+        let file = path.display();
+        println!(
+            "Start or restart it with: liana serve --cluster {file} --node {name} --data DIR --keys KEYS"
+        );
+        println!(
+            "If the cluster has keys, a new node or host first needs: liana keys node {name} --cluster {file}"
+        );
         Ok(())
     }
 }

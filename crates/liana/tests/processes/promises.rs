@@ -29,8 +29,7 @@ fn a_cluster_that_survives_a_node_keeps_every_promise() {
     keeps_every_promise(&["a", "b"], "node");
 }
 
-/// A fill races with a change only if items are written and missed all the time. That takes more load than two cores
-/// can carry through a failover, so there are no faults here.
+/// A fill races with a change only if items are written and missed all the time, which the load above is too light for.
 #[test]
 fn a_cluster_whose_fills_race_with_its_writes_gives_no_wrong_answer() {
     let site = Site::new();

@@ -191,6 +191,26 @@ fn a_secure_cluster_takes_a_new_leader_from_an_admin_alone() {
 }
 
 #[test]
+fn a_leader_moves_to_another_address_and_slips_of_the_hand_are_refused() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &REGIONS, 20, &format!("{SMALL} --followers 1"));
+    let (peer, http) = (site.port + 45, site.port + 46);
+    let add =
+        format!("add b-leader-1 --role leader --region b --address 127.0.0.1:{peer} --http 127.0.0.1:{http}");
+    assert!(refusal(&site, &format!("{add} --replace b-leader-1")).contains("cannot replace itself"));
+    assert!(refusal(&site, "remove a-follower-1").contains("its own way in"));
+    assert!(reshape(&site, "remove b-follower-1 --dry-run").contains("b-follower-1 will be removed"));
+
+    assert!(reshape(&site, &add).contains("b-leader-1 will have new addresses"));
+    eventually("it says what it needs", || dev.log("b-leader-1").contains("until it is restarted"));
+    dev.fault("kill b-leader-1");
+    let data = dev.data("b-leader-1");
+    let _moved =
+        site.spawn(&format!("serve --cluster b-leader-1.toml --node b-leader-1 --data {}", data.display()));
+    await_health(&site);
+}
+
+#[test]
 fn another_protocol_or_format_is_refused_by_name() {
     let site = Site::new();
     let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 1");

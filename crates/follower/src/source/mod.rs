@@ -65,6 +65,8 @@ pub struct Source {
     replicas: Vec<Replica>,
     stream: Stream,
     streams_opened: u64,
+    /// The last stream that was asked for never opened, so the next is not asked of a replica that has yet to catch up.
+    let_down: bool,
     /// The highest version that this stream was asked to hurry for.
     awaited: Version,
     /// When the stream last changed state, or advanced.
@@ -91,6 +93,7 @@ impl Source {
             replicas: replicas(topology, shard, me),
             stream: Stream::Absent,
             streams_opened: 0,
+            let_down: false,
             awaited: 0,
             moved_at: now.steady,
             health: Health::Behind,
@@ -160,6 +163,7 @@ impl Source {
         let awaited = self.stream == Stream::Opening { from, number };
         if awaited {
             (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, None);
+            self.let_down = false;
             self.advanced(health, now);
         }
         awaited
@@ -203,6 +207,7 @@ impl Source {
             self.routed_at = now.steady;
         }
         if matches!(self.stream, Stream::Opening { .. }) && now.since(self.moved_at) > OPEN_WITHIN {
+            self.let_down = true;
             self.close(links, now);
         }
         self.offers.retain(|_, offer| now.since(offer.heard_at) < OFFER_LASTS);

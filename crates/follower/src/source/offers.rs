@@ -52,6 +52,7 @@ impl Source {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
+            Stream::Absent if self.let_down && !level => false,
             Stream::Absent if self.waking.is_some() => {
                 current
                     || (level && self.waking.is_some_and(|since| now.since(since) >= LAST_RESORT_ON_WAKING))
@@ -74,5 +75,28 @@ impl Source {
     fn patience(&self, offer: &Offer, cost: u64, now: Now) -> Millis {
         let usual = if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
         if offer.ends_cut { PATIENCE_AFTER_CUT.saturating_sub(3 * cost).max(usual) } else { usual }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+
+    use super::*;
+
+    /// A deposed leader that has just woken takes itself for current, and will never catch up.
+    #[test]
+    fn a_replica_that_did_not_catch_up_with_the_follower_is_passed_over_for_one_that_has() {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let (near, me, far, own) = (0, 1, 2, 100);
+        let (mut source, mut links) = (Source::new(&topology, 0, me, false, Now::default()), Links::new(6));
+        for (steady, chosen) in [(0, near), (1600, far)] {
+            let now = Now { steady, ..Now::default() };
+            source.tick(&mut links, now);
+            source.offered(near, own - 50, Health::Current, own, now);
+            source.offered(far, own, Health::Behind, own, now);
+            source.choose(own, &Holdings::new(1), &mut links, now);
+            assert!(matches!(source.stream, Stream::Opening { from, .. } if from == chosen));
+        }
     }
 }

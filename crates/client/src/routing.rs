@@ -8,6 +8,8 @@ use std::time::Duration;
 use crate::graph::Id;
 
 const SLOTS: u64 = 4096;
+/// Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart.
+const STRIDE: usize = 1597;
 /// Counts are halved whenever this many ids for each follower have been noted.
 const WINDOW: usize = 64;
 /// For each follower: enough that few ids share a count with a hot one.
@@ -28,21 +30,27 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new<'a>(followers: impl IntoIterator<Item = &'a str>) -> Routes {
-        let names: Vec<_> = followers.into_iter().map(fnv).collect();
-        let owner = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot)).unwrap_or(0) as u16;
+    /// `slots` is the reply to `SLOTS`. A follower that is not among `followers` is passed over.
+    pub fn new(followers: &[&str], slots: &[(String, Vec<u16>)]) -> Routes {
+        let names: Vec<_> = followers.iter().copied().map(fnv).collect();
+        let mut given = vec![None; SLOTS as usize];
+        for (name, slots) in slots {
+            let owner = followers.iter().position(|follower| follower == name);
+            slots.iter().for_each(|&slot| given[usize::from(slot) % SLOTS as usize] = owner);
+        }
+        let heaviest = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot));
+        let owner = |(slot, given): (u64, Option<usize>)| given.or_else(|| heaviest(slot)).unwrap_or(0) as u16;
         let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU16::new(0)).collect();
-        Routes { owners: (0..SLOTS).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
+        Routes { owners: (0..).zip(given).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
     }
 
-    /// The follower with the greatest weight.
     pub fn owner(&self, id: Id) -> usize {
         self.owners[slot(id) as usize].into()
     }
 
-    /// When the owner is down, the next heaviest stands in.
+    /// The owner is the heaviest. When it is down, the next stands in.
     pub fn weight(&self, follower: usize, id: Id) -> u64 {
-        mix(self.names[follower] ^ slot(id))
+        if follower == self.owner(id) { u64::MAX } else { mix(self.names[follower] ^ slot(id)) }
     }
 
     /// Notes a read of the id. Returns its owner, or if it is hot, the one that `lot` picks of as many followers as it
@@ -60,7 +68,7 @@ impl Routes {
         match 1 + usize::from(reads / HOT) {
             1 => self.owner(id),
             needed if needed >= self.names.len() => lot % self.names.len(),
-            needed => self.owners[(slot(id) as usize + lot % needed) % self.owners.len()].into(),
+            needed => self.owners[(slot(id) as usize + lot % needed * STRIDE) % self.owners.len()].into(),
         }
     }
 
@@ -94,20 +102,15 @@ mod tests {
 
     fn routes(followers: usize) -> Routes {
         let names: Vec<_> = (1..=followers).map(|number| format!("oregon-follower-{number}")).collect();
-        Routes::new(names.iter().map(String::as_str))
+        Routes::new(&names.iter().map(String::as_str).collect::<Vec<_>>(), &[])
     }
 
     #[test]
-    fn owners_are_those_in_the_protocols_examples() {
-        assert_eq!([1, 2, 1000, i64::MAX as Id].map(|id| routes(3).owner(id) + 1), [3, 2, 2, 1]);
-    }
-
-    #[test]
-    fn a_new_follower_takes_its_share_and_nothing_else_moves() {
-        let (before, after) = (routes(9), routes(10));
-        let moved: Vec<_> = (0..10_000).filter(|&id| before.owner(id) != after.owner(id)).collect();
-        assert!(moved.iter().all(|&id| after.owner(id) == 9));
-        assert!((850..1150).contains(&moved.len()));
+    fn an_id_goes_to_its_slots_owner_and_else_as_in_the_protocols_examples() {
+        let names = ["oregon-follower-1", "oregon-follower-2", "oregon-follower-3"];
+        let routes = Routes::new(&names, &[(names[1].into(), vec![1385]), ("gone".into(), vec![1446])]);
+        assert_eq!([1, 2, 1000, i64::MAX as Id].map(|id| routes.owner(id) + 1), [2, 2, 2, 1]);
+        assert!(routes.weight(1, 1) > routes.weight(2, 1) && routes.weight(2, 1) > routes.weight(0, 1));
     }
 
     #[test]

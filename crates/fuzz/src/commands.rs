@@ -50,6 +50,7 @@ pub const OTHERS: &[&str] = &[
     "COMMAND DOCS",
     "INFO",
     "TOPOLOGY",
+    "SLOTS r0",
     "LOCATE id",
     "SHAPE.GET",
     "SHAPE.SET shape",

@@ -10,6 +10,7 @@ pub mod cluster;
 pub mod command;
 pub mod filter;
 pub mod holdings;
+pub mod owners;
 pub mod json;
 pub mod list;
 pub mod name;

@@ -1,16 +1,23 @@
-//! Asks a follower who the others in its region are.
+//! Asks a follower who the others in its region are, and which slots each owns.
 
 use std::sync::Arc;
 
 use super::follower::{ANSWER_WITHIN, Follower, Lane};
 use crate::error::{Error, Result};
 use crate::reply::parse;
+use crate::routing::Routes;
 
 /// Name, role, region, client address and HTTP address.
 type Node = (String, String, String, Option<String>, String);
 
+pub struct Region {
+    /// Never empty.
+    pub followers: Vec<Arc<Follower>>,
+    pub routes: Routes,
+}
+
 /// Those that are `known` already keep their connections.
-pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Vec<Arc<Follower>>> {
+pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<Region>> {
     let ask = async |name| asked.send(Lane::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
     let info: String = parse(ask("INFO").await?)?;
     let (me, region) = (field(&info, "node")?, field(&info, "region")?);
@@ -29,7 +36,11 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Vec<A
     if followers.is_empty() {
         return Err(Error::Protocol(format!("TOPOLOGY lists no follower in {region}")));
     }
-    Ok(followers)
+    let slots = asked.send(Lane::Reads, redis::cmd("SLOTS").arg(region), ANSWER_WITHIN).await?;
+    let slots = parse::<Vec<redis::Value>>(slots)?.into_iter().map(parse).collect::<Result<Vec<_>>>()?;
+    let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();
+    let routes = Routes::new(&names, &slots);
+    Ok(Arc::new(Region { followers, routes }))
 }
 
 fn field<'i>(info: &'i str, name: &str) -> Result<&'i str> {

@@ -13,13 +13,12 @@ use redis::{Cmd, Value};
 use tokio::time::{Instant, sleep};
 
 use self::dial::Dialer;
-use self::discovery::discover;
+use self::discovery::{Region, discover};
 pub use self::follower::Lane;
 use self::follower::{ANSWER_WITHIN, Follower};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
-use crate::routing::Routes;
 
 /// A plain read that takes this long is tried at another follower, if there is one.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
@@ -27,12 +26,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const DISCOVER_EVERY: Duration = Duration::from_secs(5);
-
-struct Region {
-    /// Never empty.
-    followers: Vec<Arc<Follower>>,
-    routes: Routes,
-}
 
 /// Where a command is best sent: to the follower named first, if any, and then by the id's weights.
 #[derive(Clone, Copy)]
@@ -64,7 +57,7 @@ pub struct Failure {
 impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
         let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
-        let region = RwLock::new(Region::new(ask_seeds(&seeds, &[]).await?));
+        let region = RwLock::new(ask_seeds(&seeds, &[]).await?);
         let timetable = config.gather_reads.then(Instant::now);
         let pool = Arc::new(Pool { region, seeds, retry_for: config.retry_for, timetable });
         tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
@@ -140,18 +133,12 @@ impl Pool {
             Err(_) => ask_seeds(&self.seeds, known).await,
         };
         if let Ok(found) = found {
-            let found = Region::new(found);
             *self.region.write().expect("nothing panics while holding it") = found;
         }
     }
 }
 
 impl Region {
-    fn new(followers: Vec<Arc<Follower>>) -> Arc<Region> {
-        let routes = Routes::new(followers.iter().map(|follower| follower.name.as_str()));
-        Arc::new(Region { followers, routes })
-    }
-
     fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
         let fitness = |at: usize| (!self.followers[at].is_suspect(), !tried.contains(&at));
         let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true));
@@ -161,11 +148,11 @@ impl Region {
     }
 }
 
-async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Vec<Arc<Follower>>> {
+async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Arc<Region>> {
     let mut last = Error::Invalid("no follower's address was given".into());
     for seed in seeds {
         match discover(&Follower::new(String::new(), seed.clone()), known).await {
-            Ok(followers) => return Ok(followers),
+            Ok(region) => return Ok(region),
             Err(error) => last = harmless(error),
         }
     }

@@ -1,7 +1,8 @@
 //! Commands about the connection and the cluster.
 
 use liana_graph::cluster::Survive;
-use liana_graph::{Id, ShardId};
+use liana_graph::owners::owners;
+use liana_graph::{Id, RegionId, ShardId};
 use liana_wire::client::{Control, Protocol, Reply};
 
 use super::state::Session;
@@ -27,6 +28,7 @@ impl Session {
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
+            Control::Slots(region) => slots(reply, region, view),
             Control::Shape => _ = reply.bulk(view.topology.encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
@@ -71,6 +73,15 @@ fn topology(reply: &mut Reply, view: &View) {
     for node in view.topology.present_nodes() {
         reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
         reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
+    }
+}
+
+fn slots(reply: &mut Reply, region: RegionId, view: &View) {
+    let owners = owners(&view.topology, region);
+    reply.array(owners.len());
+    for (follower, slots) in owners {
+        reply.array(2).bulk(&view.topology.node(follower).name).array(slots.len());
+        slots.into_iter().for_each(|slot| _ = reply.integer(slot.into()));
     }
 }
 

@@ -116,7 +116,8 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
         let timeout = self.ticker.timeout(self.is_busy() || self.owes_sync());
-        let timeout = if self.leader.is_pausing() { timeout.min(PAUSED_TURN) } else { timeout };
+        let is_pausing = self.leader.is_pausing() || self.mesh.is_gathering();
+        let timeout = if is_pausing { timeout.min(PAUSED_TURN) } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,

@@ -4,8 +4,8 @@ use liana_graph::cluster::Role;
 use liana_graph::command::{Command, Refusal};
 use liana_graph::{NodeId, Now};
 use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
-use raft::Progress;
 use raft::eraftpb::{Message, MessageType};
+use raft::{Progress, ProgressState};
 
 use super::envelope::{self, MAX_COUNTER, raft_id};
 use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
@@ -134,7 +134,7 @@ impl Replica {
                 office.stamps.extend(message.stamp.map(|stamp| (from, stamp)));
                 office.tick_due |= office.doubted.hear(from, &message);
                 if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
-                    message.index = 0;
+                    self.send_on_from(from, std::mem::take(&mut message.index));
                 }
             }
             // Raft would grant this to the candidate that it voted for. But that candidate may have led
@@ -149,6 +149,15 @@ impl Replica {
         }
         self.step(envelope::unwrap(message, from, self.host.me));
         self.credit_doubted();
+    }
+
+    /// Raft is told of only part of a doubted peer's acknowledgment, and would send it the rest a second time.
+    fn send_on_from(&mut self, peer: NodeId, acknowledged: u64) {
+        let progress = self.raft.raft.mut_prs().get_mut(raft_id(peer));
+        if let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Probe) {
+            progress.become_replicate();
+            progress.next_idx = progress.next_idx.max(acknowledged + 1);
+        }
     }
 
     /// A pre-vote is granted for the term after this one.

@@ -130,8 +130,10 @@ impl Replica {
             pre_vote: true,
             ..Config::new(raft_id(host.me))
         };
-        let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
+        let mut raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
             .map_err(|error| DiskError::Damaged(format!("shard {shard}: {error}")))?;
+        // It knows of no leader, so it has no lease to wait out. If there is one, the others refuse its pre-vote.
+        raft.raft.election_elapsed = LEASE_TICKS;
         Ok(Replica {
             shard,
             raft,

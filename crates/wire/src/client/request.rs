@@ -3,7 +3,7 @@
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Operation;
-use liana_graph::{Id, ShardId};
+use liana_graph::{Id, RegionId, ShardId};
 
 use super::access::{Access, Login};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
@@ -38,6 +38,7 @@ pub enum Control<'w> {
     Quit,
     LinkTypes,
     Topology,
+    Slots(RegionId),
     Locate(Id),
     Replicas(ShardId),
     Shape,
@@ -75,7 +76,7 @@ impl<'w> Request<'w> {
         use Control::*;
         use Operation::{Add, Link, Object};
         match self {
-            Request::Read | Request::Control(LinkTypes | Topology | Locate(_) | Info) => Access::Read,
+            Request::Read | Request::Control(LinkTypes | Topology | Slots(_) | Locate(_) | Info) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
                 Access::Read
             }
@@ -110,6 +111,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"QUIT" => Control::Quit,
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
+        b"SLOTS" => Control::Slots(write::region(arguments)?),
         b"SHAPE.GET" => Control::Shape,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
         b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),

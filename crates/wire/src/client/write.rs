@@ -115,7 +115,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     Ok(WriteRequest { operation, place, once, session, priority })
 }
 
-fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
+pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let (word, topology) = (arguments.word("the region")?, arguments.topology);
     let regions = || topology.regions().join(", ");
     topology

@@ -27,10 +27,14 @@ struct Node {
     http: String,
 }
 
+type Slots = Vec<(String, Vec<u16>)>;
+
 pub struct Liana {
     entry: SocketAddr,
     nodes: Vec<Node>,
     regions: Vec<String>,
+    /// For each of those, its followers' slots.
+    slots: BTreeMap<String, Slots>,
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
@@ -47,7 +51,9 @@ impl Liana {
         let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
         let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
         ensure!(!regions.is_empty(), "the cluster has no followers");
-        Ok(Liana { entry, nodes, regions, read_connections, routed: false })
+        let slots = |region: &String| Ok((region.clone(), resp::call(entry, &["SLOTS", region], parse_slots)?));
+        let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
+        Ok(Liana { entry, nodes, regions, slots, read_connections, routed: false })
     }
 
     pub fn followers(&self, region: &str) -> anyhow::Result<Vec<SocketAddr>> {
@@ -79,7 +85,8 @@ impl Target for Liana {
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
-        let routes = self.routed.then(|| Routes::new(here.map(|node| node.name.as_str())));
+        let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
+        let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
         LianaClient::connect(&self.followers(region)?, self.read_connections, routes, payloads)
     }
 
@@ -97,8 +104,20 @@ impl Target for Liana {
     }
 }
 
+fn text(reply: &mut Reader) -> Parsed<String> {
+    reply.bulk().map(|bytes| String::from_utf8_lossy(bytes).into_owned())
+}
+
+fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
+    let rows = (0..reply.array()?).map(|_| {
+        reply.array_of(2)?;
+        let name = text(reply)?;
+        Ok((name, (0..reply.array()?).map(|_| Ok(reply.integer()? as u16)).collect::<Parsed<_>>()?))
+    });
+    rows.collect()
+}
+
 fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {
-    let text = |reply: &mut Reader| reply.bulk().map(|bytes| String::from_utf8_lossy(bytes).into_owned());
     let nodes = (0..reply.array()?).map(|_| {
         reply.array_of(5)?;
         let (name, _role, region) = (text(reply)?, text(reply)?, text(reply)?);

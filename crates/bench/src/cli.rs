@@ -120,6 +120,9 @@ pub(crate) struct Setup {
     /// Do as Liana's own clients can: ask each id of the follower that owns it, and give each page a priority
     #[arg(long)]
     pub route: bool,
+    /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
+    #[arg(long)]
+    pub no_metrics: bool,
     #[command(flatten)]
     pub workload: WorkloadArguments,
 }

@@ -58,7 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some(data) => drive(&LookAside::discover(setup.redis.clone(), data)?, setup, action),
             None => {
                 let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
-                liana.routed = setup.route;
+                (liana.routed, liana.watched) = (setup.route, !setup.no_metrics);
                 drive(&liana, setup, action)
             }
         },

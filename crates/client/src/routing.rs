@@ -39,7 +39,8 @@ impl Routes {
             slots.iter().for_each(|&slot| given[usize::from(slot) % SLOTS as usize] = owner);
         }
         let heaviest = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot));
-        let owner = |(slot, given): (u64, Option<usize>)| given.or_else(|| heaviest(slot)).unwrap_or(0) as u16;
+        let owner =
+            |(slot, given): (u64, Option<usize>)| given.or_else(|| heaviest(slot)).unwrap_or(0) as u16;
         let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU16::new(0)).collect();
         Routes { owners: (0..).zip(given).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
     }

@@ -82,7 +82,8 @@ mod tests {
     #[test]
     fn a_new_follower_moves_few_slots_beyond_its_own() {
         let (before, after) = (owners(&region(10, 40), 0), owners(&region(10, 41), 0));
-        let moved = before.iter().flat_map(|(node, hand)| hand.iter().filter(|slot| !after[node].contains(slot)));
+        let moved =
+            before.iter().flat_map(|(node, hand)| hand.iter().filter(|slot| !after[node].contains(slot)));
         let moved = moved.count();
         assert!(moved < 3 * SLOTS / 41, "{moved} moved");
     }

@@ -76,7 +76,9 @@ impl<'w> Request<'w> {
         use Control::*;
         use Operation::{Add, Link, Object};
         match self {
-            Request::Read | Request::Control(LinkTypes | Topology | Slots(_) | Locate(_) | Info) => Access::Read,
+            Request::Read | Request::Control(LinkTypes | Topology | Slots(_) | Locate(_) | Info) => {
+                Access::Read
+            }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
                 Access::Read
             }

@@ -38,6 +38,8 @@ pub struct Liana {
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
+    /// Whether the servers' metrics are read.
+    pub watched: bool,
 }
 
 impl Liana {
@@ -51,9 +53,10 @@ impl Liana {
         let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
         let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
         ensure!(!regions.is_empty(), "the cluster has no followers");
-        let slots = |region: &String| Ok((region.clone(), resp::call(entry, &["SLOTS", region], parse_slots)?));
+        let slots =
+            |region: &String| Ok((region.clone(), resp::call(entry, &["SLOTS", region], parse_slots)?));
         let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
-        Ok(Liana { entry, nodes, regions, slots, read_connections, routed: false })
+        Ok(Liana { entry, nodes, regions, slots, read_connections, routed: false, watched: true })
     }
 
     pub fn followers(&self, region: &str) -> anyhow::Result<Vec<SocketAddr>> {
@@ -92,7 +95,8 @@ impl Target for Liana {
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {
         // Nodes that share an HTTP address are one process.
-        let processes: BTreeMap<_, _> = self.nodes.iter().map(|node| (&node.http, node)).collect();
+        let watched = self.nodes.iter().filter(|_| self.watched);
+        let processes: BTreeMap<_, _> = watched.map(|node| (&node.http, node)).collect();
         thread::scope(|scope| {
             let scrapes: Vec<_> =
                 processes.values().map(|node| (node, scope.spawn(|| scrape(node)))).collect();

@@ -142,7 +142,8 @@ impl Mesh {
         for key in keys {
             let gathers = self.gathers(key, links, now);
             self.gathering.extend(gathers.then_some(key));
-            let write = |connection: &mut Connection| if gathers { Ok(()) } else { connection.write(links, now) };
+            let write =
+                |connection: &mut Connection| if gathers { Ok(()) } else { connection.write(links, now) };
             match self.connections.get_mut(key).map(write) {
                 Some(Err(reason)) => self.close(key, &reason.to_string()),
                 Some(Ok(())) if self.connections[key].socket.is_readable() => _ = self.stirred.insert(key),

@@ -61,21 +61,24 @@ export class Region {
     for (;;) {
       const address = this.#health.usable(addresses, attempts.tried)[0]!;
       try {
-        const info = await this.send(address, "read", ["INFO"]);
-        return this.#learn(address, String(info), await this.send(address, "read", ["TOPOLOGY"]));
+        return await this.#learn(address);
       } catch (error) {
         await attempts.after(address, error);
       }
     }
   }
 
-  #learn(address: string, info: string, topology: Reply): Router {
+  async #learn(address: string): Promise<Router> {
+    const ask = (...words: Word[]) => this.send(address, "read", words);
+    const info = String(await ask("INFO"));
     const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
-    const followers = decodeNodes(topology).flatMap((node) =>
-      node.region === this.name && node.address
-        ? [{ name: node.name, address: this.#reachedAt.get(node.name) ?? node.address }]
+    const [topology, owners] = [await ask("TOPOLOGY"), await ask("SLOTS", this.name)];
+    const slots = (name: string) => owners.find((row: Reply) => String(row[0]) === name)?.[1].map(BigInt);
+    const followers = decodeNodes(topology).flatMap(({ name, region, address }) =>
+      region === this.name && address
+        ? [{ name, address: this.#reachedAt.get(name) ?? address, slots: slots(name) }]
         : [],
     );
     if (followers.length === 0)

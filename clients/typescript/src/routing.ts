@@ -1,6 +1,8 @@
 // Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
 
 const SLOTS = 4096n;
+/** Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart. */
+const STRIDE = 1597;
 /** An id needs one more follower for each HOT reads of it, among WINDOW for each follower. */
 const HOT = 32;
 const WINDOW = 64;
@@ -8,6 +10,7 @@ const WINDOW = 64;
 export class Router {
   readonly addresses: readonly string[];
   readonly #hashes: readonly bigint[];
+  readonly #owners = new Map<bigint, string>();
   readonly #rankings = new Map<bigint, string[]>();
   /** Each client has its own, so that many clients spread a hot id among them. */
   readonly #lot = Math.floor(Math.random() * 2 ** 32);
@@ -16,7 +19,8 @@ export class Router {
   /** How many followers each hot id needs. */
   #hot = new Map<bigint, number>();
 
-  constructor(followers: readonly { name: string; address: string }[]) {
+  constructor(followers: readonly { name: string; address: string; slots?: readonly bigint[] }[]) {
+    for (const { address, slots } of followers) slots?.forEach((slot) => this.#owners.set(slot, address));
     this.addresses = followers.map((follower) => follower.address);
     this.#hashes = followers.map((follower) => fnv(follower.name));
   }
@@ -24,7 +28,7 @@ export class Router {
   choose(id: bigint, usable: readonly string[]): string {
     const needed = this.#followersNeeded(id);
     if (needed >= this.addresses.length) return usable[this.#lot % usable.length]!;
-    const slot = ((mix(word(id)) >> 52n) + BigInt(this.#lot % needed)) % SLOTS;
+    const slot = ((mix(word(id)) >> 52n) + BigInt((this.#lot % needed) * STRIDE)) % SLOTS;
     return this.#ranking(slot).find((address) => usable.includes(address))!;
   }
 
@@ -32,7 +36,7 @@ export class Router {
     if (!this.#rankings.has(slot)) {
       const weighed = this.addresses.map((address, at) => ({
         address,
-        weight: mix(this.#hashes[at]! ^ slot),
+        weight: address === this.#owners.get(slot) ? 2n ** 64n : mix(this.#hashes[at]! ^ slot),
       }));
       weighed.sort((one, other) => (one.weight > other.weight ? -1 : 1));
       this.#rankings.set(

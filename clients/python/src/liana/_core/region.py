@@ -62,17 +62,23 @@ class Region:
         usable = self._health.usable(addresses, tried)
         address = next(address for address in addresses if address in usable)
         tried.add(address)
-        replies = []
-        for command in ("INFO", "TOPOLOGY"):
-            [reply] = yield from self.send([Request(address, "read", (command,))])
-            if isinstance(reply, LianaError):
-                return reply
-            replies.append(reply)
-        self._learn(address, _decode_info(replies[0]), decode_nodes(replies[1]))
+        try:
+            info = _decode_info((yield from self._ask(address, "INFO")))
+            self.name = self.name or info["region"]
+            nodes = decode_nodes((yield from self._ask(address, "TOPOLOGY")))
+            slots = yield from self._ask(address, "SLOTS", self.name)
+        except LianaError as error:
+            return error
+        self._learn(address, info, nodes, {slot: name.decode() for name, owned in slots for slot in owned})
         return None
 
-    def _learn(self, address: str, info: dict[str, str], nodes: list[Node]) -> None:
-        self.name = self.name or info["region"]
+    def _ask(self, address: str, *words: str) -> Plan[Any]:
+        [reply] = yield from self.send([Request(address, "read", words)])
+        if isinstance(reply, LianaError):
+            raise reply
+        return reply
+
+    def _learn(self, address: str, info: dict[str, str], nodes: list[Node], owners: dict[int, str]) -> None:
         if address in self._seeds:
             self._reached_at[info["node"]] = address
         addresses = {
@@ -83,7 +89,7 @@ class Region:
         if not addresses:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
-        self._router = Router(addresses)
+        self._router = Router(addresses, owners)
 
 
 def decode_nodes(reply: Any) -> list[Node]:

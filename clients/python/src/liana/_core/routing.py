@@ -6,14 +6,17 @@ from collections.abc import Collection, Mapping
 
 _WORD = 2**64 - 1
 _SLOTS = 4096
+# Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart.
+_STRIDE = 1597
 # An id needs one more follower for each _HOT reads of it, among _WINDOW for each follower.
 _HOT = 32
 _WINDOW = 64
 
 
 class Router:
-    def __init__(self, names: Mapping[str, str]) -> None:
-        """`names` has each follower's name, by its address."""
+    def __init__(self, names: Mapping[str, str], owners: Mapping[int, str]) -> None:
+        """`names` has each follower's name by its address, and `owners` by its slots."""
+        self._names, self._owners = names, owners
         self.addresses = random.sample(list(names), len(names))
         self._hashes = {address: _fnv(name) for address, name in names.items()}
         self._rankings: dict[int, list[str]] = {}
@@ -26,14 +29,17 @@ class Router:
     def choose(self, id: int, usable: Collection[str]) -> str:
         # Each client has its own lot and order of addresses, so that many clients spread a hot id among them.
         needed = self._followers_needed(id)
-        slot = ((_mix(id & _WORD) >> 52) + self._lot % needed) % _SLOTS
+        slot = ((_mix(id & _WORD) >> 52) + self._lot % needed * _STRIDE) % _SLOTS
         ranking = self.addresses if needed >= len(self.addresses) else self._ranking(slot)
         return next(address for address in ranking if address in usable)
 
     def _ranking(self, slot: int) -> list[str]:
         if slot not in self._rankings:
-            self._rankings[slot] = sorted(self.addresses, key=lambda it: -_mix(self._hashes[it] ^ slot))
+            self._rankings[slot] = sorted(self.addresses, key=lambda it: self._weight(it, slot), reverse=True)
         return self._rankings[slot]
+
+    def _weight(self, address: str, slot: int) -> tuple[bool, int]:
+        return self._names[address] == self._owners.get(slot), _mix(self._hashes[address] ^ slot)
 
     def _followers_needed(self, id: int) -> int:
         self._asked.append(id)

@@ -6,6 +6,7 @@ use liana_graph::{Millis, NodeId, Now};
 use liana_wire::buffer::discard;
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 
+use super::spacing::Spacing;
 use crate::net::socket::Socket;
 
 pub struct Connection {
@@ -22,6 +23,7 @@ pub struct Connection {
     /// When it last brought more than a ping.
     pub used_at: Millis,
     pub sent_at: Millis,
+    pub spacing: Spacing,
 }
 
 impl Connection {
@@ -37,6 +39,7 @@ impl Connection {
             heard_at: now.steady,
             used_at: now.steady,
             sent_at: now.steady,
+            spacing: Spacing::default(),
         }
     }
 
@@ -66,12 +69,18 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether its bytes should wait for more.
+    pub fn gathers(&self, links: &Links, now: Now) -> bool {
+        self.link().is_some_and(|peer| self.spacing.holds(links.pending(peer).len(), now.steady))
+    }
+
     pub fn write(&mut self, links: &mut Links, now: Now) -> io::Result<()> {
         self.greeting.drain(..self.socket.write(&self.greeting)?);
         let Some(peer) = self.link().filter(|_| self.greeting.is_empty()) else { return Ok(()) };
         let sent = self.socket.write(links.pending(peer))?;
         if sent > 0 {
             self.sent_at = now.steady;
+            self.spacing.note_packet(now.steady);
             links.consume(peer, sent);
         }
         if links.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }

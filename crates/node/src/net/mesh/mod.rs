@@ -5,12 +5,13 @@
 
 mod connection;
 mod opening;
+mod spacing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use liana_graph::cluster::{Role, Topology};
+use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
 use liana_keys::Identity;
 use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, SILENCE};
@@ -28,11 +29,6 @@ use crate::plan::Plan;
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
 const IDLE: Millis = 5000;
-/// Between regions, a leader's packets are kept this share of the round trip apart, so that each carries more.
-const GAPS_IN_TRIP: Millis = 8;
-const LONGEST_GAP: Millis = 10;
-/// More than this is worth sending at once.
-const GATHERED: usize = 32 << 10;
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -140,11 +136,10 @@ impl Mesh {
         keys.extend(links.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
         keys.append(&mut self.gathering);
         for key in keys {
-            let gathers = self.gathers(key, links, now);
+            let connection = self.connections.get_mut(key);
+            let gathers = connection.as_ref().is_some_and(|connection| connection.gathers(links, now));
             self.gathering.extend(gathers.then_some(key));
-            let write =
-                |connection: &mut Connection| if gathers { Ok(()) } else { connection.write(links, now) };
-            match self.connections.get_mut(key).map(write) {
+            match connection.map(|connection| if gathers { Ok(()) } else { connection.write(links, now) }) {
                 Some(Err(reason)) => self.close(key, &reason.to_string()),
                 Some(Ok(())) if self.connections[key].socket.is_readable() => _ = self.stirred.insert(key),
                 _ => {}
@@ -171,15 +166,6 @@ impl Mesh {
         if self.listener.is_none() && liana_follower::Interest::fitting(&self.topology).is_sparing() {
             self.close_idle(now);
         }
-    }
-
-    fn gathers(&self, key: usize, links: &Links, now: Now) -> bool {
-        let Some(connection) = self.connections.get(key) else { return false };
-        let leads = |node| self.topology.node(node).role == Role::Leader;
-        connection.link().filter(|&peer| leads(self.me) && leads(peer)).is_some_and(|peer| {
-            let gap = LONGEST_GAP.min(self.topology.distance(self.me, peer) / GAPS_IN_TRIP);
-            now.since(connection.sent_at) < gap && (1..GATHERED).contains(&links.pending(peer).len())
-        })
     }
 
     fn close_idle(&mut self, now: Now) {

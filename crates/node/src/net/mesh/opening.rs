@@ -9,6 +9,7 @@ use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
 use super::connection::Connection;
+use super::spacing::Spacing;
 use super::{LISTENER, Mesh};
 use crate::net::socket::Socket;
 use crate::net::tls::Tls;
@@ -77,6 +78,7 @@ impl Mesh {
             connection.greeting = self.hello.line(&self.topology, peer).into_bytes();
         }
         (connection.peer, connection.linked, connection.heard_at) = (Some(peer), true, now.steady);
+        connection.spacing = Spacing::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
         self.events.push((peer, LinkEvent::Up));
         tracing::info!(peer = self.topology.node(peer).name, "link up");

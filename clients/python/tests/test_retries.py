@@ -11,6 +11,7 @@ from liana.errors import error_for
 DISCOVERY = [
     b"node:one\r\nregion:here\r\nshards:4\r\n",
     [[b"one", b"follower", b"here", b"one:1", b"one:2"], [b"two", b"follower", b"here", b"two:1", b"two:2"]],
+    [],
 ]
 
 

@@ -20,6 +20,7 @@ mod pacer;
 mod plan;
 mod reporter;
 mod serve;
+mod spacing;
 
 pub use plan::{Limits, Options};
 pub use serve::{serve_alone, serve_node};

@@ -20,6 +20,7 @@ use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::pacer::Pacer;
 use crate::plan::Plan;
+use crate::spacing::Spacing;
 
 /// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
 const BLOCK_CACHE_SHARE: usize = 8;
@@ -61,6 +62,7 @@ struct Turns<'a> {
     posting: Ticker,
     pacer: Pacer,
     sync_pace: Ticker,
+    sync_spacing: Spacing,
     reported: Stats,
 }
 
@@ -98,6 +100,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
             posting: Ticker::new(POST_EVERY),
             pacer,
             sync_pace,
+            sync_spacing: Spacing::of_syncs(&plan.topology, plan.me),
             reported: Stats::default(),
         };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
@@ -115,8 +118,8 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
-        let timeout = self.ticker.timeout(self.is_busy() || self.owes_sync());
-        let is_pausing = self.leader.is_pausing() || self.mesh.is_gathering();
+        let timeout = self.ticker.timeout(self.is_busy() || self.may_sync(clock::now()));
+        let is_pausing = self.leader.is_pausing() || self.mesh.is_gathering() || self.owes_sync();
         let timeout = if is_pausing { timeout.min(PAUSED_TURN) } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
@@ -146,7 +149,8 @@ impl Turns<'_> {
             self.report(now);
         }
         self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
-        if self.owes_sync() && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
+        if self.may_sync(now) && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
+            self.sync_spacing.note(now.steady);
             self.crew.sync(self.leader.store().sync_wanted());
         }
         self.leader.take_deleted().into_iter().for_each(|shard| self.crew.see_to(Upkeep::Sweep(shard)));
@@ -170,6 +174,10 @@ impl Turns<'_> {
 
     fn is_busy(&self) -> bool {
         self.mesh.is_busy() || self.leader.store().is_busy()
+    }
+
+    fn may_sync(&self, now: Now) -> bool {
+        self.owes_sync() && !self.sync_spacing.holds(now.steady)
     }
 
     fn owes_sync(&self) -> bool {

@@ -6,8 +6,11 @@ use liana_graph::{Millis, NodeId, Now};
 use liana_wire::buffer::discard;
 use liana_wire::peer::{self, Hello, LinkEvent, Links, Message};
 
-use super::spacing::Spacing;
 use crate::net::socket::Socket;
+use crate::spacing::Spacing;
+
+/// So many bytes are worth sending at once.
+const FULL: usize = 32 << 10;
 
 pub struct Connection {
     pub socket: Socket,
@@ -71,7 +74,8 @@ impl Connection {
 
     /// Whether its bytes should wait for more.
     pub fn gathers(&self, links: &Links, now: Now) -> bool {
-        self.link().is_some_and(|peer| self.spacing.holds(links.pending(peer).len(), now.steady))
+        let is_partial = |peer| (1..FULL).contains(&links.pending(peer).len());
+        self.spacing.holds(now.steady) && self.link().is_some_and(is_partial)
     }
 
     pub fn write(&mut self, links: &mut Links, now: Now) -> io::Result<()> {
@@ -80,7 +84,7 @@ impl Connection {
         let sent = self.socket.write(links.pending(peer))?;
         if sent > 0 {
             self.sent_at = now.steady;
-            self.spacing.note_packet(now.steady);
+            self.spacing.note(now.steady);
             links.consume(peer, sent);
         }
         if links.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }

@@ -5,7 +5,6 @@
 
 mod connection;
 mod opening;
-mod spacing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

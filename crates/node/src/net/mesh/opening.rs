@@ -9,10 +9,10 @@ use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
 use super::connection::Connection;
-use super::spacing::Spacing;
 use super::{LISTENER, Mesh};
 use crate::net::socket::Socket;
 use crate::net::tls::Tls;
+use crate::spacing::Spacing;
 
 /// Connections that have not yet said who they are.
 const MAX_STRANGERS: usize = 4096;

@@ -13,6 +13,7 @@ const PLAIN = { lane: "read" as const, words: [] };
 const DISCOVERY = [
   "node:one\r\nregion:here\r\nshards:4\r\n",
   ["one", "two"].map((name) => [name, "follower", "here", `${name}:1`, `${name}:2`]),
+  [],
 ];
 
 function scripted(...answers: unknown[]) {

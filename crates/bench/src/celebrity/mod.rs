@@ -29,6 +29,12 @@ pub struct Celebrity {
     /// Any follower; it names the others
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
     address: SocketAddr,
+    /// Use only the followers of these regions
+    #[arg(long, value_delimiter = ',')]
+    regions: Vec<String>,
+    /// Leave the servers' metrics to another generator
+    #[arg(long)]
+    no_metrics: bool,
     /// Which post
     #[arg(long, default_value_t = 1)]
     post: u32,
@@ -62,7 +68,8 @@ pub struct Celebrity {
 
 impl Celebrity {
     pub fn run(&self) -> anyhow::Result<()> {
-        let liana = Liana::discover(self.address, &[], 1)?;
+        let mut liana = Liana::discover(self.address, &self.regions, 1)?;
+        liana.watched = !self.no_metrics;
         let post = Post::new(self.post, self.liked, self.inverse);
         if self.load {
             liana.prepare()?;
@@ -124,6 +131,9 @@ impl Celebrity {
             percentiles(&renders.write_latency),
             renders.stalest_seconds,
         );
+        if servers.is_empty() {
+            return;
+        }
         println!(
             "followers: {:.4}% hits ({} misses); each was sent {:.0} changes/s and {:.1} KB/s",
             100.0 * sum(|it| it.hits) / sum(|it| it.hits + it.misses).max(1.0),

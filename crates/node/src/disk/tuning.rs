@@ -1,6 +1,6 @@
 //! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
 
-use liana_store::disk::{Space, table_prefix};
+use liana_store::disk::Space;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
     DBCompressionType, DBRecoveryMode, Env, LogLevel, Options,
@@ -98,6 +98,6 @@ pub fn family(space: Space, cache: &Cache) -> Options {
 /// entry of a log, the next duty, or a shard's progress once more.
 fn with_hints(space: Space) -> Options {
     let hints =
-        format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", table_prefix(space));
+        format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", space.table_prefix());
     Options::default().get_options_from_string(hints).expect("RocksDB knows the option")
 }

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_graph::Map;
+use liana_graph::{Map, ShardId};
 
-use super::keys::RawKey;
+use super::keys::{Area, RawKey};
 
 /// After either, the store must be dropped: what it holds in memory is ahead of its disk.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -24,6 +24,16 @@ pub type Result<T> = std::result::Result<T, DiskError>;
 pub enum Space {
     Graph,
     Log,
+}
+
+impl Space {
+    /// How many bytes of a key say which shard and which table it belongs to.
+    pub fn table_prefix(self) -> usize {
+        match self {
+            Space::Graph => Area::PREFIX + 1,
+            Space::Log => size_of::<ShardId>(),
+        }
+    }
 }
 
 /// Sees a key and its value, and returns whether to go on.

@@ -7,8 +7,6 @@ use liana_graph::list::Position;
 use liana_graph::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
-use super::engine::Space;
-
 pub type RawKey = SmallVec<[u8; 32]>;
 
 fn join(parts: &[&[u8]]) -> RawKey {
@@ -147,14 +145,6 @@ pub fn position_of_row(key: &[u8]) -> Position {
 
 pub fn shard_of_account(key: &[u8]) -> ShardId {
     key.last_chunk().map_or(0, |bytes| ShardId::from_be_bytes(*bytes))
-}
-
-/// How many bytes of a key say which shard and which table it belongs to.
-pub fn table_prefix(space: Space) -> usize {
-    match space {
-        Space::Graph => Area::PREFIX + 1,
-        Space::Log => size_of::<ShardId>(),
-    }
 }
 
 /// All that a replica has, in either space.

@@ -7,5 +7,5 @@ mod memory;
 
 pub(crate) use draft::{Draft, decode};
 pub use engine::{Batch, DiskError, Engine, Read, Result, Space, Visit};
-pub use keys::{Area, RawKey, replica as keys_of_replica, table_prefix};
+pub use keys::{Area, RawKey, replica as keys_of_replica};
 pub use memory::MemoryEngine;

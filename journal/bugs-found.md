@@ -255,4 +255,16 @@ Two failed, at a71dec3.
   lost power before that term was synced, and led term 2 again with other entries. It now sends nothing until its term is on disk. With
   more voters, the request for votes has always waited for that.
 - **397380, writes resume.** A lane changed its route, and waited 2.4 s for writes on the old one whose mirror's shard had lost its leader.
-  Such writes are now given 1.2 s.
+  Such writes were then given 1.2 s, until the next two seeds did away with all such waits.
+
+## The fifth 100,000 seeds, and after
+
+- **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
+  [waited for as long as its outcome can come](order-of-writes.md#one-route-for-what).
+- **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
+  could not catch up. The follower asked it for a stream three times, for 1.5 s each, while a far replica offered a level one. Having no stream,
+  it then let the stale replica answer a miss, as in a region that is cut off. After one stream that never opened, it now asks only
+  replicas that have caught up with it. The test is in `source/offers.rs`.
+- **503009, an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower
+  knew no link types. Nothing could have answered, so that was the test's error. It now excuses a follower that has no catalog, and only
+  while every copy of the catalog is lost.

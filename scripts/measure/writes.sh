@@ -1,14 +1,18 @@
 #!/usr/bin/env bash
 # In five regions: the rate of loading the main job's graph, a lone write's latency beside the round trip that it must
-# make, and the rate of importing links through one region.
+# make, the rate of importing links through one region, and 50,000 likes a second, with an inverse, of one post.
 #
 #   LINKS   to import    2000000
 . "$(dirname "$0")/common.sh"
 
+start_empty() {
+    stop_server
+    rm -rf "$scratch/dev"
+    start_cluster >/dev/null
+}
+
 start_and_load
-stop_server
-rm -rf "$scratch/dev"
-start_cluster
+start_empty
 
 python3 - "$scratch/dev/cluster.toml" <<'PYTHON'
 import socket, statistics, sys, time, tomllib
@@ -31,3 +35,8 @@ PYTHON
 awk -v links="${LINKS:-2000000}" 'BEGIN { print "id1,id2"; for (i = 0; i < links; i++) print int(links / 10 * rand() ^ 2) "," i }' \
     >"$scratch/links.csv"
 "$liana" import --connect "127.0.0.1:$port" --links follows --no-inverse "$scratch/links.csv"
+
+start_empty
+post=("$liana" bench celebrity --address "127.0.0.1:$port" --inverse)
+"${post[@]}" --load
+"${post[@]}" --renders 50000 --likes 50000 --warm-up 2 --seconds 8

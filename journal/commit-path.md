@@ -1,0 +1,70 @@
+# What a write costs
+
+**Problem.** Loading into five regions gave 59,000 links a second, against an aim of 100,000. `liana import` gave 33,600. And a list
+with an inverse could not quite take 50,000 likes a second. The guess was that RocksDB was too slow for all three, at 60 to 85 µs a write.
+
+The first profile said otherwise. Under a bulk load a write took 10 µs of a leader's turn thread, and that thread was idle a third
+of the time. Writes were waiting in windows.
+
+Unless they say otherwise, the figures are from 10 cores of a busy machine, where the same load varies by a fifth.
+
+## The follower's window
+
+A follower divided its window equally among the shards that it was writing to. But a link with an inverse is ordered by either of its
+two shards, so half of a post's likes go to one shard, and the rest keep all the others busy. The hot shard got a twentieth of the window.
+That, and no CPU, was why likes timed out. Now a lane may use whatever the others leave. With the thread described below:
+
+| One list, with an inverse | Before | After |
+|---|---|---|
+| Storing 100,000 likes | 16.3 s | 4.5 s |
+| Of 50,000 likes a second | 38,600 taken, p50 3.9 s | all taken, p99 2.1 s |
+
+## The loaders' window
+
+The benchmark's loader added one to its window for each success, and took one off for each failure. On a slow cluster that settles where
+half of all writes fail. Import's was sounder, but stopped at 16,384. Now [both](../crates/client/src/window.rs) keep as many writes
+unanswered as the cluster has saved in about the last two seconds. That fits any speed, and closes by itself when nothing is saved.
+
+The first version opened by less than half in each round trip, and took 5 s of a 15 s load to do so. Now a quick answer counts double.
+Import went to 86,600 rows a second. The benchmark's threads also had fixed shares of the graph, so that Frankfurt finished 3 s before
+Singapore. They now take slices as they go.
+
+## The turn thread
+
+One thread applies all of a node's shards. Of its time, 35% went to gets and 32% to writing batches.
+
+| Tried | Result |
+|---|---|
+| Large batches go to [a thread of their own](../crates/node/src/disk/scribe.rs), which sorts them; a turn's writes are kept in a hash map | 11 µs a write became 7.7. The other thread takes 3.3, so no CPU is saved. Kept. |
+| The memtable remembers where each table was last written | Inserts went from 14.9% to 13.3% of a leader, in one profile each. Kept, as it is one option. |
+| A busy shard makes an entry every 8 ms, and not in every turn | Leaders' CPU fell by 5.6% at 4,000 writes a second, and by 3.7% at 7,500, with both clusters running side by side. Kept. The guess had been 17%. |
+| Saving the graph a second behind the log, so that rewritten keys and settled duties never reach RocksDB | Not built. Fills, snapshots, truncation and restarts would all have to know of it, for perhaps a tenth of a leader. |
+| Remembering the heads of lists | Not built. Most of the gets' time is in files, for keys that are new or long untouched. |
+
+The thread sits behind the engine's trait, so the store knows nothing of it. A snapshot is a place in its queue, and the reader waits
+for that, not the turn. A small batch is still written on the spot, so a quiet node wakes no more threads than before.
+
+The 60 to 85 µs are a leader's whole CPU at a few thousand writes a second; it was 95 here, with some misses beside them. Gets for writes
+are a fifth of that, batches a fifth, and system calls a quarter. In a bulk load far more writes share each turn and each sync.
+
+## The disk
+
+With all that the load was no faster, and RocksDB's own log said why: it stopped all writes 103 times in 15 s. The Raft log's small buffers
+waited for the one thread that flushes, behind the graph's large ones. With two threads and more buffers the same run had no stop.
+They come back when the disk itself is behind.
+
+| On all 32 cores, 1.6 million writes | Links a second, each beside 0.43 objects | Best second, in writes |
+|---|---|---|
+| One leader in each region | 80,500; 73,700; 64,500 | 164,000 |
+| Two | 84,100; 83,700; 81,700 | 243,000 |
+| One, with the data in memory and no disk | 88,300 | 192,000 |
+
+## What is still short
+
+100,000 links a second are 143,000 writes, with the objects. A cluster passes that for seconds on end, but not over the whole load.
+
+- **All five regions share one disk here**, which takes 1.0 to 1.4 GB a second. The graph is 438 MiB, and each region writes 3.5 GiB for it:
+  1.1 of write-ahead log, 1.0 of flushes and 1.4 of compaction. About half is the Raft log, which is written three times and hardly ever read.
+  A log in files of its own would write it once, and let the graph do without a write-ahead log. That is the next thing to build.
+- **The first two seconds** of the 14 go to opening windows across the world, and save 3% of the writes.
+- **A leader's turn thread** takes 7 µs a write, half of it in gets. More leaders share that.

@@ -56,13 +56,14 @@ real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
 
 ## The long runs
 
-`liana sim --seeds A..B` was run five times, on 100,000 new seeds each time. Each run had exactly two failures, and those of the first
-four [were mended](bugs-found.md) before the next. Only one of the ten was a wrong state.
+`liana sim --seeds A..B` was first run five times, on 100,000 new seeds each time. Each run had exactly two failures. Only one of the ten
+was a wrong state. Some 80,000 more seeds, on changing commits, found two more. [All are mended](bugs-found.md).
 
-The last, seeds 400000 to 500000 at 1d6f226, covered 754 simulated hours (and 2,282 more with every machine paused), 129 million items
-read, 31 million writes and 985,798 faults. Nothing was lost, and no answer was wrong. **Seeds 439843 and 443260 still fail**: each has a
-write that ends in `UNKNOWN` where the simulator sees no cause. The contract allows that answer, but the causes have not been found.
-The second seed passes at f867550, so the shorter wait that mended seed 397380 is a suspect.
+| Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |
+|---|---|---|---|---|---|---|
+| 700000..800000 | 9948146 | 754 | 129 million | 31 million | 986,301 | none |
+
+The hours leave out three times as many in which every machine is paused.
 
 ## What it does not reach
 

@@ -1,6 +1,7 @@
 //! One thread's clients.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
 use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
@@ -25,6 +26,9 @@ const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
 /// As many as one system call takes.
 const PIECES: usize = 1024;
+/// This many sockets are read before any of their commands is taken. A system call in between would push the
+/// commands' code and data out of the processor's caches.
+const TOGETHER: usize = 32;
 
 pub struct Worker<'a> {
     plan: &'a Plan,
@@ -41,6 +45,8 @@ pub struct Worker<'a> {
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
+    /// The input of the clients that were read together.
+    gathered: Vec<u8>,
     /// Of the input that this turn has taken from backlogs.
     longest_wait: Millis,
     /// Of the hits since the last tick.
@@ -83,6 +89,7 @@ impl<'a> Worker<'a> {
             budget: Budget::new(limits.memory),
             stirred,
             scratch,
+            gathered: Vec::new(),
             longest_wait: 0,
             latencies: Latencies::default(),
             desk,
@@ -149,20 +156,33 @@ impl<'a> Worker<'a> {
 
     /// Takes commands from the clients that have sent any, a share from each.
     pub fn read(&mut self) {
-        let now = self.desk.now;
-        for &place in &self.stirred {
-            let Client { socket, session, intake, .. } = &mut self.clients[place];
-            if !session.wants_input() {
-                intake.hold(now);
-                continue;
+        for first in (0..self.stirred.len()).step_by(TOGETHER) {
+            let group = first..self.stirred.len().min(first + TOGETHER);
+            let ends = self.gather(group.clone());
+            for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
+                let (Client { session, intake, .. }, view) = (&mut self.clients[place], read(self.view));
+                if ends[0] < ends[1] {
+                    session.receive(&self.gathered[ends[0]..ends[1]], &view, &mut self.desk);
+                }
+                self.longest_wait = self.longest_wait.max(intake.feed(session, &view, &mut self.desk));
+                self.budget.weigh(&mut self.clients, place);
             }
-            let (bytes, view) = (intake.read(socket, &mut self.scratch, session, now), read(self.view));
-            if !bytes.is_empty() {
-                session.receive(bytes, &view, &mut self.desk);
-            }
-            self.longest_wait = self.longest_wait.max(intake.feed(session, &view, &mut self.desk));
-            self.budget.weigh(&mut self.clients, place);
         }
+    }
+
+    /// Reads those of the stirred clients' sockets. Returns where each one's input starts and ends.
+    fn gather(&mut self, group: Range<usize>) -> [usize; TOGETHER + 1] {
+        let (now, mut ends) = (self.desk.now, [0; TOGETHER + 1]);
+        self.gathered.clear();
+        for (&place, end) in self.stirred[group].iter().zip(&mut ends[1..]) {
+            let Client { socket, session, intake, .. } = &mut self.clients[place];
+            match session.wants_input() {
+                true => self.gathered.extend_from_slice(intake.read(socket, &mut self.scratch, session, now)),
+                false => intake.hold(now),
+            }
+            *end = self.gathered.len();
+        }
+        ends
     }
 
     /// An answer for a client that has gone is dropped.

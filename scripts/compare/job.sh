@@ -65,7 +65,7 @@ start_postgres "$pinned" on
 start_caches
 
 echo "Loading Liana."
-start_liana --threads "$halves" --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB"
+start_liana --threads "$server_cores" --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB"
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads "$server_cores"
 pin "$follower" "$leader"
 

@@ -14,4 +14,4 @@ port=${PORT:-15000}
 . scripts/job.sh
 
 start_and_load
-"$liana" bench peak "${load[@]}" ${JSON:+--json "$JSON"} ${PEAK_FLAGS:-}
+"$liana" bench peak "${load[@]}" --threads "$threads" ${JSON:+--json "$JSON"} ${PEAK_FLAGS:-}

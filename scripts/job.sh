@@ -1,10 +1,10 @@
-# Sourced after graph.sh, with $port set. It starts the main job's cluster, and gives the flags that drive it as $load.
+# Sourced after graph.sh, with $port set. It starts the main job's cluster, and gives the flags that drive it as $load and $threads.
 #
 #   STOCK_CLIENTS   if set, send each read to any follower, instead of routing it as our clients do
 
 # One generator thread offers about 100,000 renders/s. Either way, a follower gets two connections for reads.
-generators=(--threads 1 --connections 2)
-[ "$cores" -lt 16 ] || generators=(--threads 2 --connections 1)
+threads=$((cores < 16 ? 1 : 2))
+generators=(--connections $((2 / threads)))
 [ -n "${STOCK_CLIENTS:-}" ] || generators+=(--route)
 load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
 

@@ -17,14 +17,14 @@ find_peak() {
     if [ -n "$peak" ]; then
         offer 70 20 >/dev/null
     else
-        "$liana" bench peak "${load[@]}" --json "$scratch/peak.json" ${PEAK_FLAGS:---budget 110} | tail -n 14
+        "$liana" bench peak "${load[@]}" --threads "$threads" --json "$scratch/peak.json" ${PEAK_FLAGS:---budget 110} | tail -n 14
         peak=$(scripts/measure/summary.py rate "$scratch/peak.json")
     fi
 }
 
 # offer PERCENT SECONDS FLAGS... offers that much of the highest rate, and leaves the report in $scratch/run.json.
 offer() {
-    "$liana" bench run "${load[@]}" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
+    "$liana" bench run "${load[@]}" --threads "$threads" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
 }
 
 fault() {

@@ -16,7 +16,7 @@ use clap::{Parser, ValueEnum};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::watch::{Figures, Round};
+use crate::watch::{Figures, ROUND, Round};
 
 #[derive(Parser)]
 struct Arguments {
@@ -36,9 +36,6 @@ enum Target {
     Peers,
     Tokens,
 }
-
-/// How many inputs there are in a round.
-const ROUND: u64 = 250;
 
 fn fuzz(target: Target, seeds: Range<u64>, threads: usize) -> anyhow::Result<Figures> {
     let play: fn(&mut SmallRng, &mut Round) = match target {

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 
+/// How many inputs there are in a round.
+pub const ROUND: u64 = 250;
 /// A round takes milliseconds. This leaves room for a machine that is busy with other things.
 const HANG: Duration = Duration::from_secs(60);
 /// For one input and all that follows from it, on every node. No input is over a few hundred KiB.
@@ -35,7 +37,7 @@ impl Figures {
 
 impl Round {
     pub fn is_over(&self) -> bool {
-        self.0.inputs >= crate::ROUND
+        self.0.inputs >= ROUND
     }
 
     /// `feed` hands over one input, and says whether it got past the parser.

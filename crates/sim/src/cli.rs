@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::{Tally, simulate};
+use crate::scenario::{Tally, simulate};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

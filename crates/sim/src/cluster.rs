@@ -8,9 +8,9 @@ use liana_wire::peer::Health;
 
 use crate::clients::{Clients, Read, Reply, Ticket, User, definitions};
 use crate::history::{Model, Witness, WriteId};
-use crate::violation::demand;
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, demand};
 use crate::world::{Plan, World};
-use crate::{Checked, MS, Micros, Promise, SECOND};
 
 /// How often a condition that is waited for is looked at.
 const GLANCE: Micros = 10 * MS;

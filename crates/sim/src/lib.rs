@@ -14,15 +14,11 @@ mod cli;
 mod cluster;
 mod dice;
 mod scenario;
+mod time;
 mod violation;
 
 pub use cli::{Args, run};
 pub use cluster::{Ailment, Cluster};
 pub use scenario::{Operator, Tally, newcomer, simulate};
+pub use time::{MS, Micros, SECOND};
 pub use violation::{Checked, Promise, Violation};
-
-/// Virtual time, from the start of a run.
-pub type Micros = u64;
-
-pub const MS: Micros = 1000;
-pub const SECOND: Micros = 1000 * MS;

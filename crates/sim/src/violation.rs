@@ -43,7 +43,7 @@ impl fmt::Display for Violation {
 /// Ends the run with a violation of the promise.
 macro_rules! broken {
     ($promise:expr, $($detail:tt)+) => {
-        return Err($crate::Violation { promise: $promise, detail: format!($($detail)+) })
+        return Err($crate::violation::Violation { promise: $promise, detail: format!($($detail)+) })
     };
 }
 

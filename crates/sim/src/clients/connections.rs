@@ -11,9 +11,9 @@ use super::reads::{Memory, Moment, SentRead};
 use super::resp::{Reply, Words};
 use super::writes::{Pipeline, SentWrite};
 use crate::history::{Model, WriteId};
-use crate::violation::{broken, demand};
+use crate::time::{Micros, SECOND};
+use crate::violation::{Checked, Promise, broken, demand};
 use crate::world::World;
-use crate::{Checked, Micros, Promise, SECOND};
 
 const ANSWER_WITHIN: Micros = 5 * SECOND;
 

@@ -2,7 +2,7 @@
 
 use liana_graph::{Key, Map, Version};
 
-use crate::Micros;
+use crate::time::Micros;
 
 /// Somebody who carries a session token from follower to follower.
 pub type User = usize;

@@ -6,8 +6,8 @@ use super::command::{Options, Question, Read};
 use super::knowledge::{Floors, Knowledge};
 use super::resp::Reply;
 use crate::history::{Link, Model, State, Value};
-use crate::violation::{broken, demand};
-use crate::{Checked, MS, Micros, Promise, SECOND};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, broken, demand};
 
 /// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
 const VISIBLE_WITHIN: Micros = SECOND;

@@ -6,8 +6,8 @@ use liana_graph::{Id, Key, Map};
 use super::knowledge::{Floors, Knowledge, User};
 use super::resp::Reply;
 use crate::history::{Effect, Ledger, WriteId};
-use crate::violation::{broken, demand};
-use crate::{Checked, Micros, Promise};
+use crate::time::Micros;
+use crate::violation::{Checked, Promise, broken, demand};
 
 pub struct SentWrite {
     pub id: WriteId,

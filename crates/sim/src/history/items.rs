@@ -7,7 +7,7 @@ use bytes::Bytes;
 use liana_graph::{Id, Key, Version};
 
 use super::ledger::WriteId;
-use crate::Micros;
+use crate::time::Micros;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {

@@ -5,8 +5,7 @@ use bytes::Bytes;
 use liana_graph::command::{LinkEdit, Operation};
 use liana_graph::{Key, Map, Version};
 
-use crate::violation::{broken, demand};
-use crate::{Checked, Promise};
+use crate::violation::{Checked, Promise, broken, demand};
 
 pub type WriteId = usize;
 

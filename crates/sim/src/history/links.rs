@@ -8,8 +8,7 @@ use super::duties::Half;
 use super::items::Link;
 use super::ledger::{Effect, WriteId};
 use super::model::Model;
-use crate::violation::demand;
-use crate::{Checked, Promise};
+use crate::violation::{Checked, Promise, demand};
 
 impl Model {
     /// Whether every link with an inverse is in both of its lists, or in neither.

@@ -11,7 +11,8 @@ use liana_store::Entry;
 use super::duties::Duties;
 use super::items::{Items, Link, Value};
 use super::ledger::{Effect, Ledger, WriteId};
-use crate::{Checked, Micros};
+use crate::time::Micros;
+use crate::violation::Checked;
 
 const FIRST_ID: Id = 1 << 50;
 

@@ -8,8 +8,8 @@ use liana_store::{Reader, Replica, Store};
 
 use super::items::Value;
 use super::model::Model;
-use crate::violation::{broken, demand};
-use crate::{Checked, Micros, Promise};
+use crate::time::Micros;
+use crate::violation::{Checked, Promise, broken, demand};
 
 pub struct Witness {
     /// For each shard and index: the entry's term, the shard's version after it, and when it was committed.

@@ -8,7 +8,7 @@ use liana_graph::{NodeId, ShardId};
 use liana_store::disk::MemoryEngine;
 use liana_wire::peer::Health;
 
-use crate::Cluster;
+use crate::cluster::Cluster;
 
 pub struct Amnesia {
     backups: BTreeMap<NodeId, MemoryEngine>,

@@ -4,8 +4,9 @@ use liana_graph::{NodeId, ShardId};
 
 use super::amnesia::Amnesia;
 use super::stage::Stage;
+use crate::time::{MS, SECOND};
+use crate::violation::Checked;
 use crate::world::{Pace, Weather};
-use crate::{Checked, MS, SECOND};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

@@ -6,8 +6,8 @@ use liana_graph::{NodeId, RegionId, ShardId};
 use super::faults::Fault;
 use super::stage::Stage;
 use crate::clients::{Expectations, Reply, Ticket};
-use crate::violation::demand;
-use crate::{Checked, MS, Micros, Promise, SECOND};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, demand};
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
 /// Clients that keep trying are stood in for by writes sent at these times after the loss.

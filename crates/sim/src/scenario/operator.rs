@@ -9,8 +9,10 @@ use liana_graph::cluster::{Edit, LogPosition, NodeSpec, Role, Topology};
 use liana_graph::{NodeId, RegionId, ShardId};
 
 use crate::clients::{Reply, Ticket};
+use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::{Checked, Cluster, MS, Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::Checked;
 
 pub struct Operator {
     /// Edits to make first, and how many more to draw at random.

@@ -6,8 +6,8 @@ use super::operator::{Operator, newcomer};
 use super::stage::Stage;
 use super::storm;
 use crate::clients::Expectations;
-use crate::violation::demand;
-use crate::{Checked, MS, Micros, Promise, SECOND};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, demand};
 
 const DONE_WITHIN: Micros = 180 * SECOND;
 /// By then, a shape that the operator has offered is committed, or never will be.

@@ -9,10 +9,11 @@ use super::tally::Tally;
 use super::traffic::Traffic;
 use super::{loss, reshaping, shape, storm};
 use crate::clients::{Expectations, Read};
+use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::violation::{broken, demand};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, Violation, broken, demand};
 use crate::world::World;
-use crate::{Checked, Cluster, MS, Micros, Promise, SECOND, Violation};
 
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 

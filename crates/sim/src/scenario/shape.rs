@@ -3,8 +3,8 @@
 use liana_follower::{Interest, Thrift};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
-use crate::MS;
 use crate::dice::Dice;
+use crate::time::MS;
 use crate::world::{Pace, Plan};
 
 pub fn draw(dice: &mut Dice) -> Plan {

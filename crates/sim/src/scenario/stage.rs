@@ -3,8 +3,10 @@
 use super::operator::Operator;
 use super::tally::Tally;
 use super::traffic::Traffic;
+use crate::cluster::Cluster;
 use crate::dice::Dice;
-use crate::{Checked, Cluster, MS, Micros};
+use crate::time::{MS, Micros};
+use crate::violation::Checked;
 
 /// How often the operator acts.
 const GLANCE: Micros = 9 * MS;

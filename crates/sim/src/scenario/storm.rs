@@ -9,7 +9,9 @@ use super::amnesia::Amnesia;
 use super::faults::Fault::{self, *};
 use super::faults::Strike;
 use super::stage::Stage;
-use crate::{Checked, Cluster, MS, Micros, SECOND};
+use crate::cluster::Cluster;
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::Checked;
 
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::{Cluster, Micros, SECOND};
+use crate::cluster::Cluster;
+use crate::time::{Micros, SECOND};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tally {

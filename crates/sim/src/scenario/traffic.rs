@@ -7,9 +7,11 @@ use liana_graph::{Key, NodeId, RegionId};
 
 use super::commands::Commands;
 use crate::clients::USERS;
+use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::history::WriteId;
-use crate::{Checked, Cluster, MS, Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::Checked;
 
 const CONNECTIONS_PER_FOLLOWER: usize = 3;
 const SURGE_GAP: Micros = 10 * MS;

@@ -3,7 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-use crate::Micros;
+use crate::time::Micros;
 
 pub struct Agenda<T> {
     now: Micros,

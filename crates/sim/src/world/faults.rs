@@ -10,7 +10,7 @@ use super::machine::{Machine, Process};
 use super::outside::{Outside, Weather};
 use super::plan::Pace;
 use super::state::World;
-use crate::Checked;
+use crate::violation::Checked;
 
 impl World {
     /// Does nothing to a node that is running.

@@ -14,8 +14,8 @@ use super::leader::{self, LeaderProcess};
 use super::mesh::Mesh;
 use super::outside::{DiskWork, Event, Outside, Packet, Payload};
 use super::plan::{Pace, Plan};
-use crate::violation::broken;
-use crate::{Checked, MS, Micros, Promise};
+use crate::time::{MS, Micros};
+use crate::violation::{Checked, Promise, broken};
 
 /// The true wall time at which every run starts.
 const EPOCH: Micros = 1_800_000_000_000_000;

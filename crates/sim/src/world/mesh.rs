@@ -9,7 +9,7 @@ use liana_wire::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
 use liana_wire::peer::{self, LinkEvent, Links, Message};
 
 use super::outside::{Connection, Outside, Packet, Payload};
-use crate::{MS, Micros};
+use crate::time::{MS, Micros};
 
 struct End {
     connection: Connection,

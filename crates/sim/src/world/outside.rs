@@ -12,7 +12,7 @@ use liana_wire::peer::{LinkEvent, Message};
 
 use super::agenda::Agenda;
 use crate::dice::Dice;
-use crate::{MS, Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
 
 const RETRANSMISSION: Micros = 200 * MS;
 const LONGEST_BACKOFF: Micros = 3 * SECOND;

@@ -3,7 +3,7 @@
 use liana_follower::{Interest, Thrift};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
-use crate::{MS, Micros};
+use crate::time::{MS, Micros};
 
 #[derive(Clone, Debug)]
 pub struct Plan {

@@ -16,7 +16,8 @@ use super::machine::{Machine, Process};
 use super::outside::{Event, Outside, Payload};
 use super::plan::Plan;
 use crate::dice::Dice;
-use crate::{Checked, Micros};
+use crate::time::Micros;
+use crate::violation::Checked;
 
 pub struct World {
     pub(super) plan: Plan,

@@ -64,6 +64,11 @@ def test_a_read_gives_up_on_the_third_refusal(calls):
         play(calls.read([query.obj(1)], ""), *[liana.Overloaded()] * 3)
 
 
+def test_a_shed_read_with_a_priority_is_not_tried_again(calls):
+    with pytest.raises(liana.Overloaded):
+        play(calls.read([query.obj(1)], "", priority=0), liana.Overloaded(), [None])
+
+
 @pytest.mark.parametrize(
     "code", "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN NOAUTH WRONGPASS NOPERM".split()
 )

@@ -3,7 +3,7 @@
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
 import type { Lane } from "./connections.js";
-import { InvalidCommand, NoAnswer, UnknownOutcome, errorFor } from "./errors.js";
+import { InvalidCommand, NoAnswer, Overloaded, UnknownOutcome, errorFor } from "./errors.js";
 import type { Query } from "./query.js";
 import type { Region } from "./region.js";
 import type { Reply, Word } from "./wire.js";
@@ -14,8 +14,8 @@ const READ_REFUSALS = 3;
 // A ONCE key lasts five minutes, and the last attempt must be well inside them.
 const MAX_RETRY_MS = 240_000;
 
-/** The end of a READ, and the connection that it goes on. */
-type Options = { lane: Lane; words: Word[] };
+/** The end of a READ, the connection that it goes on, and whether it gives up once it is shed. */
+type Options = { lane: Lane; words: Word[]; yields?: boolean };
 type Batch = readonly Query<unknown>[];
 
 export class Calls {
@@ -45,6 +45,8 @@ export class Calls {
     }
     const answered = [...parts].map(([address, part]) =>
       this.#readFrom(address, part, options).catch(async (error) => {
+        // Another follower would miss, and add to the load.
+        if (options.yields && error instanceof Overloaded) throw error;
         const own = attempts.fork();
         await own.after(address, error);
         return this.#scatter(part, options, own);

@@ -55,7 +55,7 @@ export class Session {
     if (fresh) options.push("FRESH");
     const lane = options.length > 0 ? "wait" : "read";
     const words = [...options, ...intOption("PRIORITY", priority)];
-    return (await this.calls.read(queries, { lane, words })) as Answers<Q>;
+    return (await this.calls.read(queries, { lane, words, yields: priority !== undefined })) as Answers<Q>;
   }
 
   /** Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once. */

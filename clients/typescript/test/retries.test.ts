@@ -6,6 +6,7 @@ import { Calls } from "../src/calls.js";
 import { Conflict, Overloaded, UnknownOutcome, errorFor } from "../src/errors.js";
 import { query } from "../src/index.js";
 import { Region } from "../src/region.js";
+import { Session } from "../src/session.js";
 import type { Word } from "../src/wire.js";
 
 const PLAIN = { lane: "read" as const, words: [] };
@@ -67,6 +68,11 @@ test("queries of one list go again together", async () => {
 test("a read gives up on the third refusal", async () => {
   const { calls } = scripted(...Array(3).fill(new Overloaded()));
   await rejects(calls.read([query.obj(1)], PLAIN), Overloaded);
+});
+
+test("a shed read with a priority is not tried again", async () => {
+  const { calls } = scripted(new Overloaded(), [null]);
+  await rejects(new Session(calls, "").get(query.obj(1), { priority: 0 }), Overloaded);
 });
 
 test("every code has its error", () => {

@@ -42,7 +42,8 @@ impl Config {
     }
 
     /// Lets reads wait a moment, so that those of many users share a packet: up to 0.1 ms for each follower of the
-    /// region, and never over 8 ms. For a busy client of many followers, it saves most of their CPU.
+    /// region, 8 ms at most, and then until Tokio's next millisecond. For a busy client of many followers, it saves
+    /// most of their CPU.
     pub fn gather_reads(self) -> Config {
         Config { gather_reads: true, ..self }
     }

@@ -87,7 +87,7 @@ impl<'a, V> Write<'a, V> {
         Write { once: Some(key.into()), ..self }
     }
 
-    /// As for [a read](crate::Read::priority).
+    /// As for [a read](crate::Read::priority), but a write that is refused is tried again.
     pub fn priority(self, priority: u8) -> Self {
         self.option("PRIORITY", priority)
     }

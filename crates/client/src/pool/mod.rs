@@ -32,11 +32,13 @@ const DISCOVER_EVERY: Duration = Duration::from_secs(5);
 pub struct Aim {
     pub id: Id,
     pub first: Option<usize>,
+    /// If it is shed, it is not tried again. Another follower would miss, and add to the load.
+    pub yields: bool,
 }
 
 impl From<Id> for Aim {
     fn from(id: Id) -> Aim {
-        Aim { id, first: None }
+        Aim { id, first: None, yields: false }
     }
 }
 
@@ -69,7 +71,8 @@ impl Pool {
     pub fn router(&self) -> impl FnMut(Id) -> usize + use<> {
         let (region, lot, mut chosen) = (self.region(), rand::random::<u32>() as usize, HashMap::new());
         move |id| {
-            let choose = || region.choose(Aim { id, first: Some(region.routes.for_read(id, lot)) }, &[]);
+            let choose =
+                || region.choose(Aim { first: Some(region.routes.for_read(id, lot)), ..id.into() }, &[]);
             *chosen.entry(id).or_insert_with(choose)
         }
     }
@@ -97,7 +100,8 @@ impl Pool {
                 Err(error) => error,
             };
             in_doubt |= matches!(error, Error::Unknown { .. });
-            if !error.is_transient() || Instant::now() >= deadline {
+            let has_yielded = aim.yields && matches!(error, Error::Overloaded(_));
+            if has_yielded || !error.is_transient() || Instant::now() >= deadline {
                 return Err(Failure { error, in_doubt });
             }
             if !has_stand_in {

@@ -64,8 +64,8 @@ impl<'a, B> Read<'a, B> {
         self
     }
 
-    /// Under overload, the lowest priorities are refused first, and at once. Give all of a page's reads the same,
-    /// below [`PRIORITIES`](crate::PRIORITIES), such as a hash of the viewer: then the pages that are served are whole.
+    /// Under overload, the lowest priorities are refused first, and are not tried again. Give all of a page's reads
+    /// the same, below [`PRIORITIES`](crate::PRIORITIES), such as a hash of the viewer. Then pages are served whole.
     pub fn priority(mut self, priority: u8) -> Self {
         self.asker.priority = Some(priority);
         self
@@ -139,7 +139,8 @@ impl Asker<'_> {
         // A short `MAXAGE` is met in the same way as `FRESH`.
         let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
         let lane = if may_cross { Lane::Writes } else { Lane::Reads };
-        let aim = Aim { id: part[0].question.id, first: Some(part[0].follower) };
+        let aim =
+            Aim { id: part[0].question.id, first: Some(part[0].follower), yields: self.priority.is_some() };
         let replies: Vec<Value> = parse(self.pool.ask(lane, aim, &command).await?)?;
         let is_whole = replies.len() == part.len();
         is_whole.then_some(replies).ok_or_else(|| Error::Protocol("READ left out an item".into()))

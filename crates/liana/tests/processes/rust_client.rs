@@ -1,7 +1,7 @@
 //! The Rust client, against real clusters.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
@@ -138,5 +138,22 @@ async fn a_write_is_unknown_only_if_it_may_have_arrived() -> Result<()> {
     dev.fault("kill a-follower-1");
     assert!(matches!(db.put_object(1, "user", "Bob").await, Err(Error::Unavailable(_))));
     assert!(matches!(db.read(item::object(1)).await, Err(Error::Unavailable(_))));
+    Ok(())
+}
+
+/// Replies that are too large to keep are the one refusal for overload that can be had on cue.
+#[tokio::test]
+async fn a_shed_read_is_tried_again_unless_it_has_a_priority() -> Result<()> {
+    let site = Site::new();
+    let (_server, patience) = (site.serve("--max-replies 1MiB"), Duration::from_secs(4));
+    let db = Client::connect(Config::new(&site.address()).retry_for(patience)).await?;
+    db.put_object(1, "photo", vec![0; 600_000]).await?;
+    let too_much = || db.read(vec![item::object(1); 8]);
+
+    let began = Instant::now();
+    assert!(matches!(too_much().priority(50).await, Err(Error::Overloaded(_))));
+    assert!(began.elapsed() < patience);
+    assert!(matches!(too_much().await, Err(Error::Overloaded(_))));
+    assert!(began.elapsed() > patience);
     Ok(())
 }

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
-from ..errors import InvalidCommand, LianaError, UnknownOutcome
+from ..errors import InvalidCommand, LianaError, Overloaded, UnknownOutcome
 from ..query import Query
 from ..values import Location, Node
 from .attempts import Attempts
@@ -44,7 +44,9 @@ class Calls:
         answers: dict[int, Any] = {}
         while waiting := {at: query for at, query in enumerate(queries) if at not in answers}:
             if error := (yield from self._read_once(waiting, lane, options, attempts, answers)):
-                if not (pause := attempts.after(error)):
+                # To name a priority is to prefer a refusal. Another follower would miss, and add to the load.
+                has_yielded = priority is not None and isinstance(error, Overloaded)
+                if has_yielded or not (pause := attempts.after(error)):
                     raise error
                 yield pause
         self._region.succeeded(attempts)

@@ -58,7 +58,7 @@ impl<'a> LianaClient<'a> {
         })
     }
 
-    /// Our own clients give each page a priority by lot, so that overload costs whole pages. Stock ones name none.
+    /// An app that routes also gives each page a priority by lot, so that overload costs whole pages.
     fn priority(&self, lot: u64) -> Option<u64> {
         self.routes.as_ref().map(|_| lot % u64::from(liana_client::PRIORITIES))
     }

@@ -26,7 +26,7 @@ half of all writes fail. Import's was sounder, but stopped at 16,384. Now [both]
 unanswered as the cluster has saved in about the last two seconds. That fits any speed, and closes by itself when nothing is saved.
 
 The first version opened by less than half in each round trip, and took 5 s of a 15 s load to do so. Now a quick answer counts double.
-Import went to 86,600 rows a second. The benchmark's threads also had fixed shares of the graph, so that Frankfurt finished 3 s before
+Import went to 86,600 rows a second, and to 104,500 on all 32 cores. The benchmark's threads also had fixed shares of the graph, so that Frankfurt finished 3 s before
 Singapore. They now take slices as they go.
 
 ## The turn thread
@@ -56,6 +56,7 @@ They come back when the disk itself is behind.
 | On all 32 cores, 1.6 million writes | Links a second, each beside 0.43 objects | Best second, in writes |
 |---|---|---|
 | One leader in each region | 80,500; 73,700; 64,500 | 164,000 |
+| The same, on a later commit | 67,700 | |
 | Two | 84,100; 83,700; 81,700 | 243,000 |
 | One, with the data in memory and no disk | 88,300 | 192,000 |
 

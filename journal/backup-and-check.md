@@ -16,8 +16,9 @@ write. A turn applies many entries in one batch, so the batch is written early a
 rows and are read on the leader's slow queue. The nearest replica sends rows, and the others a checksum. Pages
 are logical, so a backup fits a cluster of any shape.
 
-Pins live in memory, and a replica that restarts loses them. Backup then begins that shard again. Check says "not
-compared" and fails, which it did in both runs during which `liana verify` killed a leader.
+Pins live in memory, so a replica that restarts loses them, and a new one never had them. At first backup then began that shard
+again, and export and check failed. Now any replica that has the pin takes over, since all have the same pages, and check
+compares the shard again. Backup still begins again if none has it. Export cannot, having written rows, and fails.
 
 ## Inverse links in a backup
 
@@ -59,5 +60,20 @@ On the default `liana dev` (five regions) with 1.57 million links, on a machine 
   --scenarios corrupt-disk`. Writes were missing for up to 6 s, and plain reads failed for as long. After a fix to
   when a replica counts as current, the same run showed no violation in its first rebuild, but stopped there: a
   follower did not report that it had caught up.
+
+## A second person's trial
+
+A script that is not kept did this, and the tests have a shorter form of it. For 68 s, leaders were replaced and homes moved without a pause, each command being killed midway and run again, and every 10 s or
+so a leader was killed, paused or cut off. Meanwhile 48 writers noted when each write was sent and acknowledged, backups ran back to
+back, and `liana verify` watched. Every row of every backup had to be a state that its item could have had since the backup began.
+
+| | At first | With stand-ins, and comparing again | And a replica that was let go is no gap |
+|---|---|---|---|
+| Backups that were whole and right | 45 of 45 | 43 of 43 | 47 of 47 |
+| Exports that finished | 20 of 21 | 13 of 13 | 16 of 16 |
+| Checks that compared everything | 10 of 21 | 12 of 13 | 16 of 16 |
+
+No check reported a difference. One backup was then restored from 6 shards in three regions to 5 in two. The restore was killed three
+times, once with the whole cluster, and a leader died under the fourth. A backup of the result had the same rows, and check found nothing.
 
 Check does not compare what no read shows: `ONCE` keys, duties, and the index from a long list's ids to their times.

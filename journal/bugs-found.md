@@ -268,3 +268,10 @@ Two failed, at a71dec3.
 - **503009, an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower
   knew no link types. Nothing could have answered, so that was the test's error. It now excuses a follower that has no catalog, and only
   while every copy of the catalog is lost.
+
+## Found by following the runbook
+
+- **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
+- **Four traps in `liana reshape` and its runbook.** See [changing shape](changing-shape.md).
+- **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
+  had yet to apply, so raft-rs ignored it. It is now sent again on each tick.

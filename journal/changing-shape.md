@@ -41,36 +41,70 @@ and no lost write. Two that had reshaped were late, both through older rules for
   answers came. Now it keeps what a linked peer lacks, within a bound.
 
 Chance is a weak test of these rules. Of six planted defects, seeds caught one (`early-arrival`) and a story another
-(`forgotten-arrival`). The other four each take out a guard against a race of milliseconds, and nothing caught them: the
-inference above, which now has a unit test; not standing with a change unapplied; a leader with an old shape leaving the group
-alone; and keeping a replica whose log is newer than the shape. They rest on argument.
+(`forgotten-arrival`). The other four each take out a guard against a race of milliseconds, so
+[stories](../crates/sim/tests/stories/regrouping.rs) now stretch those moments. None of the four was harmless.
+
+| Defect | What the story does | Without the guard |
+|---|---|---|
+| `forgotten-commit` | A voter logs a whole move, and restarts before it applies any of it. | The old group elects it, and overwrites a committed entry. |
+| `hasty-candidate` | The same voter does not restart, but is slow to apply a long log. | The same. |
+| `backward-move` | A leader has the log of a move, and not its shape. | It leads the group back to voters that are then deleted, and the shard never recovers. |
+| `late-deletion` | Two voters get the shape that let them go after a later one has taken them back. | Both delete their replicas, and one lost disk stops the shard. |
+
+The last two need a fault that real links hardly have: shapes held back while logs flow. The first story for `backward-move` passed with
+the defect in, since its leader still had the first shape of all, with which no leader touches its group.
 
 ## What it costs renders
 
-`make measure-reshape` measures it. We have no quiet run yet: these are from a 32-core machine with a load of 100 to 400 from
-other work. Five regions, one copy in each, 184 MiB, 5,000 renders/s (`RATE=7150 USERS=20000`). Each figure is the share on
-time in the worst region. No answer was wrong.
+Early runs had 99.6% to 99.99% on time during a move. We suspected cold caches, followers that distrust their entries, a gap
+between two streams, and handovers. **It was none of them.** A [story](../crates/sim/tests/stories/moves.rs) has every follower miss on
+every shard every 20 ms while leaders come and go and regions are drained, and no miss waits. And at half the load, real processes
+had 100% too.
 
-| Change | Takes | First run | Second | By hand, with the script's steps |
-|---|---|---|---|---|
-| None | | 100% | 100% | 100% |
-| Add a leader | 12 to 13 s | 97.9% | 93.5% | 100% |
-| Remove one | 14 to 23 s | 99.0% | 32.6% | 92% |
-| Drain a region | 9 to 13 s | 100% | 26.5% | 100% |
-| Undrain it | 11 to 12 s | 71.3% | 94.1% | 100% |
+At 75,000 renders/s, the late ones came in the seconds in which a leader took in snapshots for some shards, while it already served
+others. It wrote every chunk that had arrived, 256 KiB from each sender, before it answered a miss. Now chunks are 64 KiB and wait in a
+queue, and a turn writes one. A sender's window is for each peer and not for each shard, which bounds that queue and lets the
+receiver set the pace.
 
-So the aim of 99.9% was met in some runs and is not shown in general. Where we looked second by second, the late renders came in
-all five regions at once, also in those where nothing moved, which points at the machine. That is not proof: the runs with no change
-were never late. One more run of adding a leader was late everywhere for ten seconds.
+| Replacing a running leader with 918 MiB, one run each | Takes | Its region on time | p99.9 |
+|---|---|---|---|
+| Before | 15.6 s | 99.43% | 226 ms |
+| After, with [shorter turns](on-time-through-faults.md) too | 15.1 s | 100% | 29 ms |
 
-After the first run we guessed that replaying a whole log held up the new leader's fills, and now an empty replica is sent a
-snapshot instead. The noise hid whether that helped.
+One run with the change alone was 100% for all four kinds of move. Another had 94%, but with all five regions late at once, also
+where nothing moved; we take that for the shared machine, which did as much to a run in which nothing changed (98.7%).
 
-With one copy in a region, **nearly every render there is late while its leader is away**: about 4 s for a restart, and the whole of a
-replacement. Its misses cross to another region, and the replies behind them on a connection wait. That is what `--copies 2` is for.
+With one copy in a region, **nearly every render there is late while its leader is away**. Its misses cross to another region, and the
+replies behind them on a connection wait. So all that can be done is to shorten the time:
+
+| Seconds of late renders | A restart | A dead leader replaced |
+|---|---|---|
+| Before | 3.6 | 21.6 |
+| It serves until it exits, and only holds its followers' writes at the end | 2.0 | |
+| It also flushes its memtables meanwhile, so the store opens in 0.3 s and not 0.7 | 1.4 to 1.6 | |
+| 32 shards move at once, not four | | 6.1 to 6.4 |
+
+A move is mostly waiting for beats and round trips, so four at a time spared nobody; bytes are what is throttled. Of a restart,
+a second remains in which the replica catches up and leaves its doubt. None of this can reach 99.9%. Two copies do: all six changes were 100% on time in the published run, and 99.8% to 100% in an earlier one.
+
+Holding writes as soon as the lead had been passed on made some wait twice, 3.3 s in all, and four of 12,000 failed in each of two runs.
+Now the writes that waited for the handover get half a second to go out first. The slowest took 2.7 s, and none failed.
+
+## The runbook, followed by someone else
+
+On a secure cluster made by `liana init`, under `liana verify`, with commands and nodes killed midway. Nothing was lost. These were wrong:
+
+- A node whose address was changed, and that was restarted at once, had not yet heard of it. It came back on the old address and said
+  nothing. It now warns, and the runbook says to restart it with the new file.
+- `add NAME --replace NAME`, which is how one would first try to replace a dead machine, was taken for a plain removal. It is refused.
+- Removing a follower said only "0 shards are to move". And it could be the last one that the command itself talked through.
+- `--trust-disk` works, but is needed on each voter that restarted. The runbook spoke of one.
+
+`liana verify` cannot finish its reading back if a follower that it watches is removed. That is left as it is.
 
 ## Limits
 
+- A write can still fail while homes move: 2 of 14,700 did in one undraining. The benchmark does not retry, as the clients do.
 - Doubt assumes that only a minority of a shard's voters has lost its disk. Former voters count too, until they have heard
   of the shape that let them go.
 - Replicas are balanced by number, not by size or heat, and leadership only as it happens to fall.

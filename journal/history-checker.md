@@ -63,8 +63,9 @@ A late fill needs a change to the very item while the store is being read, and t
 more runs missed it too, with twice the clients, and then with 32 KiB caches as well. The fourth caught it, with those caches,
 `--clients 4 --pause-ms 1 --seconds 40 --seed 3 --scenarios kill-follower`, and nodes that had to compete for an overloaded
 machine: own writes (254), no going back (11), `MAXAGE` (4), convergence (2), `FRESH` (1). The sound server passed the same
-run beside it. So the checker sees this bug when it happens, but the load in `make test` does not make it happen; there it is
-the simulator that guards against it. `ack-before-fsync` was not tried, since killing a process loses nothing that it wrote.
+run beside it. So the checker sees this bug when it happens, but the load above does not make it happen. So `make test` now also
+has 20 s of that heavier load, with no faults. It caught the defect in three runs of three on two cores (17 to 26 violations)
+and three of three on six (only 2 to 5), and the sound server passed three of three on two cores. `ack-before-fsync` was not tried, since killing a process loses nothing that it wrote.
 
 ## Timing a failover
 

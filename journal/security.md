@@ -31,16 +31,17 @@ HTTP takes the same passwords. Basic credentials let the browser do the asking, 
 
 ## What it costs
 
-`USERS=6000 RATE=40000 RUNS=7 make compare-tls`: two five-region clusters, each offered 40,000 renders/s at the same
+`RATE=30000 make compare-tls`, on ten cores: two five-region clusters, each offered 30,000 renders/s at the same
 time, with TLS on every client connection and every link of one of them.
 
-| Server cores | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
-|---|---|---|---|---|---|---|---|
-| plain | 1.76 | 1.50 | 1.52 | 1.55 | 1.70 | 2.10 | 1.58 |
-| secure | 1.83 | 1.58 | 1.61 | 1.68 | 1.80 | 2.31 | 1.63 |
+| Server cores | 1 | 2 | 3 |
+|---|---|---|---|
+| plain | 2.90 | 2.92 | 2.82 |
+| secure | 3.20 | 3.24 | 3.11 |
 
-So about 6% more CPU for each render (3% to 10%). The machine had a load of over 100 on 32 cores, and neither cluster
-was on time, so this says nothing about latency, nor about the cost at the peak rate. The first method was to alternate
+So 10% to 11% more CPU for each render, and both had every render on time. That is at a light load, where packets are small; the cost
+at the peak rate is not measured. An earlier figure of 6% was from a machine so overloaded that neither cluster was on time.
+The first method was to alternate
 runs on one cluster. Plain runs alone then ranged from 0.85 to 2.70 cores, which hid the difference altogether.
 
 ## Limits

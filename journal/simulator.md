@@ -49,7 +49,7 @@ seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at on
 ambush for a node to win an election, leave doubt or install a snapshot.
 
 A refused write that is sent again after a later one was first caught at seed 1398. Making traffic surge as a fault
-strikes did not help: the next 2,000 seeds missed it. A story catches it, and it is the one defect that seeds do not.
+strikes did not help: the next 2,000 seeds missed it. A story catches it, as stories do [the races of a move](changing-shape.md).
 
 The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
 real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.

@@ -1,6 +1,7 @@
 //! Compares a shard's replicas. The nearest sends its pages, and the others only their checksums.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
@@ -18,8 +19,8 @@ struct Comparison<'a> {
     pin: Pin,
     /// Those that still answer, nearest first.
     replicas: Vec<String>,
-    /// Why the others were dropped, if a new pin might help.
-    dropped: RefCell<Vec<String>>,
+    /// The others for which a new pin might help, and why they were dropped.
+    dropped: RefCell<BTreeMap<String, anyhow::Error>>,
 }
 
 /// Each page is visited once, however often the replicas are compared.
@@ -59,7 +60,13 @@ impl<'a> Comparison<'a> {
             next = page.next.clone();
             visit(page);
         }
-        Ok(self.dropped.into_inner())
+        // One that has been let go meanwhile is no replica, and so no gap.
+        let (shard, mut dropped) = (self.pin.shard, self.dropped.into_inner());
+        if !dropped.is_empty() {
+            let holders = self.cluster.replicas(shard).await?;
+            dropped.retain(|node, _| holders.contains(node));
+        }
+        Ok(dropped.iter().map(|(node, error)| format!("shard {shard} on {node}: {error}")).collect())
     }
 
     async fn page(&mut self, cursor: &str) -> Result<Page> {
@@ -96,7 +103,7 @@ impl<'a> Comparison<'a> {
             Err(error) => error,
         };
         if !matches!(error.downcast_ref(), Some(Error::Unavailable(_))) {
-            self.dropped.borrow_mut().push(format!("shard {} on {node}: {error}", self.pin.shard));
+            self.dropped.borrow_mut().insert(node.into(), error);
         } else if self.findings.unreachable.borrow_mut().insert(node.into()) {
             self.findings.not_compared(format!("the replicas on {node}: {error}"));
         }

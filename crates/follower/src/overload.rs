@@ -41,50 +41,54 @@ struct Patience {
 const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100 };
 const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700 };
 
-#[derive(Default)]
-struct Trigger {
-    /// When waits were first and last seen to be long.
-    long: Option<(Millis, Millis)>,
-    is_on: bool,
-}
-
-impl Trigger {
-    fn note(&mut self, wait: Millis, patience: &Patience, now: Now) {
-        if wait >= patience.long {
-            let unbroken = self.long.filter(|&(_, last)| now.since(last) < patience.dip + wait);
-            let since = unbroken.map_or(now.steady, |(first, _)| first);
-            self.long = Some((since, now.steady));
-            self.is_on |= now.since(since) >= patience.sustained;
-        }
-    }
-}
-
+/// Commands that name a priority have one bar, and the others another. Connections take turns, so one's backlog
+/// holds up no other, and a long pipeline that names none must not cost the pages that do.
 #[derive(Default)]
 pub struct Overload {
-    with_priority: Trigger,
-    without: Trigger,
-    /// The longest wait since the last step.
-    wait: Millis,
+    with_priority: Bar,
+    without: Bar,
     stepped_at: Millis,
-    /// As shares of all priorities: the bar, and where it would be if waits were just short.
-    bar: f32,
-    resting_bar: f32,
-    raised_at: Millis,
     refused_read_at: Option<Millis>,
 }
 
+/// How long commands have lately waited for this follower and its leaders.
+#[derive(Clone, Copy, Default)]
+pub struct Waits {
+    /// On the connections that have named a priority, and on any.
+    pub with_priority: Millis,
+    pub any: Millis,
+}
+
+#[derive(Default)]
+struct Bar {
+    /// The longest wait since the last step.
+    wait: Millis,
+    /// When waits were first and last seen to be long.
+    long: Option<(Millis, Millis)>,
+    is_on: bool,
+    /// As shares of all priorities: where it is, and where it would be if waits were just short.
+    height: f32,
+    resting: f32,
+    raised_at: Millis,
+}
+
 impl Overload {
-    /// To be called after each turn, with how long commands have lately waited for this follower and its leaders.
-    pub fn note_wait(&mut self, wait: Millis, now: Now) {
-        self.wait = self.wait.max(wait);
+    /// To be called after each turn.
+    pub fn note_waits(&mut self, waits: Waits, now: Now) {
+        self.with_priority.wait = self.with_priority.wait.max(waits.with_priority);
+        self.without.wait = self.without.wait.max(waits.any);
         if now.since(self.stepped_at) >= STEP {
-            self.step(now);
+            let elapsed = now.since(self.stepped_at).min(5 * STEP);
+            self.with_priority.step(&WITH_PRIORITY, elapsed, now);
+            self.without.step(&WITHOUT, elapsed, now);
+            self.stepped_at = now.steady;
+            self.refused_read_at.take_if(|_| !self.with_priority.is_on && !self.without.is_on);
         }
     }
 
     #[inline]
     pub fn refuses_read(&mut self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
-        let refused = self.bar > 0.0 && self.is_below_bar(priority, client, now);
+        let refused = self.is_below_bar(priority, client, now);
         if refused && self.refused_read_at.replace(now.steady).is_none() {
             tracing::warn!("overloaded: shedding reads");
         }
@@ -97,35 +101,45 @@ impl Overload {
             && self.is_below_bar(priority, client, now)
     }
 
+    #[inline]
     fn is_below_bar(&self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
-        let is_below = |priority| f32::from(priority) + 0.5 < self.bar * f32::from(PRIORITIES);
         match priority {
-            Some(priority) => is_below(priority),
-            None => self.without.is_on && is_below(drawn_for(client, now)),
+            Some(priority) => self.with_priority.is_on && self.with_priority.is_above(priority),
+            None => self.without.is_on && self.without.is_above(drawn_for(client, now)),
+        }
+    }
+}
+
+impl Bar {
+    fn is_above(&self, priority: Priority) -> bool {
+        f32::from(priority) + 0.5 < self.height * f32::from(PRIORITIES)
+    }
+
+    fn step(&mut self, patience: &Patience, elapsed: Millis, now: Now) {
+        let wait = std::mem::take(&mut self.wait);
+        if wait >= patience.long {
+            let unbroken = self.long.filter(|&(_, last)| now.since(last) < patience.dip + wait);
+            let since = unbroken.map_or(now.steady, |(first, _)| first);
+            self.long = Some((since, now.steady));
+            self.is_on |= now.since(since) >= patience.sustained;
+        }
+        if self.is_on {
+            self.follow(wait as f32 - SHORT_WAIT, elapsed);
+        }
+        if !self.is_on || self.resting > DOWN || self.height == 1.0 {
+            self.raised_at = now.steady;
+        } else if now.since(self.raised_at) > CALM {
+            *self = Bar::default();
         }
     }
 
-    fn step(&mut self, now: Now) {
-        let (wait, elapsed) = (std::mem::take(&mut self.wait), now.since(self.stepped_at).min(5 * STEP));
-        self.stepped_at = now.steady;
-        self.with_priority.note(wait, &WITH_PRIORITY, now);
-        self.without.note(wait, &WITHOUT, now);
-        if !self.with_priority.is_on && !self.without.is_on {
-            self.raised_at = now.steady;
-            return;
-        }
-        let excess = wait as f32 - SHORT_WAIT;
+    fn follow(&mut self, excess: f32, elapsed: Millis) {
         let creep = excess.min(MAX_CREEPING_EXCESS) / FULL_EXCESS * elapsed as f32 / CREEP;
         // While the excess alone keeps everything out, nothing is learnt about where the bar should rest.
-        if self.bar < 1.0 || creep < 0.0 {
-            self.resting_bar = (self.resting_bar + creep).clamp(0.0, 1.0);
+        if self.height < 1.0 || creep < 0.0 {
+            self.resting = (self.resting + creep).clamp(0.0, 1.0);
         }
-        self.bar = (self.resting_bar + excess / FULL_EXCESS).clamp(0.0, 1.0);
-        if self.resting_bar > DOWN || self.bar == 1.0 {
-            self.raised_at = now.steady;
-        } else if now.since(self.raised_at) > CALM {
-            *self = Overload { stepped_at: now.steady, ..Overload::default() };
-        }
+        self.height = (self.resting + excess / FULL_EXCESS).clamp(0.0, 1.0);
     }
 }
 
@@ -192,7 +206,8 @@ mod tests {
                         false => served += 1,
                     }
                 }
-                self.overload.note_wait(wait, self.now);
+                let with_priority = if self.names_priorities { wait } else { 0 };
+                self.overload.note_waits(Waits { with_priority, any: wait }, self.now);
             }
             (refused, wait)
         }
@@ -204,6 +219,16 @@ mod tests {
         assert!(follower.offer(200_000, 1).0.is_empty());
         let (refused, wait) = follower.offer(0, 2000);
         assert!(refused.is_empty() && wait == 1999);
+    }
+
+    #[test]
+    fn a_long_pipeline_costs_its_neighbours_no_page() {
+        let mut follower = Follower::default();
+        follower.offer(500_000, 1);
+        for _ in 0..500 {
+            follower.offer(0, 10);
+            assert!(!follower.overload.refuses_read(Some(0), 1, follower.now));
+        }
     }
 
     #[test]
@@ -237,7 +262,10 @@ mod tests {
     #[test]
     fn a_write_is_refused_only_while_reads_are() {
         let mut follower = Follower { names_priorities: true, ..Follower::default() };
-        (0..5000).step_by(10).for_each(|steady| follower.overload.note_wait(500, Now { steady, wall_us: 0 }));
+        let waits = Waits { with_priority: 500, any: 500 };
+        (0..5000)
+            .step_by(10)
+            .for_each(|steady| follower.overload.note_waits(waits, Now { steady, wall_us: 0 }));
         let now = Now { steady: 5000, wall_us: 0 };
         assert!(!follower.overload.refuses_write(Some(0), 1, now));
         assert!(follower.overload.refuses_read(Some(0), 1, now));

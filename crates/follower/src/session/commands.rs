@@ -158,8 +158,13 @@ impl Session {
     }
 
     #[inline]
-    fn admit<'w>(&self, request: Request<'w>, desk: &mut Desk) -> Result<Request<'w>, ParseError> {
+    fn admit<'w>(&mut self, request: Request<'w>, desk: &mut Desk) -> Result<Request<'w>, ParseError> {
         let Desk { now, overload, refusals, batch, .. } = desk;
+        self.names_priorities |= match &request {
+            Request::Read => batch.vacancy().priority.is_some(),
+            Request::Write(write) => write.priority.is_some(),
+            _ => false,
+        };
         match &request {
             Request::Read if overload.refuses_read(batch.vacancy().priority, self.client, *now) => {
                 refusals.read(batch.vacancy().items.len(), 0, Some(Code::Overloaded))

@@ -12,7 +12,7 @@ use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
-use crate::overload::Overload;
+use crate::overload::{Overload, Waits};
 use crate::view::View;
 
 /// With this many holes, a session takes no more commands.
@@ -37,12 +37,26 @@ pub struct Desk {
     pub refusals: Activity,
     pub(super) batch: Batch,
     pub(super) overload: Overload,
+    /// The longest of this turn's.
+    backlogs: Waits,
 }
 
 impl Desk {
-    /// To be called after each turn, with the longest that any input may have waited for this thread.
-    pub fn note_wait(&mut self, wait: Millis, view: &View) {
-        self.overload.note_wait(wait + view.miss_wait.get(self.now), self.now);
+    /// The input that the session has just been given had waited this long, behind its own earlier input.
+    #[inline]
+    pub fn note_backlog(&mut self, session: &Session, wait: Millis) {
+        self.backlogs.any = self.backlogs.any.max(wait);
+        if session.names_priorities {
+            self.backlogs.with_priority = self.backlogs.with_priority.max(wait);
+        }
+    }
+
+    /// To be called after each turn, with its length. What came just after it began has waited for all of it.
+    pub fn note_turn(&mut self, length: Millis, view: &View) {
+        let Waits { with_priority, any } = std::mem::take(&mut self.backlogs);
+        let shared = length + view.miss_wait.get(self.now);
+        self.overload
+            .note_waits(Waits { with_priority: with_priority + shared, any: any + shared }, self.now);
     }
 }
 
@@ -76,6 +90,8 @@ pub struct Session {
     pub(super) still_sending: bool,
     /// How many items are answered together. It is one until they have proved small.
     pub(super) batch_items: usize,
+    /// Some command of its has named one.
+    pub(super) names_priorities: bool,
     pub(super) output: Output,
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
     pub(super) own_writes: BTreeSet<Hole>,
@@ -106,6 +122,7 @@ impl Session {
             ended: false,
             still_sending: false,
             batch_items: 1,
+            names_priorities: false,
             output: Output::default(),
             own_writes: BTreeSet::new(),
             parked: VecDeque::new(),

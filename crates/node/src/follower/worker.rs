@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
 use liana_follower::{Answer, ClientId, Desk, Session, Sizes, TICK, Tally, Terms, View};
-use liana_graph::{Millis, Now};
+use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -47,8 +47,6 @@ pub struct Worker<'a> {
     scratch: Vec<u8>,
     /// The input of the clients that were read together.
     gathered: Vec<u8>,
-    /// Of the input that this turn has taken from backlogs.
-    longest_wait: Millis,
     /// Of the hits since the last tick.
     latencies: Latencies,
     pub desk: Desk,
@@ -90,7 +88,6 @@ impl<'a> Worker<'a> {
             stirred,
             scratch,
             gathered: Vec::new(),
-            longest_wait: 0,
             latencies: Latencies::default(),
             desk,
         }
@@ -164,7 +161,8 @@ impl<'a> Worker<'a> {
                 if ends[0] < ends[1] {
                     session.receive(&self.gathered[ends[0]..ends[1]], &view, &mut self.desk);
                 }
-                self.longest_wait = self.longest_wait.max(intake.feed(session, &view, &mut self.desk));
+                let waited = intake.feed(session, &view, &mut self.desk);
+                self.desk.note_backlog(session, waited);
                 self.budget.weigh(&mut self.clients, place);
             }
         }
@@ -215,9 +213,7 @@ impl<'a> Worker<'a> {
             }
         });
         let ended = clock::now();
-        // What came just after this turn began has waited for all of it.
-        let wait = std::mem::take(&mut self.longest_wait) + ended.since(self.desk.now.steady);
-        self.desk.note_wait(wait, &read(self.view));
+        self.desk.note_turn(ended.since(self.desk.now.steady), &read(self.view));
         if tally.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
             self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);

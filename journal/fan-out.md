@@ -7,17 +7,16 @@ still, its changes rose with the cluster: 58 a second with 10 followers in a reg
 a follower by rendezvous hashing. Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
 or at all among 80. Slots are cut from the same hash as shards, so a slot lies within one shard or two.
 
-**Two designs were built.**
+## The first two designs
 
 - *Slices* (`74315cb`). A follower opens a shard's stream when a command needs it, and hears all of that shard.
-- *Filters.* The leader notes each fill in a Bloom filter for that follower, and sends only changes that pass it. Evictions
+- *Filters* (until `4735dca`). The leader notes each fill in a Bloom filter for that follower, and sends only changes that pass it. Evictions
   are never noted, so none can race with a fill. A full filter passes everything, which is merely slices again. The follower
   keeps the same filter and hands it to a new source, so a failover keeps the cache.
 
 An exact table of holders was not built: it takes a tenth of the followers' memory, and needs notices of eviction.
 
-Changes a second at each follower, with routing clients (`ONE_REGION=1 scripts/measure/fan-out.sh`; `SHARDS=256` turns
-slices off, and `SERVER` names a build of `74315cb`, which has no filters):
+Changes a second at each follower of one region, with routing clients and the writes of five regions, on an overloaded machine:
 
 | | 10 followers | 80 followers | Growth |
 |---|---|---|---|
@@ -26,14 +25,9 @@ slices off, and `SERVER` names a build of `74315cb`, which has no filters):
 | Filters | 18.1 | 31.3 | 1.7x |
 | Both | 4.9 | 12.5 | 2.6x |
 
-**Chosen: both.** The plan was to keep one. But slices need more shards than followers, and one hot item or one write with an
-inverse opens a whole shard. Filters work with any number of shards, but leave three watermarks a second for every shard at
-every follower: 12 million a second at 1,000 nodes, by arithmetic. Up to 256 shards all streams stay open, so that no read
-waits for one.
-
-Neither reaches the aim of 20%. The ids that clients spread are also much written, and the larger the cluster, the more ids
-are hot enough to spread. That is the likely cause: with the first rule (an eighth of a follower's share) changes grew 8.4x,
-from 23 to 196, and with the present one (a half) 2.6x, though those two runs also differed in load and cache size.
+Both were kept. Slices need more shards than followers, and one hot item or one write with an inverse opens a whole shard.
+Filters work with any number of shards, but leave three watermarks a second for every shard at every follower. Up to 256 shards
+all streams stay open, so that no read waits for one.
 
 **Watermarks had to become lazy**, or each filtered change would still have cost a message. A follower gets its watermark with
 a change that concerns it, before any fill, on the beat, or when it says that a client is waiting. The simulator catches a
@@ -45,6 +39,76 @@ to every follower. That is about half of the 20,000 descriptors that `liana dev`
 out is the likely cause, though it was not observed. Now a large cluster's follower tries one far replica at a time, and closes
 idle far links. An idle follower went from 5 links to 1, and the cluster took its load.
 
-**Still open.** A filter is cleared only when its stream closes or the cache is distrusted, so it fills up over a long life.
-Leaders link to every leader that they must mirror to. And on a machine overloaded tenfold, two clusters of 420 nodes and
-4,096 shards both had shards without a leader for 30 s; that was not looked into.
+## The third design: holdings
+
+A growth of 2.6 was far from the aim of 1.2, and the runs had been too short to show the worst of it. With 30 followers in each
+region and 22,000 renders a second, a follower's own share is about 20 changes a second. It got 62 after half a minute, and with
+80 followers, where the share is the same, 211. There were three causes.
+
+- **Every page is hot once.** A page enters the workload at the top, and then fades. For that half second clients spread it to
+  all followers, and each then heard of it for good.
+- **A Bloom filter cannot forget**, and one of bounded size is full anyway once a cache holds a few million entries.
+- **The leader tested every change against every follower's filter**, twice. That is the same square, moved to the leader.
+
+So each was removed.
+
+- *Clients spread an id only as far as it needs*: one more follower for each half of a follower's share. They are the owners of
+  the next slots, so that all clients pick the same ones. On the same cluster, with the server below, the old rule gave 99
+  changes a second, and the new one 34 straight afterwards, while the old one's copies were still being given up.
+- *Holdings replace filters.* A routed follower holds much of a few slots, and the odd hot item of the others. So the leader names
+  up to 32 items of a slot exactly, and beyond that notes the whole slot. A whole slot costs its owner the changes to items that it
+  has not cached, but that is one delivery for each write, at any size. The leader indexes followers by slot, so a change
+  touches only those who may hold it.
+- *A follower gives up what it no longer serves*: a holding that has had two wasted changes in a row for each fill that made it,
+  over a second or more. A change is wasted if its entry is gone or unread. The follower only asks, and drops the entries when the
+  leader says so on the stream, so a release cannot race with a fill. With the old clients, 211 fell to 99, though that cluster had been warmed by the new ones.
+
+Rejected on paper: rebuilding the filters from the cache now and then. Entries move while it is walked, and one that is missed
+would stay stale for ever. Nor would it drop an item that has cooled but is still cached.
+
+| Changes a second at a follower | 50 followers | 400 followers | Growth |
+|---|---|---|---|
+| Holdings, after 14 s of warming, at 100 renders a second each | 9.5, 11.2 | 14.2, 14.7 | 1.4x |
+| Holdings, with full caches, at 60 | 7.8, 7.1, 7.9 | 9.5, 8.8, 8.5 | 1.13x |
+
+The first row was unfair in the other direction. The small cluster's followers own eight times as many slots, so theirs had not yet
+become whole, as those of any cache of real size would at once.
+
+Holdings are worse than filters in one case. Clients that do not route soon make every slot whole, and then every follower hears
+everything. Filters came to the same, but later.
+
+A story found that the follower's own audits counted as fills, and kept alive a slot that nobody read. The simulator catches four
+planted defects here (`kept-release`, `kept-slot`, `unlisted-holder`, `unnoted-holding`), each within two seeds.
+
+## Why 400 followers could not serve 60,000 renders a second
+
+Ten followers serve 400,000 on 12 cores. A profile of 150 followers put 70% of all time in the kernel, with a quarter in `send`.
+Ten followers get dozens of reads in each packet. Among 80, a render is seven packets of one or two reads, each of which wakes
+a sleeping process whose memory has left the processor's caches. The relay of `liana dev` then handles each miss twice more. So
+servers, relay and generator filled the machine.
+
+| 400 followers, 20 leaders, 60,000 renders/s | On time | Servers' cores | Relay and generator | Links at a leader |
+|---|---|---|---|---|
+| Before | 89% | 17.3 | 8.3 | 419 |
+| Holdings, and no far links | 89% | 16.9 | 7.8 | 99 |
+| And clients gather reads for 8 ms | 100% | 12.5 | 6.1 | 99 |
+| Before, with 4,096 shards | 43% | 18.2 | 6.6 | 99 |
+| After, with 4,096 shards | 100% | 15.4 | 6.4 | 99 |
+
+Each is one run, and the later rows had warmer caches (95% and 92% hits against 89%), so they flatter the gain a little. At
+20,000 renders a second, with 81% and 84% hits, the servers went from 14.0 cores to 9.3. At 200,000 the machine is full again,
+at 83 µs a render.
+
+- **Gathering** is what paid. A client holds its reads for 0.1 ms for each follower, which keeps packets as full in a large region
+  as in a small one, up to 80 followers. It costs latency: at 80 the median render takes 24 ms, against 6.
+- **Far links** were a square that nobody had seen. Up to 256 shards, every follower kept a link to every leader of every region,
+  and pinged it. Now only a cluster of up to 50 nodes does.
+- **Streams for writes.** A write with an inverse opens the other shard's stream, which stayed for five minutes. One that has
+  brought no fill now closes after 5 s. With 4,096 shards, watermarks fell from 1,217 a second to 212.
+- **Failed: longer turns for a node that writes to many links** (0.2 ms a link at followers, 0.1 ms at leaders, up to 3 ms). With 12
+  busy followers and 10 leaders, a render took 88 and 87 µs without, and 84 and 91 with. At 250 nodes it made no difference either.
+  The clients' batches already bring the misses together.
+
+Closing streams sooner exposed a weakness. In a region that was cut off, a shard that woke waited 2.5 s for a current replica, and
+held up its connection. At 1,000 nodes only 81% of that region's renders were on time. The catalog's stream is always open, so
+the follower now takes its silence, with no far link up, to mean a cut, and does not wait.

@@ -25,14 +25,38 @@ it is 4 MB for a million likes, for each of 200 followers, and each would need e
 So the leader keeps it. An answer may not be ahead of its follower's watermark, so answers wait for the next telling
 instead of forcing one. That is why they take 16 ms where a hit takes 6.
 
-Of the viewers who had not liked the post, 0.1% reach the store. Making the filter walks the whole list, and until that is
-done they all do: 38,013 reads, or three quarters of a second's worth, at 50,000 questions a second.
+Of the viewers who had not liked the post, 0.1% reach the store. But making the filter walks the whole list, and until that is
+done they all do: 38,000 to 48,000 reads, at 50,000 questions a second. So a long list that is hot, and that some follower holds,
+now gets its filter before any question comes. Then 0.3% reach the store from the first question on. A bulk load, which nobody
+reads, causes no walk.
 
-## What is still short
+If the questions begin at the very moment that the post does, they still all reach the store for 0.9 s, though all are on time.
+Two remedies were weighed, and not built. Holding the questions for the walk would make them late, to save reads that the store
+can bear. Keeping the filter in the store would cost every like of every long list another row.
 
-- **50,000 likes a second with an inverse.** With two leaders in a region, 26,000 were acknowledged. The guess was that the
-  hot shard's node was also busy with half of the inverses. With six, 49,700 were, but 0.5% timed out, and a run at 30,000
-  just before it did worse (8%). So it is at the edge, and the guess is not the whole cause. A profile without the inverse
-  showed RocksDB's memtable inserts on top; all of a node's shards are applied on one thread.
-- **Other shards' p99** rose from 8.4 to 29.7 ms beside the post. Likes share that one thread with other shards' fills, and
-  the post's million renders a second share the followers and the machine. The two were not told apart.
+## Other shards
+
+Their p99 had risen from 8.4 to 29.7 ms beside the post, and the server's share of that was not known. So reads and likes were
+varied apart, on an idle machine, with 200 followers and 5,000 ordinary renders a second:
+
+| The post's reads and likes, a second | Ordinary renders' p99, ms | Servers' cores |
+|---|---|---|
+| None | 15.1 | 4.2 |
+| 3 million, and none | 15.8 | 7.0 |
+| 300,000, and 10,000 | 17.7 | 10.0 |
+| 900,000, and 10,000 | 17.4 | 9.8 |
+| 3 million, and 10,000 | 17.5 | 10.4 |
+
+So the reads cost others under 1 ms, and the likes about 2. Three things had changed since the old figure, and were not tried one
+by one. Only answers about a changing item now wait for a hot shard's next telling, where all of the shard's did. The post's generator
+has one thread for each region, not two. And clients gather their reads for 4 ms, which is why p99 starts at 15 and not 8: that
+flatters the ratio, but the rise also fell from 21 ms to 2.
+
+The rest is the machine. Confined to 18 cores of a busy one, p99 went from 14.5 ms to 44.8, 23.0 and 48.6. On 32 whose host was
+short of CPU, it went from 16.9 to 22.9, 46.1 and 19.6.
+
+## Likes with an inverse
+
+At first, 26,000 a second were acknowledged with two leaders in a region. With six, 49,700 were, but 0.5% timed out. The guess was that
+the hot shard's node was also busy with half of the inverses, and it was not the whole cause: the hot shard's lane had too small a part of
+its follower's window. Now all 50,000 are taken.

@@ -4,7 +4,7 @@
 still, its changes rose with the cluster: 58 a second with 10 followers in a region, and 446 with 80.
 
 **Routing comes first**, since without it all followers hold the same items. Ids fall into 4,096 slots, and each slot goes to
-a follower by rendezvous hashing. Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
+a follower by a hash (and since then, [by its leader](../crates/graph/src/owners.rs)). Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
 or at all among 80. Slots are cut from the same hash as shards, so a slot lies within one shard or two.
 
 ## The first two designs
@@ -53,7 +53,7 @@ region and 22,000 renders a second, a follower's own share is about 20 changes a
 So each was removed.
 
 - *Clients spread an id only as far as it needs*: one more follower for each half of a follower's share. They are the owners of
-  the next slots, so that all clients pick the same ones. On the same cluster, with the server below, the old rule gave 99
+  a fixed series of slots, so that all clients pick the same ones. On the same cluster, with the server below, the old rule gave 99
   changes a second, and the new one 34 straight afterwards, while the old one's copies were still being given up.
 - *Holdings replace filters.* A routed follower holds much of a few slots, and the odd hot item of the others. So the leader names
   up to 32 items of a slot exactly, and beyond that notes the whole slot. A whole slot costs its owner the changes to items that it
@@ -110,5 +110,24 @@ at 83 µs a render.
   The clients' batches already bring the misses together.
 
 Closing streams sooner exposed a weakness. In a region that was cut off, a shard that woke waited 2.5 s for a current replica, and
-held up its connection. At 1,000 nodes only 81% of that region's renders were on time. The catalog's stream is always open, so
-the follower now takes its silence, with no far link up, to mean a cut, and does not wait.
+held up its connection. At 1,000 nodes 94.8% of all renders were on time, and 81% in the worst 5 s. The catalog's stream is always open, so
+the follower now takes its silence, with no far link up, to mean a cut, and does not wait. That gave 99.7% and 95%.
+
+## CPU for a render, from 50 followers to 400
+
+On an idle machine it rose by 26%, from 494 µs to 622. But the small cluster has the machine to itself, and the large one shares its
+caches and cores among 440 processes. So the small one was run eight times at once. Then the two were 7% apart, at 423 and 453 µs.
+By then each follower's slots had also been put on one leader, which that comparison does not separate out. A repeat on a machine whose
+host was short of CPU gave 567 for one small cluster, 644 for eight, and 593 for the large one; but the large one was only 84% to 89%
+on time there, and late renders share packets.
+
+What still grows is small: a follower hears each leader's beat, and up to 256 shards, every shard's watermark (85 a second, and 540).
+A leader links to its region's followers and leaders, and to the other replicas of its shards: 119 of 440 nodes. Mirrors go by way of
+a replica in the sender's own region, so they add no link outside it.
+
+## Shards without a leader
+
+Clusters of 420 nodes and 4,096 shards had been leaderless for 30 s on an overloaded machine. Their leaders need two cores when idle,
+since every shard commits three times a second. With the whole cluster confined to one core, over eight shards in ten had lost their leader
+after 13 s. Given its cores back, it had them all again within 5 s, three times of three. So it was starvation, and it does not feed on
+itself. Shards that stop committing when idle would mend it, but watermarks rest on those commits, and that was not tried.

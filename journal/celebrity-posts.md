@@ -59,4 +59,4 @@ short of CPU, it went from 16.9 to 22.9, 46.1 and 19.6.
 
 At first, 26,000 a second were acknowledged with two leaders in a region. With six, 49,700 were, but 0.5% timed out. The guess was that
 the hot shard's node was also busy with half of the inverses, and it was not the whole cause: the hot shard's lane had too small a part of
-its follower's window. Now all 50,000 are taken.
+[its follower's window](commit-path.md). Now all 50,000 are taken.

@@ -111,7 +111,7 @@ at 83 µs a render.
 
 Closing streams sooner exposed a weakness. In a region that was cut off, a shard that woke waited 2.5 s for a current replica, and
 held up its connection. At 1,000 nodes 94.8% of all renders were on time, and 81% in the worst 5 s. The catalog's stream is always open, so
-the follower now takes its silence, with no far link up, to mean a cut, and does not wait. That gave 99.7% and 95%.
+the follower now takes its silence, with no far link up, to mean a cut, and does not wait. That gave 99.7% and 95%. A run before all these changes had 99.995%, and why the rest are late was not found.
 
 ## CPU for a render, from 50 followers to 400
 

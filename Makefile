@@ -34,7 +34,7 @@ fuzz: build
 bench: build
 	@scripts/bench.sh
 
-# measure-writes, measure-faults, measure-reshape, measure-soak, measure-curve and measure-big-data
+# measure-writes, measure-faults and the others in scripts/measure
 measure-%: build
 	@scripts/measure/$*.sh
 

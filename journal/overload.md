@@ -66,6 +66,15 @@ turns at one convoy, each idle half the time. Our own machine was also short of 
 never ended: 1 to 2% of renders were still refused at 70% load. At 20 ms, a third of the renders that were served took nearly
 100 ms. We chose 18, and end shedding by where the bar rests, not by its every twitch.
 
+**One bar was one too few.** It followed the longest backlog of any connection. But connections take turns, so a backlog holds up
+only its own. A client that sent one long pipeline, and named no priority, was served whole while its neighbours' pages were
+refused. This was found by reading. Beside 30 million pipelined hits on `liana serve`, 1,309 of another client's 1,713 reads at priority 99
+were refused, though they waited under a millisecond. Now each kind of command has its own bar, and that for priorities takes no notice of
+the backlogs of connections that name none. None of 1,720 was refused.
+
+**Our own clients tried a shed read again**, the Rust one for ten seconds, and at followers that did not own its id. The benchmark never
+did. Now a read that names a priority ends at its first refusal.
+
 ## Writes
 
 They had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and

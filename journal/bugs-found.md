@@ -3,8 +3,9 @@
 A seed stands for a different run whenever the server or the simulator changes, so each seed here is only a record. The
 stories in `crates/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
 
-None of them gave a wrong answer or lost a write. All were about time. Those that [reading](#bugs-that-a-second-reading-found)
-and [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found) found come after.
+None of them lost a write. One left two replicas that differed (350125), one was a panic (127312), and the rest were about time. Those
+found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found), by
+[the audit](#bugs-that-the-audit-found) and by [following the runbook](#bugs-that-following-the-runbook-found) come after.
 
 ## A command could wait longer than five seconds
 
@@ -69,6 +70,41 @@ Two failed, at a71dec3.
 - **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
   took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.
 
+## The second 100,000 seeds
+
+- **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
+  not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
+- **168290, a needless `UNKNOWN`.** During a handover, a later duty's answer overtook an earlier one's, which went by a relay. The earlier
+  writer was given up 2 ms before its report came. It now waits for it.
+
+## The third 100,000 seeds
+
+- **210397, writes resume.** As in 84531, a sleeping shard's first write after its region lost its leader needed three far round trips, and
+  missed 5 s by about 20 ms. The near replica's head start is now 350 ms, not 500.
+- **225007, a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before its next tick asked
+  for the catalog. It now asks as the stream opens.
+
+## The fourth 100,000 seeds
+
+- **350125, two replicas that differed.** This is the only wrong state that the simulator has found. With `survive = "nothing"`, a sole voter
+  leads as soon as it starts, and raft-rs sends a leader's entries without waiting for its disk. It sent entries of term 2 to a learner,
+  lost power before that term was synced, and led term 2 again with other entries. It now sends nothing until its term is on disk. With
+  more voters, the request for votes has always waited for that.
+- **397380, writes resume.** A lane changed its route, and waited 2.4 s for writes on the old one whose mirror's shard had lost its leader.
+  Such writes were then given 1.2 s, until the next two seeds did away with all such waits.
+
+## The fifth 100,000 seeds, and after
+
+- **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
+  [waited for as long as its outcome can come](order-of-writes.md#one-route-for-what).
+- **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
+  could not catch up. The follower asked it for a stream three times, for 1.5 s each, while a far replica offered a level one. Having no stream,
+  it then let the stale replica answer a miss, as in a region that is cut off. After one stream that never opened, it now asks only
+  replicas that have caught up with it. The test is in `source/offers.rs`.
+- **503009, an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower
+  knew no link types. Nothing could have answered, so that was the test's error. It now excuses a follower that has no catalog, and only
+  while every copy of the catalog is lost.
+
 ## Four that were blamed on the simulator
 
 Four times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
@@ -93,7 +129,7 @@ left so, and a long run may fail in this way.
 # Bugs that a second reading found
 
 The code for doubt, changes of membership, streams, rosters, fills, sources and lanes was read again by someone who had not
-written it. That turned up the second of these.
+written it. That turned up the second of these. The third came from a later reading, of the commit path, lanes, holdings and shedding.
 
 ## A late greeting displaced a good link
 
@@ -117,6 +153,10 @@ written it. That turned up the second of these.
   After 2.5 s it takes what there is, so a region that is cut off still answers, though its first read of such a shard is slow.
 - **That fix broke promise 7** in 5 of 10,000 seeds of single losses, after 12,000 ordinary seeds had passed. A read that had
   waited 4 s behind its connection's write woke its shard, and had no 2.5 s left. They now count from the read's arrival.
+
+## One long pipeline had its neighbours' pages refused
+
+Every read that named a priority was shed for another connection's backlog, which did not hold it up. See [when to shed](overload.md).
 
 # Bugs that bad input, bad disks and bad clients found
 
@@ -225,51 +265,7 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
   7.8 s, against 4.3 s for 180.
 
-## The end of the first 100,000 seeds
-
-Two failed, at a71dec3.
-
-- **84531, writes resume.** A follower that opens streams on demand first wanted a shard 3 s after its region's leader died. It dialled a
-  far replica, and then waited for the next round of probes; its write was not done by 5 s. It now probes when that link comes up.
-- **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
-  took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.
-
-## The second 100,000 seeds
-
-- **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
-  not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
-- **168290, a needless `UNKNOWN`.** During a handover, a later duty's answer overtook an earlier one's, which went by a relay. The earlier
-  writer was given up 2 ms before its report came. It now waits for it.
-
-## The third 100,000 seeds
-
-- **210397, writes resume.** As in 84531, a sleeping shard's first write after its region lost its leader needed three far round trips, and
-  missed 5 s by about 20 ms. The near replica's head start is now 350 ms, not 500.
-- **225007, a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before its next tick asked
-  for the catalog. It now asks as the stream opens.
-
-## The fourth 100,000 seeds
-
-- **350125, two replicas that differed.** This is the only wrong state that the simulator has found. With `survive = "nothing"`, a sole voter
-  leads as soon as it starts, and raft-rs sends a leader's entries without waiting for its disk. It sent entries of term 2 to a learner,
-  lost power before that term was synced, and led term 2 again with other entries. It now sends nothing until its term is on disk. With
-  more voters, the request for votes has always waited for that.
-- **397380, writes resume.** A lane changed its route, and waited 2.4 s for writes on the old one whose mirror's shard had lost its leader.
-  Such writes were then given 1.2 s, until the next two seeds did away with all such waits.
-
-## The fifth 100,000 seeds, and after
-
-- **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
-  [waited for as long as its outcome can come](order-of-writes.md#one-route-for-what).
-- **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
-  could not catch up. The follower asked it for a stream three times, for 1.5 s each, while a far replica offered a level one. Having no stream,
-  it then let the stale replica answer a miss, as in a region that is cut off. After one stream that never opened, it now asks only
-  replicas that have caught up with it. The test is in `source/offers.rs`.
-- **503009, an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower
-  knew no link types. Nothing could have answered, so that was the test's error. It now excuses a follower that has no catalog, and only
-  while every copy of the catalog is lost.
-
-## Found by following the runbook
+# Bugs that following the runbook found
 
 - **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
 - **Four traps in `liana reshape` and its runbook.** See [changing shape](changing-shape.md).

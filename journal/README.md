@@ -16,6 +16,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 
 - [One encoding for the store, the wire and both caches](one-state-everywhere.md): most fills are one lookup.
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
+- [What a read of the store costs](store-reads.md): most of a get was finding its index.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.

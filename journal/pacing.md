@@ -32,3 +32,4 @@ needed eight messages in a turn to rest; three cut its CPU by a fifth at 10,000 
 - RocksDB's settings, against 17.5: no block cache 16.6, HyperClockCache 17.5, twice the block cache 17.4, blocks of
   2 KiB uncompressed 16.8, a write buffer of 8 MiB 22.0. Only the last is beyond the noise. A get takes about 8 µs,
   spread over a dozen waits for memory, and no setting removes them. The way to spend less is to miss less.
+  That proved wrong: see [what a read of the store costs](store-reads.md).

@@ -22,6 +22,13 @@ for each Redis, and one prepared, binary statement over arrays for each kind of 
 acknowledgment. Redis gets the follower's memory, and `shared_buffers` the leader's. Both may use the page cache.
 PostgreSQL's links are clustered by list and vacuumed after loading, which it does without fsync (12 s against 81).
 
+**Our follower has a thread for each of those cores.** It first had one for each Redis, which is two. The highest rate was then
+2.5 times look-aside's, with a third of the cores idle: one thread does all the misses, and its share of the hits besides. With four,
+and [cheaper reads of the store](store-reads.md), it is 2.9 times, and still short of the aim of 3. More connections, to shorten the
+wait behind another render's miss, did not help. In trials on a shared machine, the rate at which renders became late left every
+thread under two thirds busy. So the limit seems to be waiting, not work: a miss passes through up to four threads, takes about
+5 ms at that load, and holds up the replies behind it. We did not find which hand-over costs most.
+
 ## What the generator costs
 
 The first profile gave 10.6 µs for a render, a third of it in the kernel, and 14% in cache misses on the two

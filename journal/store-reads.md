@@ -33,6 +33,9 @@ of it went to finding the pieces of indexes and filters, and not to reading the 
 
 The leader's resident memory rose by about 50 MiB in that run. The cause was not looked into.
 
+**Memory under a bulk load** of fat payloads is mostly not the allocator's doing. Three leaders reached 628 to 690 MiB; with mimalloc
+giving pages back at once, 552 to 599; and without huge pages, 619 to 641. Neither setting was taken. Three times the data gave 682 to 729.
+
 **What did not pay.**
 
 - Turns three times as far apart, on the leader, and twice on the follower: 6% less CPU, for 14 ms more on a render.

@@ -25,7 +25,7 @@ PostgreSQL's links are clustered by list and vacuumed after loading, which it do
 **Our follower has a thread for each of those cores.** It first had one for each Redis, which is two. The highest rate was then
 2.5 times look-aside's, with a third of the cores idle: one thread does all the misses, and its share of the hits besides. With four,
 and [cheaper reads of the store](store-reads.md), it is 2.9 times, and still short of the aim of 3. More connections, to shorten the
-wait behind another render's miss, did not help. In trials on a shared machine, the rate at which renders became late left every
+wait behind another render's miss, did not lower the latency. In trials on a shared machine, the rate at which renders became late left every
 thread under two thirds busy. So the limit seems to be waiting, not work: a miss passes through up to four threads, takes about
 5 ms at that load, and holds up the replies behind it. We did not find which hand-over costs most.
 

@@ -75,5 +75,7 @@ back, and `liana verify` watched. Every row of every backup had to be a state th
 
 No check reported a difference. One backup was then restored from 6 shards in three regions to 5 in two. The restore was killed three
 times, once with the whole cluster, and a leader died under the fourth. A backup of the result had the same rows, and check found nothing.
+All of it passed again with another seed at 252659d: 36 backups, 14 exports and 14 checks. `liana verify` found no violation in any
+run, but was told that the whole of each was a fault, so it judged answers and not how soon they recovered.
 
 Check does not compare what no read shows: `ONCE` keys, duties, and the index from a long list's ids to their times.

@@ -135,6 +135,7 @@ pub(crate) struct WorkloadArguments {
     /// The graph's size. Each user brings about 10 objects, 24 links and 9 KB
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u64).range(128..=1 << 30))]
     users: u64,
+    /// Decides the graph
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The Zipf exponent of popularity [default: 0.99]

@@ -122,7 +122,7 @@ impl Cache {
         }
     }
 
-    /// The same for one item, or one slot.
+    /// Stops trusting one item's entry, or those of a whole slot.
     pub fn release(&mut self, holding: Holding) {
         match holding {
             Holding::Item(key) => self.remove(key),

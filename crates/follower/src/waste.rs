@@ -23,6 +23,7 @@ const MAX_RUNS: usize = 1 << 16;
 
 pub(crate) struct Waste {
     thrift: Thrift,
+    /// The region has enough followers for waste to be worth watching.
     matters: bool,
     runs: Map<(ShardId, Holding), Run>,
 }
@@ -32,7 +33,7 @@ pub(crate) struct Waste {
 struct Run {
     began: Millis,
     changes: u64,
-    /// The holding's, when it began.
+    /// How many fills the holding had had when the run began.
     fills: u64,
 }
 
@@ -66,7 +67,7 @@ impl Waste {
         }
     }
 
-    /// Counts a wasted change.
+    /// Counts a wasted change, and returns whether the holding should now go.
     fn ends_patience(&mut self, of: (ShardId, Holding), fills: u64, now: Millis) -> bool {
         if self.runs.len() >= MAX_RUNS {
             self.runs.clear();

@@ -1,9 +1,8 @@
 //! Answers "did I like this?" for a hot list, without the store.
 //!
 //! Each viewer asks about a different link, and for most there is none, so no cache helps. A list that is
-//! asked so often, or is long and hot, gets a *roster*:
-//! a filter of every id that it has linked to. It takes the ids that are
-//! added from the moment that it is begun, and the older ones from one walk of the store.
+//! asked so often, or is long and hot, gets a *roster*: a filter of every id that it has linked to. It takes
+//! the ids that are added from the moment that it is begun, and the older ones from one walk of the store.
 
 use bytes::Bytes;
 use liana_graph::change::{Change, Effect};

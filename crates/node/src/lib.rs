@@ -4,7 +4,9 @@
 //! leader node                                   follower node
 //!   turn thread: links, Raft, streams             worker 0: links, the follower, and clients
 //!   sync thread: one fsync after another          workers 1..: clients; hits from the shared view
+//!   scribe thread: large batches into RocksDB
 //!   reader threads: fills from the store
+//!   upkeep thread: compactions and flushes
 //! main thread: HTTP and signals                 main thread: HTTP and signals
 //! ```
 

@@ -4,6 +4,7 @@
 use liana_graph::cluster::{Role, Survive, Topology};
 use liana_graph::{Millis, NodeId};
 
+/// A gap is this fraction of the round trip, up to the longest.
 const GAPS_IN_TRIP: Millis = 4;
 const LONGEST_GAP: Millis = 20;
 /// This many may follow another at once, so that a lone write never waits.

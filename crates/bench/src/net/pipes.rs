@@ -19,6 +19,7 @@ const READ_SIZE: usize = 32 << 10;
 /// No more than this is read from one connection at a time. A caller that handled a whole backlog before it sent
 /// anything would leave the server idle meanwhile, and then be idle itself while the server caught up.
 const MOST_AT_ONCE: usize = 128 << 10;
+/// Requests that are gathering go out early once they are this many bytes.
 const GATHERED: usize = 4 << 10;
 
 pub struct Pipe<T> {

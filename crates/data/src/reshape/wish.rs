@@ -36,11 +36,13 @@ pub struct Newcomer {
     name: String,
     #[arg(long, value_name = "leader|follower")]
     role: Role,
+    /// One of the cluster's regions
     #[arg(long)]
     region: String,
     /// Where other nodes reach a leader, or clients a follower
     #[arg(long, value_name = "HOST:PORT")]
     address: String,
+    /// Where it serves its metrics and probes, and a follower the console
     #[arg(long, value_name = "HOST:PORT")]
     http: String,
     /// Where a leader listens, if a proxy or NAT stands between

@@ -64,7 +64,7 @@ impl Misses {
         }
     }
 
-    /// Returns when it was asked for.
+    /// Returns the time at which the fill was asked for, if any read still waits for it.
     pub fn filled(&mut self, key: Key, depth: u64, state: &[u8], uplink: &mut Uplink) -> Option<Millis> {
         let fetch = self.fetches.remove(&key)?;
         self.waiting -= fetch.readers.len();
@@ -72,7 +72,7 @@ impl Misses {
         Some(fetch.asked_at)
     }
 
-    /// The same.
+    /// Returns the time at which the question was asked, if its read still waits.
     pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) -> Option<Millis> {
         let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
         states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));

@@ -85,23 +85,23 @@ impl Output {
         }
     }
 
-    /// In bytes.
+    /// The size of the writes whose holes are open.
     pub fn unanswered_writes(&self) -> usize {
         self.unanswered_writes
     }
 
-    /// Counts from the first that is still open.
+    /// How many holes there are from the first open one on, filled or not.
     pub fn holes(&self) -> usize {
         self.gaps.len() - self.filled
     }
 
-    /// Those not yet sent.
+    /// The bytes that are ready and not yet sent.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.end() - self.sent + self.filled_bytes - self.sent_of_gap
     }
 
-    /// Those that take up memory.
+    /// The bytes that take up memory, which include those already sent of the first chunk.
     #[inline]
     pub fn kept_bytes(&self) -> usize {
         self.end() - self.first_chunk + self.filled_bytes

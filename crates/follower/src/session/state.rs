@@ -90,7 +90,7 @@ pub struct Session {
     pub(super) still_sending: bool,
     /// How many items are answered together. It is one until they have proved small.
     pub(super) batch_items: usize,
-    /// Some command of its has named one.
+    /// One of its commands has named a priority.
     pub(super) names_priorities: bool,
     pub(super) output: Output,
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.

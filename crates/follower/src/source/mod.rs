@@ -45,7 +45,7 @@ struct Offer {
     heard_at: Millis,
     /// Since when its health has been the same.
     since: Millis,
-    /// Whether it was the first word of a well replica after a long silence.
+    /// Whether it came after the stream had long been silent, as when a cut heals.
     ends_cut: bool,
     /// The follower's own watermark when it came, and whether it has reached what that was at the offer before.
     own: Version,

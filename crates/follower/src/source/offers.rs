@@ -11,8 +11,8 @@ use super::{Offer, Replica, Source, Stream};
 const PATIENCE: Millis = 1100;
 /// The same, while the near one is visibly catching up.
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
-/// The same after a cut, when the near one has all of it to catch up with. Of the five seconds that healing may take,
-/// up to 1.3 and six round trips go on dialling the far one, probing it and opening its stream.
+/// The same after a cut, when the near one has the whole cut to catch up with. Healing may take five seconds, and
+/// dialling the far one, probing it and opening its stream take up to 1.3 of them and six round trips.
 const PATIENCE_AFTER_CUT: Millis = 3000;
 /// A stream that has been quiet for this long, with no replica to offer a better one, was cut off.
 const CUT: Millis = 3000;

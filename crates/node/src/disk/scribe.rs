@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
 
+/// A batch of no more keys than this is small.
 const FEW_KEYS: usize = 128;
 /// With this many tasks waiting, a write waits too.
 const MAX_TASKS: usize = 8;

@@ -1,6 +1,6 @@
 //! All of a node's replicas.
 
-mod holdings;
+mod replicas;
 mod snapshots;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -35,8 +35,9 @@ pub struct Store {
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
     touched: BTreeSet<ShardId>,
-    /// Where it starts, so that none is put off for ever.
+    /// The shard that the next flush starts with, so that none is put off for ever.
     resume_at: ShardId,
+    /// The replicas that hold proposals back for a later flush.
     gathering: BTreeSet<ShardId>,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,

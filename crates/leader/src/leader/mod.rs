@@ -1,9 +1,11 @@
 //! Joins the parts, and hands each input to the one that it concerns.
 
+mod inbound;
+
 use std::sync::Arc;
 
-use liana_graph::cluster::{Role, Topology};
-use liana_graph::{Key, NodeId, Now, ShardId};
+use liana_graph::cluster::Topology;
+use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
 use liana_store::{Event, Store, Verdict};
@@ -13,12 +15,11 @@ use crate::fills::Fills;
 use crate::mirrors::Mirrors;
 use crate::parting::Parting;
 use crate::reads::{ReadBatch, ReadResults};
-use crate::replies::Replies;
 use crate::report::{self, Stats};
 use crate::routing::Router;
 use crate::scans::Scans;
 use crate::settings::Settings;
-use crate::streams::{Applicant, Outlet, Streams};
+use crate::streams::{Outlet, Streams};
 
 pub struct Leader {
     topology: Arc<Topology>,
@@ -116,7 +117,8 @@ impl Leader {
         }
     }
 
-    /// Whether a hot shard's followers, or a busy shard's writes, are waiting for a later turn, which should come within milliseconds.
+    /// Whether a hot shard's followers, or a busy shard's writes, wait for a later turn. It should come within
+    /// milliseconds.
     pub fn is_pausing(&self) -> bool {
         self.streams.is_pausing() || self.store().is_gathering()
     }
@@ -189,80 +191,6 @@ impl Leader {
         gossip::spread(&self.topology, links);
         self.streams.reshape(store, links).into_iter().for_each(|shard| self.fills.distrust(shard));
         Ok(())
-    }
-
-    fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.router.links.set_up(peer, up);
-        gossip::greet(peer, &self.topology, &mut self.router.links);
-        self.router.store.link_changed(peer, up);
-        match self.topology.node(peer).role {
-            Role::Follower => self.streams.forget(peer),
-            Role::Leader => {
-                self.router.link_changed(peer);
-                self.topology.shards().for_each(|shard| self.announce_lead(shard))
-            }
-        }
-    }
-
-    fn receive(&mut self, from: NodeId, message: Message, now: Now) -> Result<()> {
-        let Router { store, links, .. } = &mut self.router;
-        match message {
-            Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
-            Message::Probe { shard } => self.offer(from, shard, now),
-            Message::Subscribe { shard, stream, from: version, holdings } => {
-                self.streams.subscribe(shard, from, Applicant { number: stream, from: version, holdings });
-                self.admit_subscribers(shard, now);
-            }
-            Message::Await { shard, version } => {
-                self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
-            }
-            Message::Release { shard, holding } => {
-                self.streams.release(shard, from, holding, &mut Outlet { links, cache: &self.fills.cache })
-            }
-            Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
-            Message::Fetch { key, depth } => {
-                self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
-            }
-            Message::Ask { request, key, queries } => {
-                self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
-            }
-            Message::Consult { request, key, queries } => {
-                self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries)
-            }
-            Message::Propose(proposal) => self.router.propose(from, proposal),
-            Message::Outcome { shard, origin, request, outcome } => {
-                self.router.pass_back(shard, origin, request, outcome)
-            }
-            Message::Scan { request, scan } => self.scans.ask((from, request), scan, store, links, now),
-            Message::Epoch(_) | Message::Shape(_) => {
-                gossip::hear(from, &message, &self.topology, links).map_or(Ok(()), |next| self.adopt(next))?
-            }
-            Message::Ping
-            | Message::Offer { .. }
-            | Message::Severed { .. }
-            | Message::Stream { .. }
-            | Message::Scanned { .. }
-            | Message::Consulted { .. } => {}
-        }
-        Ok(())
-    }
-
-    fn offer(&mut self, follower: NodeId, shard: ShardId, now: Now) {
-        let replica = self.router.store.replica(shard);
-        if let Some(replica) = replica.filter(|replica| !self.parting.dismisses(replica, &self.router)) {
-            let (watermark, health) = (replica.watermark().version, replica.health(now));
-            self.router.links.send(follower, &Message::Offer { shard, watermark, health });
-        }
-    }
-
-    /// A miss is answered on the stream of its shard, so a follower that has none is not served.
-    #[inline]
-    fn serve(&mut self, follower: NodeId, key: Key, answer: impl FnOnce(&mut Fills, &mut Replies)) {
-        let shard = self.topology.shard_of(key.id);
-        if self.streams.has(shard, follower) {
-            let (streams, links) = (&mut self.streams, &mut self.router.links);
-            answer(&mut self.fills, &mut Replies { shard, streams, links });
-        }
     }
 
     /// The cache and the streams learn of a change in one step, so a fill from the cache is always

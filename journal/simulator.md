@@ -63,6 +63,7 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 |---|---|---|---|---|---|---|
 | 700000..800000 | 9948146 | 754 | 129 million | 31 million | 986,301 | none |
 | 800000..900000 | f538193 | 731 | 130 million | 31 million | 984,939 | none |
+| 900000..1000000 | 408d902 | 730 | 130 million | 31 million | 983,345 | none |
 
 The hours leave out three times as many in which every machine is paused.
 

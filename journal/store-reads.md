@@ -1,7 +1,7 @@
 # What a read of the store costs
 
 **Problem.** With clients that do not route, a render causes 0.57 reads of the store, and they were half of a leader's
-CPU. [An earlier round](pacing.md) had tried RocksDB's settings one at a time, on real nodes, and seen only noise.
+CPU. [Earlier trials](pacing.md) had tried RocksDB's settings one at a time, on real nodes, and seen only noise.
 
 **Method.** Two things made small gains visible on a shared machine. A program, since thrown away, loaded the benchmark's
 rows into several stores and timed gets on each in turn. Then two whole regions, old and new, ran *at the same moment*,

@@ -32,7 +32,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
 - [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.
 - [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
-- [Real machines](real-machines.md): power cuts on two, and what is not measured for want of more.
+- [Real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.
 - [Giving Redis and PostgreSQL their best chance](benchmark-peers.md): how the comparison is kept fair.
 

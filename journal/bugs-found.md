@@ -5,7 +5,8 @@ stories in `crates/sim/tests/stories` keep the first three fixed; each was seen 
 
 None of them lost a write. One left two replicas that differed (350125), one was a panic (127312), and the rest were about time. Those
 found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found), by
-[the audit](#bugs-that-the-audit-found) and by [following the runbook](#bugs-that-following-the-runbook-found) come after.
+[the audit](#bugs-that-the-audit-found), by [following the runbook](#bugs-that-following-the-runbook-found) and on
+[real machines](#bugs-that-real-machines-found) come after.
 
 ## A command could wait longer than five seconds
 
@@ -271,3 +272,11 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Four traps in `liana reshape` and its runbook.** See [changing shape](changing-shape.md).
 - **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
   had yet to apply, so raft-rs ignored it. It is now sent again on each tick.
+
+# Bugs that real machines found
+
+[Their own entry](real-machines.md) tells of each.
+
+- **Stale copies for 5.7 s after a power cut on slow disks**, against promise 4. A needless wait, and a log that was sent twice.
+- **One region's fast clock made renders late everywhere.** Tokens folded fresh writes.
+- **A leader's packets grew with its region**, so that 100 nodes carried less than 25.

@@ -1,59 +1,74 @@
-# Real machines, of which only two could be had
+# Real machines
 
-The plan was 15 machines in five regions under partitions and power cuts, then the main job on 25, 100 and 250, with
-four faults at the largest size. Five requests for more machines (30, 16, 6, 4 and 3 of them, ten minutes apart) were all
-refused. So none of those runs was made, nor one of 1,000 nodes, and **how throughput grows with machines is not
-measured**.
+[The figures](../docs/scale.md) are elsewhere. This is how they came about. At first only two machines could be had, and one busy machine
+was no substitute: runs of 100 nodes and more were starved of CPU. Later, requests were granted a few at a time, up to 141 machines, of which
+four vanished unasked. Requests for 250 were refused, so there is no run of 1,000.
 
-## Power cuts on two machines
+## A hundred nodes carried less than 25
 
-The 15 processes of five regions ran on two machines, with no delay between regions, a graph of 118,000 links, 5,000
-renders a second and `liana verify`. The second machine lost its power, which drops what was not synced. The verdicts
-are in [docs/results](../docs/results).
+**Problem.** 25 nodes, with leaders of two cores, passed 60,000 renders a second. 100 machines of one core failed at 20,000. The leaders'
+machines were saturated, though Liana used a fifth of the core; the rest went on packets. Ids went to followers by a hash, so every follower
+missed to every leader, and a leader's packets grew with its region.
 
-| On the second machine | Faults | Acknowledged writes | Verdict |
-|---|---|---|---|
-| One leader | a partition; a power cut | 65,912 | No violation. Writes paused for 2.8 and 2.1 s. |
-| One region | a power cut; a partition; a power cut and empty disks | 57,628 | Nothing lost or wrong. Writes paused for 2.2 and 3.0 s. See below. |
-| Every leader | a power cut on a slowed disk; another at full speed | 38,871 | No violation. |
-| Every leader, built to acknowledge before its sync | the same | 59,217 | **Not caught.** |
-| Every leader, with `fdatasync` doing nothing for its last second | a power cut | 37,221 | Caught: 864 acknowledged writes lost, and 13 of 23 checks violated. |
+*Pacing each follower's link* was ruled out on paper. Such a machine carries some 5,000 packets a second, so with 40 followers each link
+would have to wait 27 ms, three times in a render. Each step below kept those before it. The figure is the worst region's share on time.
 
-The region's run did report 27 commands with no answer in 5 s. They had been sent to its followers during the partition,
-which cut the recorder off from them too. That layout was a mistake, so the partition was run again with the leader alone.
-It also means that promise 7 was not tested here.
+| At 100 nodes | 80,000 renders/s | 120,000 |
+|---|---|---|
+| As it was | 5% | 0% |
+| Each follower's slots on one leader, and packets between regions 10 ms apart | 95% | 82% |
+| Only one generator reads the servers' metrics; three generators in each region | 89% | 87% |
+| Leaders on the machines that lose least time to their hosts; packets up to 20 ms apart | 99.5% | 98.6% |
+| Syncs as far apart | 99.92% | 99.84% |
 
-The planted defect still syncs a moment later, and no write fell in that moment, or the sync in progress saved it. So these
-power cuts can find a missing sync, but not a slightly late one. The simulator finds that.
+The machines varied from minute to minute, as the third row shows, so only the large steps are certain.
 
-## One machine was no substitute
+**Who owns a slot** is now the server's to say, by `SLOTS`, since only it knows where shards are. Followers are dealt to leaders, and then
+slots to followers, by the highest hash that has room ([owners.rs](../crates/graph/src/owners.rs)). Cutting the sorted slots into equal runs
+is simpler, but a new follower would move half of them. Fixed groups are uneven unless the numbers divide. A leader now sent 340 packets a
+second to each of four followers, and about 10 to each other one.
 
-The same shapes were tried with `liana dev`, on 32 cores that other work kept at a load average of 100 to 240. Each
-region had one leader for four followers. For each such five there were 4,000 users and 2,000 routed renders a second,
-and each tier's caches held a quarter of the data.
+**Spacing** ([spacing.rs](../crates/node/src/spacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
+not wait. Under load, writes are slower by some tens of milliseconds. A lone one has since measured 2 to 4 ms slower too, which may be this.
 
-| Nodes | What happened |
-|---|---|
-| 25, twice | 36% and 100% on time in the worst region, for 72 and 164 µs of CPU a render. No wrong answer. |
-| 100, four times | Loading took 25 s once and 188 s once, and twice had not finished after 130 and 150 s. No rate was measured. |
-| 175, once | Loaded in 22 s. Then 99% of renders failed, while the servers used 1.6 cores in all and the generator ran up to 5 s late. No wrong answer. |
+**The measurement got in its own way.** Fifteen generators each read 100 servers' metrics as the trial began, and the small ones stalled for
+up to 350 ms. Two series were thrown away. One began before the graph was loaded, and rightly reported missing links; in the other, two leaders'
+machines vanished. The first two trials of each series only warm the caches, and are not among the results.
 
-The generator's own delay suggests that the processes were starved of CPU. But that was not proved, and these runs do
-not rule out a fault in the server at those sizes.
+**What did not help.** Batches of 8 ms from the generators made the slowest renders slower. Leader turns of 3 ms saved a fifth of the
+machine's CPU, and added some 10 ms to the median. Putting the leaders of 250 nodes on large machines gave 99.5% at 275,000 renders a second
+against 98.1%, but 99.9% was still reached only at 165,000, and then a machine vanished.
 
-The load of 188 s had 574,589 retries for 542,854 writes. The loader's window grows by one for a success and shrinks by
-one for a failure, so against a slow cluster it settles where half of its writes fail. That is not fixed.
+**What is left** is a few late renders in a thousand, at any rate. Some machines lost half of their time to their hosts. A probe that only
+slept, at real-time priority, found leaders stopped for about 20 ms at intervals of 100 ms, as a CPU quota would, in many of the late seconds. In
+others it found nothing, so a pause of Liana's own is not ruled out. A render touches several followers and waits for the slowest, and nothing
+asks a second one meanwhile. That is the next thing to try.
 
-Counts depend less on a busy machine than times do. In the run of 25 nodes that passed, at 10,000 renders and 200 writes
-a second, followers hit 89% of reads and leaders 13% of their fills, and 9% of reads reached a store. Leaders sent
-followers 670 bytes for each render, and regions sent each other 2.6 KB for each write, heartbeats included.
+## A slow return from a power cut
 
-```sh
-liana dev --dir D --leaders 1 --followers 4 --follower-memory 2400KiB --leader-memory 9600KiB --threads 1 &
-liana bench load --users 4000
-liana bench run --users 4000 --route --connections 1 --rate 10000 --warm-up 15 --json run.json
-scripts/machines/figures.py run.json
-```
+With the disks slowed to 10 operations a second, and the power cut to everything, one follower served stale copies for 5.7 s after the
+restart. Promise 4 allows 5. Nothing was lost. A trace of Raft's messages in a second run showed two wastes:
 
-For generators on several machines, `scripts/machines/offer.sh` steps them through the same rates together. It has been
-tried only on one.
+- Every replica waited out the lease of a leader that it had never heard of, for a second.
+- Slow disks had left the logs unequal. A voter in doubt is credited only up to the commit index, so Raft sent it the rest of the log a
+  second time, on connections that were still in TCP's slow start.
+
+Both are gone, and the same test gave 1.9 to 3.6 s in two runs, against 2.5 to 5.7. That is a margin, and not a guarantee: a follower whose replica is in doubt
+cannot tell a slow election from a cut, and goes on serving.
+
+## A fast clock made every region late
+
+With one region's clock 5 minutes ahead, no promise was broken, but almost no render anywhere was on time. Tokens judged a write's age by its
+version, so they folded fresh writes into floors, which a read can meet only by a trip to the shard's home. They now judge by each home's own
+clock, and in the same test the other regions stayed on time.
+
+## Can these power cuts catch a late sync?
+
+One that does nothing, yes: 864 acknowledged writes were lost. One that merely comes after the acknowledgment was missed at first. Three cuts
+with every disk at 10 operations a second caught it. The lost writes were soon overwritten, so it was `FRESH`, `IFVERSION` and convergence that
+told, and not the check of promise 1.
+
+## Not mended
+
+- `liana bench` takes 6 s to give up on a follower whose machine has vanished, and starts late while one is away. That spoiled four trials.
+- `liana verify` times a failover only for the loss of one node or region, so not for a tenth of the machines.

@@ -3,17 +3,20 @@
 #
 #   plan.sh LIANA FILE LEADERS FOLLOWERS REGION=HOST[,HOST...]... [flags of `liana init`]
 #
-# LEADERS and FOLLOWERS are for each region. Nodes that share a machine get ports from 7000 up.
+# LEADERS and FOLLOWERS are for each region. A host may be named twice. Each machine's nodes get ports from 7000 up.
 set -euo pipefail
 liana=$1 file=$2 leaders=$3 followers=$4
 shift 4
 
 nodes=()
+declare -A seated
 while [[ ${1:-} == [a-z]*=* ]]; do
     IFS=, read -ra hosts <<<"${1#*=}"
     for ((node = 0; node < leaders + followers; node++)); do
         ((node < leaders)) && role=--leader || role=--follower
-        nodes+=("$role" "${1%%=*}=${hosts[node % ${#hosts[@]}]}:$((7000 + node / ${#hosts[@]} * 2))")
+        host=${hosts[node % ${#hosts[@]}]}
+        nodes+=("$role" "${1%%=*}=$host:$((7000 + 2 * ${seated[$host]:-0}))")
+        seated[$host]=$((${seated[$host]:-0} + 1))
     done
     shift
 done

@@ -2,7 +2,7 @@
 """Draws the results of runs on real machines. It needs matplotlib.
 
 plot.py scale SCALE_CSV TRIALS_CSV PNG     throughput against nodes, and every trial behind it
-plot.py faults SECONDS_CSV FAULTS PNG      renders on time in each second, from seconds.py and a file of faults
+plot.py faults SECONDS_CSV FAULTS PNG      renders on time in each second, as seconds.py prints them
 """
 
 import csv

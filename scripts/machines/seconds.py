@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""seconds.py REPORT START prints, as CSV, each region's share of renders on time in each second from that Unix time."""
+"""seconds.py REPORT START prints each region's share on time in each second from that Unix time, as CSV."""
 
 import json
 import sys

@@ -266,6 +266,15 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
   7.8 s, against 4.3 s for 180.
 
+## An idle follower went on shedding long after a stall
+
+- **Symptom.** Pause a leader for 4 s, while 500 misses wait for it. A follower with 100 reads a second, two of them misses, then
+  refused 15% of them, for 35 s. Promise 4 allows 30. It first showed as 12 s of refusals after a heal, among 54 nodes.
+- **Cause.** The mean wait for leaders was ignored after 100 ms with no answer, but kept. Each new miss brought it back, and took only
+  a 32nd off it. A busy follower wears it down in a moment, which is why no test under load saw it.
+- **Fix.** A mean that has lapsed starts from nothing. No read is refused now. Offered 90,000 renders a second, one core had 51% and 58%
+  on time, against 49% and 40% before, so shedding is no worse.
+
 # Bugs that following the runbook found
 
 - **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).

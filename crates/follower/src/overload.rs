@@ -165,11 +165,17 @@ impl MissWait {
 
     pub fn note(&mut self, wait: Millis, still_waiting: usize, now: Now) {
         let wait = if still_waiting < MissWait::FEW { 0.0 } else { wait as f32 };
-        *self = MissWait { mean: self.mean + (wait - self.mean) / 32.0, noted_at: now.steady };
+        // Shedding stops the misses that would wear an old mean down, so one that has lapsed must not come back.
+        let mean = self.current(now);
+        *self = MissWait { mean: mean + (wait - mean) / 32.0, noted_at: now.steady };
     }
 
     pub fn get(self, now: Now) -> Millis {
-        if now.since(self.noted_at) < MissWait::LASTS { self.mean as Millis } else { 0 }
+        self.current(now) as Millis
+    }
+
+    fn current(self, now: Now) -> f32 {
+        if now.since(self.noted_at) < MissWait::LASTS { self.mean } else { 0.0 }
     }
 }
 
@@ -257,6 +263,15 @@ mod tests {
         follower.offer(70, 2000);
         follower.offer(100_000, 1);
         assert!(follower.offer(0, 1000).0.is_empty());
+    }
+
+    #[test]
+    fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
+        let (mut wait, at) = (MissWait::default(), |steady| Now { steady, wall_us: 0 });
+        (0..1000).rev().for_each(|still_waiting| wait.note(4000, still_waiting, at(4000)));
+        assert!(wait.get(at(4000)) > WITHOUT.long);
+        wait.note(1, 0, at(4200));
+        assert_eq!(wait.get(at(4200)), 0);
     }
 
     #[test]

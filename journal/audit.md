@@ -53,7 +53,7 @@ under 64 writers (seed 7303). Five seconds later, all four followers had each of
 refused ones, and agreed on the 2,632 unknown ones. `liana check` found no difference in any of the three clusters.
 
 A kill keeps unsynced writes, so these runs cannot reach the power cut that 1d6f226 fixed; that is left to the simulator. Nor did they
-try wrong clocks, or `LINK.DEFINE` under faults. Later commits were not audited.
+try wrong clocks, or `LINK.DEFINE` under faults. Later commits had [a second audit](#the-second-audit).
 
 ## With no fault
 
@@ -78,3 +78,59 @@ two cores kept every promise.
 
 One alarm was the audit's own: answers of 5.1 s, while its recorder stalled for 0.9 s. A second process beside it saw 4.67 s at
 most, and with the recorder's garbage collector off the same run had none.
+
+## The second audit
+
+After priorities, `SLOTS`, holdings, the new write lanes and a leader's parting, the promises were listed afresh, and recorded with
+stock Go and Python clients. The last change to the server that was audited is b6c9abe. To show that the recorder can fail, it was
+run against a server with *kept-release* planted, and reported 111,597 stale reads.
+
+`liana verify --demand-all`, beside 3,000 routed renders a second, with 1 MiB caches, judged the eight promises, `FRESH`, `MAXAGE`,
+`ONCE`, `IFVERSION`, inverses, new ids, a pipeline's order and the 5 s for an answer. Every run had 23 kept, and none violated or
+untested. No render got a wrong answer, the slowest answer took 4.65 s, and `liana check` found no difference.
+
+| Commit | `--survive` | Seed | Seconds | Faults | Reads | Writes | Longest failover | Stale after a heal |
+|---|---|---|---|---|---|---|---|---|
+| b6c9abe | `region`, five regions | 8104 | 390 | 39 | 3,339,221 | 109,874 | 3.1 s | 2.2 s |
+| b6c9abe | `node`, two regions | 8105 | 390 | 33 | 1,023,278 | 83,483 | 2.5 s | 1.3 s |
+| 1af35a0 | `region`, five regions | 8101 | 390 | 32 | 3,505,612 | 110,961 | 3.6 s | 2.2 s |
+| 1af35a0 | `node`, two regions | 8102 | 390 | 32 | 1,022,496 | 77,729 | 2.3 s | 1.3 s |
+| 1af35a0 | `region`, 300 shards, 15 followers | 8103 | 300 | 26 | 3,012,557 | 83,567 | 3.1 s | 1.5 s |
+
+What it does not reach was recorded apart, at 1af35a0; the rows with a star were repeated at b6c9abe, and give those figures.
+
+| Promise | Check | Cases | Verdict |
+|---|---|---|---|
+| A shed write never appears; answers stay right, and come in 5 s * | 400,000 renders a second offered to one or two cores, routed and not, beside `liana verify` | 130,000 refused writes, 48,000 of them to ids of their own | kept |
+| The lowest priorities go first * | The share refused in each quarter of them | 163,000 in each of two runs | kept: 52, 47, 39 and 21%; routed, 65, 64, 63 and 44% |
+| 99% of writes are visible in 1 s, also in that flood * | `liana verify` | 7 runs in all | **broken in one**; see below |
+| A long pipeline is served whole * | 100,000 writes, or cold reads, plain or `FRESH`, also with the region's leader down | 600,000 | kept |
+| | 100,000 `READ`s of ten cold items | | **47% were shed**; `docs/protocol.md` now says so |
+| A connection's writes keep their order | Bursts of 25 to one item, through kills, SIGTERMs, pauses, cuts and isolations, in both modes | 1,681,000 pairs | kept |
+| A node stops within 5 s of SIGTERM | Under 3,000 writes a second from each region | | kept: 2.0 s at most. Up to 50 writes ended `UNKNOWN`, and none was refused |
+| 4 and 8, where followers give items up * | 7 or 16 routed followers a region, with 64 KiB each, that die and return; also 54 nodes and 300 shards | 1.7 million reads a run | kept: stale for 1.4 s at most |
+| 4, after a region is cut off for 30 s | 12,000 writes a second; at b711cac also 25,000 of 1 KB, in five regions | 2 heals each | kept: 2.7 s, and 3.2 s |
+| 4, serving fully within 30 s * | A nearly idle follower, after its leader was paused | | **broken**, for 35 s; [fixed](bugs-found.md#an-idle-follower-went-on-shedding-long-after-a-stall) by b6c9abe |
+| An import keeps the file's order | 1.2 million rows on 89,875 links, through a kill, a SIGTERM and a cut; both directions exported | | kept |
+| `SLOTS`, the routing examples, `PRIORITY`'s range | Nine followers agree and cover each slot once; a priority does not make a `ONCE` write different | | kept |
+
+**The flood that delayed writes.** At b711cac, with nine nodes and the relay on two cores and no routing, 36 of 3,055 writes were
+missing in other regions for 1.0 to 1.8 s. The worst came in the seconds before commands with no priority are shed. The relay, which
+plays the WAN, was starved too; with a core of its own the worst was 0.6 s. But two later runs with it starved gave 0.9 and 0.5 s, so
+the cause is not proven, and nothing was fixed. `docs/protocol.md` now warns of it.
+
+**Not tried:** power cuts, wrong clocks, TLS, reshaping, and the retries of our own clients.
+
+### Tests that changed since d5335a3
+
+`liana verify` did not change, and no test was weakened.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 0a2caba | The simulator excuses a follower with no link types, once the catalog's last copy is lost | The check was wrong: seed 503009 demanded types that nobody could supply. In 10,000 seeds the excuse applied once, to a follower that lacked them before the loss. Its writes of objects must still resume in 5 s. |
+| 0625c7b | A pausing leader gets a turn after 5 ms | It matches the real node; no check changed. |
+| 4735dca | Seeds draw how thrifty followers are | No check changed. Seeds never draw the real grace of 1 s; the recordings above had it. |
+| 79233d8, 4735dca, 58820cf | *overtaken-write*, *fill-ahead*, *unnoted-holding* and *ack-from-old-disk* were remade | The same defects, caught by seeds 182, 4, 0 and 17. |
+| 33844ab | The unit test of shedding was replaced | Five tests of the new design cover its burst, flood and calm. |
+| 9e1e33e, b8d8930, 570eeaa | The simulator follows new interfaces | Mechanical. |
+| 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new defects, with those of 4735dca, are all caught. |

@@ -289,3 +289,11 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Stale copies for 5.7 s after a power cut on slow disks**, against promise 4. A needless wait, and a log that was sent twice.
 - **One region's fast clock made renders late everywhere.** Tokens folded fresh writes.
 - **A leader's packets grew with its region**, so that 100 nodes carried less than 25.
+
+# Not yet mended
+
+**Seed 1194275, at b6c9abe: a read was refused that promise 7 should have answered.** Nothing was wrong or lost. A follower restarted, and its
+region's leader was cut off just as that came back. The read arrived at 28.58 s, and was refused at 32.11, a tenth of a second after a stream
+had opened from another region. That is 4.6 s after the *earlier* commands of its connection, which waited for the catalog. All that a waiting
+session reads ahead shares one time of arrival (`ahead`, in `session/state.rs`), so it seems to have lost a second of its own. The fix to try is a
+time for each piece. This is from reading the trace, and is not yet proved by a test.

@@ -24,9 +24,23 @@ turns are the whole reason.
 behind with no fault, where the five seconds are partly gone already. After a cut they start at the heal, so the near replica
 now gets 3 s less six round trips to the far one.
 
-**What is left.** Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
+**What is left.** In five regions at four times the rate, two runs of three met each aim. The third had 95% through a follower's loss and return, so a
+slow start may be needed after all, and 98.2% through a cut. Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
 promise 4, and their region's renders are late until they can come back.
 
 **Reasoned, and not built:** take changes from the far replica, but fills from the near one, for items that have not changed
 since. It fails on the order of replies. Changed items are the popular ones, so some miss always has to go far, and one in a
 hundred is enough to hold up a whole connection.
+
+## Thirty minutes
+
+The first soak, on twelve cores, had 80% on time over 16 minutes: all for the first few, and then whole seconds with none, in every region
+at once, about every 15 s. We suspected the expiry of `ONCE` keys, the rebuilding of rosters, and a reader waiting for a lock that a
+compaction held. We timed every turn, every read of the store and every miss in a shorter run that showed the same. No miss waited over
+0.4 s and no turn over 60 ms, while renders took 1.2 s. So the queue was most likely in the generator, one thread for each region on cores that were nine
+tenths full; as many writes a second with a third of the reads were 99.99% on time. We did not prove it.
+
+The graph was also wrong for the test. Ten minutes of writes made it four times as large, and the misses doubled, so 70% of the first
+minute's highest rate was soon all of it. With 200,000 users and twenty cores, hits stayed at 96% and 99.7% were on time. That is still a
+miss. The late renders bunch in two minutes, when no node logged a slow write, and the machine's other cores were full of builds and simulations
+throughout. It has not been run on a machine of its own.

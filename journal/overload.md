@@ -75,6 +75,9 @@ the backlogs of connections that name none. None of 1,720 was refused.
 **Our own clients tried a shed read again**, the Rust one for ten seconds, and at followers that did not own its id. The benchmark never
 did. Now a read that names a priority ends at its first refusal.
 
+**In five regions at full size it falls short:** 57 to 69% on one machine of 32 cores, and 68 to 75% on another, where one earlier run gave 84%.
+At twice the rate the generators take their cores from the servers, which may be why; that needs generators on machines of their own.
+
 ## Writes
 
 They had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and

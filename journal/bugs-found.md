@@ -290,10 +290,14 @@ These came from attacks on real processes. None gave a wrong answer.
 - **One region's fast clock made renders late everywhere.** Tokens folded fresh writes.
 - **A leader's packets grew with its region**, so that 100 nodes carried less than 25.
 
-# Not yet mended
+# Bugs that later seeds found
 
-**Seed 1194275, at b6c9abe: a read was refused that promise 7 should have answered.** Nothing was wrong or lost. A follower restarted, and its
-region's leader was cut off just as that came back. The read arrived at 28.58 s, and was refused at 32.11, a tenth of a second after a stream
-had opened from another region. That is 4.6 s after the *earlier* commands of its connection, which waited for the catalog. All that a waiting
-session reads ahead shares one time of arrival (`ahead`, in `session/state.rs`), so it seems to have lost a second of its own. The fix to try is a
-time for each piece. This is from reading the trace, and is not yet proved by a test.
+## A read lost its time to the commands ahead of it
+
+- **Symptom.** Seed 1194275: a read was refused that promise 7 should have answered. A follower restarted, and its region's leader was
+  cut off just as that came back. The read arrived at 28.58 s, and was refused at 32.11, a tenth of a second after a stream had opened.
+- **Cause.** Its connection was waiting for the catalog, and all that a paused session read ahead shared the first byte's time of arrival.
+- **Fix.** It is kept in pieces of 20 ms, each with its own time (`session/ahead.rs`). One check of the catalog still serves every piece
+  that had come when it began, or a long pipeline would fall ever further behind.
+- **Seen on the way,** by reading only: a check that was overtaken by the catalog itself could have its answer taken for a later check's,
+  and so call a new type undefined. Such an answer is now dropped.

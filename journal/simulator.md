@@ -65,7 +65,7 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 800000..900000 | f538193 | 731 | 130 million | 31 million | 984,939 | none |
 | 900000..1000000 | 408d902 | 730 | 130 million | 31 million | 983,345 | none |
 | 1000000..1100000 | 252659d | 731 | 130 million | 31 million | 986,966 | none |
-| 1100000..1200000 | b6c9abe | 732 | 130 million | 31 million | 988,537 | one, [not yet mended](bugs-found.md#not-yet-mended) |
+| 1100000..1200000 | b6c9abe | 732 | 130 million | 31 million | 988,537 | one, [since mended](bugs-found.md#a-read-lost-its-time-to-the-commands-ahead-of-it) |
 
 The hours leave out three times as many in which every machine is paused.
 

@@ -1,10 +1,11 @@
 //! Takes a session's commands in order, and its answers as they come.
 
+use liana_graph::Key;
 use liana_graph::command::Operation;
-use liana_graph::{Key, Millis};
 use liana_wire::buffer::discard;
 use liana_wire::client::{Access, Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
 
+use super::ahead::Ahead;
 use super::reads::not_reading;
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{
@@ -18,33 +19,50 @@ impl Session {
             return;
         }
         if self.paused {
-            return self.ahead.get_or_insert((desk.now.steady, Vec::new())).1.extend_from_slice(bytes);
+            return self.ahead.push(bytes, desk.now.steady);
         }
-        self.take_input(bytes, desk.now.steady, view, desk);
+        self.arrived_at = desk.now.steady;
+        self.catalog_check.outdate();
+        self.take_input(bytes, view, desk);
+    }
+
+    pub fn resume(&mut self, view: &View, desk: &mut Desk) {
+        let was_ended = self.ended;
+        self.take_kept_input(view, desk);
+        while !self.paused
+            && self.ended == was_ended
+            && let Some(piece) = self.ahead.pop()
+        {
+            self.arrived_at = self.arrived_at.max(piece.arrived_at);
+            // With a check for each piece, a long pipeline would fall ever further behind.
+            let check_stands = match self.catalog_check {
+                CatalogCheck::Done(Err(_)) => desk.now.since(self.arrived_at) >= READ_TIME,
+                _ => piece.is_checked,
+            };
+            if !check_stands {
+                self.catalog_check.outdate();
+            }
+            self.take_input(&piece.bytes, view, desk);
+        }
     }
 
     #[inline]
-    fn take_input(&mut self, bytes: &[u8], arrived_at: Millis, view: &View, desk: &mut Desk) {
-        (self.arrived_at, self.catalog_check) = (arrived_at, CatalogCheck::None);
+    fn take_input(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
         if self.input.is_empty() {
             let taken = self.take_commands(bytes, view, desk);
             self.input.extend_from_slice(&bytes[taken..]);
         } else {
             self.input.extend_from_slice(bytes);
-            self.resume(view, desk);
+            self.take_kept_input(view, desk);
         }
     }
 
-    pub fn resume(&mut self, view: &View, desk: &mut Desk) {
-        let was_ended = self.ended;
+    fn take_kept_input(&mut self, view: &View, desk: &mut Desk) {
         if self.input.len() >= self.needed {
             let mut input = std::mem::take(&mut self.input);
             let taken = self.take_commands(&input, view, desk);
             discard(&mut input, taken);
             self.input = input;
-        }
-        if let Some((arrived_at, bytes)) = self.ahead.take_if(|_| !self.paused && self.ended == was_ended) {
-            self.take_input(&bytes, arrived_at.max(self.arrived_at), view, desk);
         }
     }
 
@@ -67,13 +85,16 @@ impl Session {
                     desk.jobs.extend(self.parked.pop_front().map(|read| Job(Work::Read(read))));
                 }
             }
+            Content::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
+                self.catalog_check = CatalogCheck::None
+            }
             Content::Catalog(result) => self.catalog_check = CatalogCheck::Done(result),
         }
     }
 
     /// Returns how many bytes it took.
     fn take_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
-        self.still_sending = input.len() + self.bytes_ahead() >= FEW_COMMANDS;
+        self.still_sending = input.len() + self.ahead.bytes() >= FEW_COMMANDS;
         let taken = self.parse_commands(input, view, desk);
         self.answer_batch(view, desk);
         taken
@@ -120,7 +141,7 @@ impl Session {
         self.answer_batch(view, desk);
         self.output.begin();
         self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
-        self.ended = true;
+        (self.ended, self.ahead) = (true, Ahead::default());
     }
 
     /// Returns false if the command must wait.
@@ -160,19 +181,17 @@ impl Session {
     #[inline]
     fn admit<'w>(&mut self, request: Request<'w>, desk: &mut Desk) -> Result<Request<'w>, ParseError> {
         let Desk { now, overload, refusals, batch, .. } = desk;
-        self.names_priorities |= match &request {
-            Request::Read => batch.vacancy().priority.is_some(),
-            Request::Write(write) => write.priority.is_some(),
-            _ => false,
+        let (priority, items_read) = match &request {
+            Request::Read => (batch.vacancy().priority, Some(batch.vacancy().items.len())),
+            Request::Write(write) if request.access() == Access::Write => (write.priority, None),
+            _ => return Ok(request),
         };
-        match &request {
-            Request::Read if overload.refuses_read(batch.vacancy().priority, self.client, *now) => {
-                refusals.read(batch.vacancy().items.len(), 0, Some(Code::Overloaded))
+        self.names_priorities |= priority.is_some();
+        match items_read {
+            Some(items) if overload.refuses_read(priority, self.client, *now) => {
+                refusals.read(items, 0, Some(Code::Overloaded))
             }
-            Request::Write(write)
-                if request.access() == Access::Write
-                    && overload.refuses_write(write.priority, self.client, *now) =>
-            {
+            None if overload.refuses_write(priority, self.client, *now) => {
                 refusals.wrote(0, Some(Code::Overloaded))
             }
             _ => return Ok(request),
@@ -211,9 +230,10 @@ impl Session {
             CatalogCheck::Done(Err(error)) => {
                 error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message))
             }
-            CatalogCheck::Running => return false,
+            CatalogCheck::Running | CatalogCheck::Outdated => return false,
             CatalogCheck::None => {
                 self.catalog_check = CatalogCheck::Running;
+                self.ahead.mark_checked();
                 desk.jobs.push(Job(Work::Read(Read {
                     client: self.client,
                     protocol: self.protocol,

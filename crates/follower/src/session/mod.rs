@@ -1,5 +1,6 @@
 //! One client's connection: bytes in, bytes out, and jobs for whatever the view cannot answer.
 
+mod ahead;
 mod batch;
 mod commands;
 mod control;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use liana_graph::{Millis, Now};
 use liana_wire::client::{Access, Error, Protocol, Reply};
 
+use super::ahead::Ahead;
 use super::batch::Batch;
 use super::output::Output;
 use super::sampler::Sampler;
@@ -65,7 +66,21 @@ pub(super) enum CatalogCheck {
     None,
     /// It speaks for the input that had come when it began.
     Running,
+    /// It still runs, but the input that is now being taken came after it began.
+    Outdated,
     Done(Result<(), Error>),
+}
+
+impl CatalogCheck {
+    #[inline]
+    pub(super) fn is_running(&self) -> bool {
+        matches!(self, CatalogCheck::Running | CatalogCheck::Outdated)
+    }
+
+    #[inline]
+    pub(super) fn outdate(&mut self) {
+        *self = if self.is_running() { CatalogCheck::Outdated } else { CatalogCheck::None };
+    }
 }
 
 pub struct Session {
@@ -79,9 +94,7 @@ pub struct Session {
     pub(super) input: Vec<u8>,
     pub(super) needed: usize,
     pub(super) arrived_at: Millis,
-    /// What came while the session was paused, and since when. Left in the socket, its five
-    /// seconds would pass uncounted.
-    pub(super) ahead: Option<(Millis, Vec<u8>)>,
+    pub(super) ahead: Ahead,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
     /// No more input will come, or be looked at.
@@ -117,7 +130,7 @@ impl Session {
             input: Vec::new(),
             needed: 0,
             arrived_at: 0,
-            ahead: None,
+            ahead: Ahead::default(),
             paused: false,
             ended: false,
             still_sending: false,
@@ -133,11 +146,10 @@ impl Session {
 
     /// While this is false, the client's bytes should be left in its socket.
     pub fn wants_input(&self) -> bool {
-        let awaits_catalog =
-            || matches!(self.catalog_check, CatalogCheck::Running) || !self.defines.is_empty();
+        let awaits_catalog = || self.catalog_check.is_running() || !self.defines.is_empty();
         let has_room = || match awaits_catalog() {
-            true => self.bytes_ahead() < READ_AHEAD,
-            false => self.input.len() + self.bytes_ahead() < FEW_COMMANDS,
+            true => self.ahead.bytes() < READ_AHEAD,
+            false => self.input.len() + self.ahead.bytes() < FEW_COMMANDS,
         };
         !self.ended && (!self.paused || has_room())
     }
@@ -149,10 +161,6 @@ impl Session {
         let unsent = self.output.bytes();
         unsent > self.sizes.replies / 3
             || (unsent > KEPT_READY && !self.still_sending && self.output.holes() == 0)
-    }
-
-    pub(super) fn bytes_ahead(&self) -> usize {
-        self.ahead.as_ref().map_or(0, |(_, bytes)| bytes.len())
     }
 
     /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.
@@ -170,14 +178,14 @@ impl Session {
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.output.holes() > 0 || matches!(self.catalog_check, CatalogCheck::Running)
+        self.output.holes() > 0 || self.catalog_check.is_running()
     }
 
     /// About how much memory its unanswered commands and unsent replies take.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.input.len()
-            + self.bytes_ahead()
+            + self.ahead.bytes()
             + self.output.kept_bytes()
             + self.output.holes() * size_of::<Read>()
     }

@@ -82,3 +82,25 @@ fn commands_that_queue_behind_an_unknown_link_type_are_answered_in_time() -> Che
     assert!(cluster.run_until(5 * SECOND, |cluster| cluster.clients.is_idle())?);
     Ok(())
 }
+
+#[test]
+fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.kill(FAR.follower);
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.start(FAR.follower)?;
+
+    // The first read waits for the catalog, and the second waits behind it. Both run out of time.
+    let (reader, read) = (cluster.connect(FAR.follower), Read::whole(Key::list(id, TAG.id)));
+    for wait in [100 * MS, 3 * SECOND] {
+        cluster.send_read(reader, read.clone());
+        cluster.run_for(wait)?;
+    }
+    let last = cluster.send_read(reader, read);
+    cluster.keep(last);
+    cluster.run_for(2 * SECOND)?;
+
+    cluster.world.heal()?;
+    assert_eq!(cluster.reply(last)?.code(), None);
+    Ok(())
+}

@@ -4,7 +4,7 @@
 still, its changes rose with the cluster: 58 a second with 10 followers in a region, and 446 with 80.
 
 **Routing comes first**, since without it all followers hold the same items. Ids fall into 4,096 slots, and each slot goes to
-a follower by a hash (and since then, [by its leader](../crates/graph/src/owners.rs)). Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
+a follower by a hash (and since then, [by its leader](../crates/graph/src/owners/mod.rs)). Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
 or at all among 80. Slots are cut from the same hash as shards, so a slot lies within one shard or two.
 
 ## The first two designs
@@ -79,6 +79,39 @@ everything. Filters came to the same, but later.
 
 A story found that the follower's own audits counted as fills, and kept alive a slot that nobody read. The simulator catches four
 planted defects here (`kept-release`, `kept-slot`, `unlisted-holder`, `unnoted-holding`), each within two seeds.
+
+## Moving only one follower's share
+
+Pairing followers with leaders first dealt all slots afresh for each shape, by the highest hash with room. The guess was that this moved
+little. Its test agreed, but that cluster had a single shard, so no slot preferred any follower. With the usual four shards for each leader:
+
+| Leaders, followers | Shares moved by an addition | By a removal |
+|---|---|---|
+| 1, 3 | 1.0 to 1.2 | 1.0 |
+| 3, 12 | 1.9 to 6.9 | 4.8 to 7.0 |
+| 10, 40 | 2.9 to 22 | 14 to 17 |
+| 8, 80 | 2.7 to 26 | 18 to 22 |
+
+Each time the numbers crossed a multiple, followers changed leaders, and took none of their slots along. No rule can give exact moves, equal
+shares and one leader for each follower all at once: a newcomer that takes equally from everyone has every leader. Three were weighed on paper.
+
+- *Rendezvous within each leader's group.* Exact, but a loss falls wholly on the group, and of two followers the other's load doubles.
+- *Play the additions in order of id, and hash the removed followers' slots over the rest.* Exact, with nothing new to store. But a replacement
+  cannot take back what its predecessor had, so each one scatters some slots for good.
+- *Store every slot's owner in the shape.* Then moving shards needs rules for it too.
+
+Now the shape keeps the order in which followers came and went, and that is played over the first deal. **No slot moves but the newcomer's or the
+leaver's**, which the tests check at every step. A leaver's go evenly to all the rest. A newcomer takes from its own leader's followers, until
+they have a quarter less than the others; so nobody's load ever rises. From 10 leaders and 40 followers:
+
+| One at a time | Largest share, against an even one | Slots on their owner's one leader |
+|---|---|---|
+| Growing to 80 | 1.22 at worst, and 1.02 at the end | 100% |
+| Then back to 40, chosen at random | 1.02 | 64% |
+| 80 replacements, each removed first | 1.03 | 100% |
+| The same, each added first | 1.01 | 94% |
+
+So shrinking far costs the pairing, until followers are added again. Moving shards between leaders still deals afresh, which moves more.
 
 ## Why 400 followers could not serve 60,000 renders a second
 

@@ -1,13 +1,14 @@
 //! What a follower knows of the graph.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::{NodeSpec, Topology};
 use liana_graph::holdings::{Holding, Holdings};
-use liana_graph::{Key, NodeId, Now, ShardId, Watermark};
+use liana_graph::owners::{Owners, owners};
+use liana_graph::{Key, NodeId, Now, RegionId, ShardId, Watermark};
 use liana_wire::peer::Lead;
 
 use crate::overload::MissWait;
@@ -18,6 +19,8 @@ use crate::thrift::Thrift;
 pub struct View {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
+    /// For each region, in this shape, once a client has asked.
+    owners: Vec<OnceLock<Owners>>,
     pub(crate) cache: Cache,
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
@@ -36,6 +39,7 @@ impl View {
         let thrift = Thrift::default();
         View {
             me,
+            owners: vec![OnceLock::new(); topology.regions().len()],
             topology,
             cache,
             catalog,
@@ -54,6 +58,15 @@ impl View {
 
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
+    }
+
+    pub(crate) fn adopt(&mut self, topology: Topology) {
+        self.owners = vec![OnceLock::new(); topology.regions().len()];
+        self.topology = topology.into();
+    }
+
+    pub(crate) fn owners(&self, region: RegionId) -> &Owners {
+        self.owners[usize::from(region)].get_or_init(|| owners(&self.topology, region))
     }
 
     /// A node may come to lead a moment before this follower has the shape that names it.

@@ -171,7 +171,7 @@ impl Follower {
 
     fn hear_gossip(&mut self, from: NodeId, message: &Message, view: &mut View) {
         let Some(next) = gossip::hear(from, message, &view.topology, &mut self.uplink.links) else { return };
-        view.topology = next.into();
+        view.adopt(next);
         gossip::spread(&view.topology, &mut self.uplink.links);
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));

@@ -1,7 +1,6 @@
 //! Commands about the connection and the cluster.
 
 use liana_graph::cluster::Survive;
-use liana_graph::owners::owners;
 use liana_graph::{Id, RegionId, ShardId};
 use liana_wire::client::{Control, Protocol, Reply};
 
@@ -77,11 +76,11 @@ fn topology(reply: &mut Reply, view: &View) {
 }
 
 fn slots(reply: &mut Reply, region: RegionId, view: &View) {
-    let owners = owners(&view.topology, region);
+    let owners = view.owners(region);
     reply.array(owners.len());
-    for (follower, slots) in owners {
+    for (&follower, slots) in owners {
         reply.array(2).bulk(&view.topology.node(follower).name).array(slots.len());
-        slots.into_iter().for_each(|slot| _ = reply.integer(slot.into()));
+        slots.iter().for_each(|&slot| _ = reply.integer(slot.into()));
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Changes {
     pub leaving: BTreeSet<NodeId>,
     /// Nodes that nobody lists or admits.
     pub removed: BTreeSet<NodeId>,
+    /// A follower for each time that one was added or removed, in order. It decides who owns which slots.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub turnover: Vec<NodeId>,
     /// Regions that are to lead nothing, and to vote only where no other can.
     pub drained: BTreeSet<RegionId>,
     /// One for each shard of the graph, and last the catalog's.

@@ -87,6 +87,7 @@ impl ClusterSpec {
         };
         let sound = (1..1 << 62).contains(&changes.epoch)
             && changes.first_nodes <= self.nodes.len()
+            && changes.turnover.len() <= 2 * self.nodes.len()
             && shards.len() == usize::from(self.shards) + 1
             && shards.iter().all(|shard| {
                 let distinct = shard.holders().collect::<BTreeSet<_>>().len() == shard.holders().count();

@@ -30,7 +30,12 @@ impl Topology {
         for edit in edits {
             match *edit {
                 Edit::Add(ref node) => match self.find_node(&node.name) {
-                    None => nodes.push(node.clone()),
+                    None => {
+                        changes
+                            .turnover
+                            .extend((node.role == Role::Follower).then_some(nodes.len() as NodeId));
+                        nodes.push(node.clone());
+                    }
                     Some(id) => {
                         let name = &node.name;
                         require!(
@@ -44,7 +49,10 @@ impl Topology {
                 Edit::Remove(node) if self.node(node).role == Role::Leader => {
                     _ = changes.leaving.insert(node)
                 }
-                Edit::Remove(node) => _ = changes.removed.insert(node),
+                Edit::Remove(node) => {
+                    changes.removed.insert(node);
+                    changes.turnover.push(node);
+                }
                 Edit::Home(shard, region) => changes.shards[usize::from(shard)].home = region,
                 Edit::Drain(region) => _ = changes.drained.insert(region),
                 Edit::Undrain(region) => _ = changes.drained.remove(&region),

@@ -1,0 +1,126 @@
+use super::*;
+use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive};
+
+/// Leaders and followers.
+const SHAPES: [(usize, usize); 9] =
+    [(1, 1), (1, 3), (6, 2), (2, 5), (5, 5), (3, 12), (10, 40), (10, 41), (8, 80)];
+
+/// One region, whose every change of followers is checked as it is made.
+struct Region {
+    topology: Topology,
+    owners: Owners,
+}
+
+impl Region {
+    fn new((leaders, followers): (usize, usize)) -> Region {
+        let spec = ClusterSpec::uniform(1, leaders, followers, Survive::Nothing);
+        let topology =
+            Topology::new(ClusterSpec { shards: ClusterSpec::default_shards(1, leaders), ..spec }).unwrap();
+        Region { owners: owners(&topology, 0), topology }
+    }
+
+    fn add(&mut self) {
+        let (id, share) = (self.topology.nodes().len(), SLOTS / (self.owners.len() + 1));
+        let like = self.topology.nodes().iter().find(|node| node.role == Role::Follower).unwrap().clone();
+        let (client, http) = (Some(format!("new-{id}:1")), format!("new-{id}:2"));
+        let moved = self.edit(Edit::Add(NodeSpec { name: format!("new-{id}"), client, http, ..like }));
+        assert_eq!(moved, self.slots_of(id as NodeId), "only the newcomer's slots move");
+        assert!(moved.len() <= share + share / SLACK, "{} moved, and a share is {share}", moved.len());
+    }
+
+    fn remove(&mut self, lot: u64) {
+        let follower = *self.owners.keys().nth(scramble(lot) as usize % self.owners.len()).unwrap();
+        let own = self.slots_of(follower);
+        assert_eq!(self.edit(Edit::Remove(follower)), own, "only the leaver's slots move");
+    }
+
+    /// Returns the slots that changed hands.
+    fn edit(&mut self, edit: Edit) -> BTreeSet<Slot> {
+        let owned = |owners: &Owners| -> BTreeSet<_> {
+            owners.iter().flat_map(|(&node, slots)| slots.iter().map(move |&slot| (slot, node))).collect()
+        };
+        let before = owned(&self.owners);
+        self.topology = Topology::decode(&self.topology.edited(&[edit]).unwrap().unwrap().encode()).unwrap();
+        self.owners = owners(&self.topology, 0);
+        assert!(owned(&self.owners).iter().map(|&(slot, _)| slot).eq(all_slots()), "each has one owner");
+        owned(&self.owners).difference(&before).map(|&(slot, _)| slot).collect()
+    }
+
+    fn slots_of(&self, follower: NodeId) -> BTreeSet<Slot> {
+        self.owners[&follower].iter().copied().collect()
+    }
+
+    /// The largest share, against an even one.
+    fn largest(&self) -> f64 {
+        (self.owners.values().map(Vec::len).max().unwrap() * self.owners.len()) as f64 / SLOTS as f64
+    }
+
+    /// The part of all slots that lie on the leader that holds most of their owner's.
+    fn paired(&self) -> f64 {
+        let on_one_leader = |slots: &Vec<Slot>| {
+            let leaders: Vec<_> = slots.iter().flat_map(|&slot| holders(&self.topology, slot)).collect();
+            BTreeSet::from_iter(&leaders)
+                .iter()
+                .map(|&one| leaders.iter().filter(|&it| it == one).count())
+                .max()
+        };
+        self.owners.values().filter_map(on_one_leader).sum::<usize>() as f64 / SLOTS as f64
+    }
+}
+
+#[test]
+fn the_first_followers_have_even_shares_whatever_the_numbers() {
+    for shape in SHAPES {
+        let owners = Region::new(shape).owners;
+        assert_eq!(owners.values().flatten().collect::<BTreeSet<_>>().len(), SLOTS);
+        assert!(owners.values().all(|slots| slots.len().abs_diff(SLOTS / shape.1) <= 1));
+    }
+}
+
+#[test]
+fn a_region_that_doubles_one_by_one_keeps_fair_shares_and_each_follower_on_one_leader() {
+    for shape in [(2, 5), (3, 12), (10, 40)] {
+        let mut region = Region::new(shape);
+        for _ in 0..shape.1 {
+            region.add();
+            assert!(region.largest() < 1.25 && region.paired() > 0.98, "{shape:?}");
+        }
+        assert!(region.largest() < 1.03, "once each leader has as many followers, shares are even again");
+    }
+}
+
+#[test]
+fn a_lost_followers_slots_are_shared_among_all_the_rest() {
+    for shape in SHAPES {
+        let mut region = Region::new(shape);
+        for lot in 1..shape.1.min(10) {
+            region.remove(lot as u64);
+            assert!(region.largest() < 1.03, "{shape:?}");
+        }
+    }
+}
+
+#[test]
+fn replacing_followers_again_and_again_wears_nothing_away() {
+    let mut region = Region::new((3, 12));
+    for lot in 0..40 {
+        region.remove(lot);
+        region.add();
+        assert!(region.largest() < 1.03 && region.paired() > 0.99);
+    }
+}
+
+#[test]
+fn in_any_order_of_comings_and_goings_no_other_slot_moves() {
+    for shape in SHAPES {
+        let mut region = Region::new(shape);
+        for lot in 0..24 {
+            if region.owners.len() == 1 || scramble(!lot) & 1 == 0 {
+                region.add()
+            } else {
+                region.remove(lot)
+            }
+            assert!(region.largest() < 1.27, "{shape:?}");
+        }
+    }
+}

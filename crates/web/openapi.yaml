@@ -22,6 +22,7 @@ paths:
         - {name: near, in: query, description: "Instead of `home`: put it on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
         - &session {$ref: "#/components/parameters/session"}
         - &once {$ref: "#/components/parameters/once"}
+        - &priority {$ref: "#/components/parameters/priority"}
       requestBody: &newObject
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NewObject"}}}
@@ -49,13 +50,14 @@ paths:
         - *session
         - &maxAge {$ref: "#/components/parameters/max_age_ms"}
         - &fresh {$ref: "#/components/parameters/fresh"}
+        - *priority
       responses:
         "200": {description: The object., content: {application/json: {schema: {$ref: "#/components/schemas/Object"}}}}
         <<: *errors
     put:
       operationId: putObject
       summary: Create or replace an object (OBJ.PUT)
-      parameters: &conditional [{$ref: "#/components/parameters/if_version"}, *session, *once]
+      parameters: &conditional [{$ref: "#/components/parameters/if_version"}, *session, *once, *priority]
       requestBody: *newObject
       responses: &createdOrReplaced
         "200": {description: Replaced., content: &written {application/json: {schema: *writtenSchema}}}
@@ -110,6 +112,7 @@ paths:
         - *session
         - *maxAge
         - *fresh
+        - *priority
       responses: &links
         "200": {description: The links., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
         <<: *errors
@@ -136,6 +139,7 @@ paths:
         - *session
         - *maxAge
         - *fresh
+        - *priority
       responses: *links
 
   /v1/lists/{id1}/{type}/page:
@@ -150,6 +154,7 @@ paths:
         - *session
         - *maxAge
         - *fresh
+        - *priority
       responses: *links
 
   /v1/lists/{id1}/{type}/to/{ids}:
@@ -168,7 +173,7 @@ paths:
     put:
       operationId: addLink
       summary: Add a link and its inverse, or replace their time and data (LINK.ADD)
-      parameters: &writeOptions [*session, *once]
+      parameters: &writeOptions [*session, *once, *priority]
       requestBody:
         required: true
         content:
@@ -334,6 +339,11 @@ components:
       in: query
       description: Sent again with the same key (1 to 64 bytes) within 5 minutes, the write takes effect at most once.
       schema: {type: string, minLength: 1, maxLength: 64}
+    priority:
+      name: priority
+      in: query
+      description: An overloaded follower refuses the lowest first. Give every request of one page the same.
+      schema: {type: integer, minimum: 0, maximum: 99}
     if_version:
       name: if_version
       in: query

@@ -65,6 +65,12 @@ def test_a_write_sent_again_with_its_key_takes_effect_once(server):
     assert first.json()["id"] == second.json()["id"]
 
 
+def test_a_read_or_a_write_may_name_a_priority_that_the_follower_accepts(server):
+    for priority, statuses in (99, [201, 200]), (100, [422, 422]):
+        write = server("PUT", "/v1/objects/77", {"type": "post", "data": ""}, priority=priority)
+        assert [write.status_code, server("GET", "/v1/objects/77", priority=priority).status_code] == statuses
+
+
 def test_a_misspelt_option_or_a_keyword_in_place_of_an_id_is_refused(server):
     assert server("GET", "/v1/objects/1", frsh="true").status_code == 400
     assert server("GET", "/v1/lists/7/likes/to/11,FRESH").status_code == 400

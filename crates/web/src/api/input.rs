@@ -39,28 +39,31 @@ pub struct ReadOptions {
     max_age_ms: Option<Decimal>,
     #[serde(default)]
     fresh: bool,
+    priority: Option<Decimal>,
 }
 
 #[derive(Deserialize)]
 pub struct WriteOptions {
     session: Option<String>,
     once: Option<String>,
+    priority: Option<Decimal>,
 }
 
 impl Options for ReadOptions {
-    const NAMES: &[&str] = &["session", "max_age_ms", "fresh"];
+    const NAMES: &[&str] = &["session", "max_age_ms", "fresh", "priority"];
 
     fn add_to(self, command: Command) -> Command {
         let command = command.option("SESSION", self.session).option("MAXAGE", self.max_age_ms);
+        let command = command.option("PRIORITY", self.priority);
         if self.fresh { command.word("FRESH") } else { command }
     }
 }
 
 impl Options for WriteOptions {
-    const NAMES: &[&str] = &["session", "once"];
+    const NAMES: &[&str] = &["session", "once", "priority"];
 
     fn add_to(self, command: Command) -> Command {
-        command.option("SESSION", self.session).option("ONCE", self.once)
+        command.option("SESSION", self.session).option("ONCE", self.once).option("PRIORITY", self.priority)
     }
 }
 

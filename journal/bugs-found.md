@@ -159,6 +159,22 @@ written it. That turned up the second of these. The third came from a later read
 
 Every read that named a priority was shed for another connection's backlog, which did not hold it up. See [when to shed](overload.md).
 
+## A merge read its object again at every level
+
+- **Symptom.** One `OBJ.MERGE` of 400 bytes, into a megabyte nested 62 deep, took 0.66 s, against 0.02 s at the top. Seventeen
+  held the leader for about 9 s, and its follower dropped the link. Every replica would have done the same work.
+- **Cause.** Each level was parsed from its text and written back to text, and a write's effort counts the object's size only once.
+- **Fix.** Patch and object are each taken apart once, and written once (`graph/src/json.rs`). That merge now takes 0.014 s,
+  and the seventeen 0.18 s. The worst that was found is an object of 100,000 members: 0.5 s for seventeen, at any depth.
+
+## Two small wrong answers, and checks that checked nothing
+
+- **`LINK.TYPES` was empty** at a follower that had started and not yet had the catalog. An empty catalog is now read
+  afresh, as it is for an unknown type.
+- **Commands after `QUIT` were carried out** if the client hung up while its connection was paused. One flag meant both "no more
+  will come" and "look at no more".
+- **`liana sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer with no threads. These are refused.
+
 # Bugs that bad input, bad disks and bad clients found
 
 `make fuzz` hands mutated commands to a real session, follower and leader, and mutated copies of a cluster's own messages

@@ -9,6 +9,7 @@ mod rig;
 mod targets;
 mod watch;
 
+use std::num::NonZero;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -26,8 +27,9 @@ struct Arguments {
     /// The first round's
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)))]
-    threads: usize,
+    /// [default: one for each core, up to 8]
+    #[arg(long)]
+    threads: Option<NonZero<usize>>,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -48,8 +50,9 @@ fn fuzz(target: Target, seeds: Range<u64>, threads: usize) -> anyhow::Result<Fig
 
 fn main() -> anyhow::Result<()> {
     let (Arguments { target, inputs, seed, threads }, began) = (Arguments::parse(), Instant::now());
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let Figures { inputs, accepted, slowest, hungriest } =
-        fuzz(target, seed..seed + inputs.div_ceil(ROUND), threads)?;
+        fuzz(target, seed..seed + inputs.div_ceil(ROUND), threads.map_or(cores.min(8), NonZero::get))?;
     println!(
         "{target:?}: {inputs} inputs, {accepted} of them past the parser, in {:.0?}; \
          no panic and no hang; the slowest took {slowest:.1?}, and the hungriest {} KiB",

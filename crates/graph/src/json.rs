@@ -1,12 +1,15 @@
 //! JSON merge patches (RFC 7396). Values that a patch does not enter are copied as text, which
 //! keeps every number exact.
 
+use std::collections::HashSet;
+
 use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 const MAX_DEPTH: usize = 64;
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MergeError {
     #[error("the patch is not JSON")]
     Patch,
@@ -16,51 +19,137 @@ pub enum MergeError {
     TooDeep,
 }
 
+/// JSON, taken apart only as far as a merge needs.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Value<'a> {
+    Text(&'a RawValue),
+    Object(Members<'a>),
+}
+
+type Members<'a> = IndexMap<String, Value<'a>>;
+
 pub fn is_json(bytes: &[u8]) -> bool {
-    parse(bytes).is_some()
+    Reader::of(bytes).is_some()
 }
 
 pub fn merge(target: &[u8], patch: &[u8]) -> Result<String, MergeError> {
-    let patch = parse(patch).ok_or(MergeError::Patch)?;
-    let target = parse(target).ok_or(MergeError::Target)?;
-    Ok(merge_values(Some(target), patch, 0)?.get().to_owned())
+    let patch = Reader::of(patch).ok_or(MergeError::Patch)?.patch(0)?;
+    let target = Reader::of(target).ok_or(MergeError::Target)?.target(Some(&patch))?;
+    serde_json::to_string(&apply(patch, Some(target))).map_err(|_| MergeError::Patch)
 }
 
-fn parse(bytes: &[u8]) -> Option<&RawValue> {
-    serde_json::from_slice(bytes).ok()
-}
-
-/// Returns `Ok(None)` for a value that is not an object.
-fn members(value: &RawValue) -> serde_json::Result<Option<IndexMap<String, &RawValue>>> {
-    value.get().starts_with('{').then(|| serde_json::from_str(value.get())).transpose()
-}
-
-fn merge_values(
-    target: Option<&RawValue>,
-    patch: &RawValue,
-    depth: usize,
-) -> Result<Box<RawValue>, MergeError> {
-    let Some(patch) = members(patch).map_err(|_| MergeError::Patch)? else {
-        return Ok(patch.to_owned());
+fn apply<'a>(patch: Value<'a>, target: Option<Value<'a>>) -> Value<'a> {
+    let Value::Object(patch) = patch else { return patch };
+    let mut merged = match target {
+        Some(Value::Object(members)) => members,
+        _ => Members::new(),
     };
-    if depth == MAX_DEPTH {
-        return Err(MergeError::TooDeep);
+    let mut removed = HashSet::new();
+    for (name, value) in patch {
+        if matches!(value, Value::Text(text) if text.get() == "null") {
+            removed.insert(name);
+        } else {
+            let old = merged.get_mut(&name).map(|old| std::mem::replace(old, Value::Text(RawValue::NULL)));
+            merged.insert(name, apply(value, old));
+        }
     }
-    let target = target.map_or(Ok(None), members).map_err(|_| MergeError::Target)?.unwrap_or_default();
-    let mut merged: IndexMap<_, _> =
-        target.iter().map(|(name, &value)| (name, Some(value.to_owned()))).collect();
-    for (name, &value) in &patch {
-        let old = target.get(name).copied();
-        merged
-            .insert(name, (value.get() != "null").then(|| merge_values(old, value, depth + 1)).transpose()?);
+    merged.retain(|name, _| !removed.contains(name));
+    Value::Object(merged)
+}
+
+/// What is left to read of well-formed JSON. Serde cannot look at a value before it chooses between its text and
+/// its members, and to take both would read an object again at every level.
+struct Reader<'a>(&'a str);
+
+impl<'a> Reader<'a> {
+    fn of(bytes: &'a [u8]) -> Option<Reader<'a>> {
+        serde_json::from_slice::<&RawValue>(bytes).ok().map(|json| Reader(json.get()))
     }
-    merged.retain(|_, value| value.is_some());
-    serde_json::value::to_raw_value(&merged).map_err(|_| MergeError::Patch)
+
+    fn patch(&mut self, depth: usize) -> Result<Value<'a>, MergeError> {
+        match self.skip('{') {
+            true if depth == MAX_DEPTH => Err(MergeError::TooDeep),
+            true => self.members(MergeError::Patch, |reader, _| reader.patch(depth + 1)),
+            false => self.take().map(Value::Text).ok_or(MergeError::Patch),
+        }
+    }
+
+    /// Enters only the objects that `patch` enters.
+    fn target(&mut self, patch: Option<&Value>) -> Result<Value<'a>, MergeError> {
+        match patch {
+            Some(Value::Object(patch)) if self.skip('{') => {
+                self.members(MergeError::Target, |reader, name| reader.target(patch.get(name)))
+            }
+            _ => self.take().map(Value::Text).ok_or(MergeError::Target),
+        }
+    }
+
+    /// The rest of an object, after its opening brace. A name with half of a surrogate pair is `unreadable`.
+    fn members(
+        &mut self,
+        unreadable: MergeError,
+        value: impl Fn(&mut Self, &str) -> Result<Value<'a>, MergeError>,
+    ) -> Result<Value<'a>, MergeError> {
+        let mut members = Members::new();
+        while !self.skip('}') {
+            let name: String = self.take().ok_or(unreadable)?;
+            self.skip(':');
+            let value = value(self, &name)?;
+            members.insert(name, value);
+            self.skip(',');
+        }
+        Ok(Value::Object(members))
+    }
+
+    /// Returns whether `mark` came next.
+    fn skip(&mut self, mark: char) -> bool {
+        self.0.trim_ascii_start().strip_prefix(mark).map(|rest| self.0 = rest).is_some()
+    }
+
+    fn take<T: Deserialize<'a>>(&mut self) -> Option<T> {
+        let mut values = serde_json::Deserializer::from_str(self.0).into_iter();
+        let value = values.next()?.ok()?;
+        self.0 = &self.0[values.byte_offset()..];
+        Some(value)
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+    use serde_json::{Value as Json, json};
+
     use super::*;
+
+    /// The procedure in section 2 of the RFC.
+    fn by_the_book(target: Json, patch: Json) -> Json {
+        let Json::Object(patch) = patch else { return patch };
+        let mut merged = target.as_object().cloned().unwrap_or_default();
+        for (name, value) in patch {
+            let old = merged.remove(&name).unwrap_or_default();
+            merged.extend((!value.is_null()).then(|| (name, by_the_book(old, value))));
+        }
+        merged.into()
+    }
+
+    fn any_json() -> impl Strategy<Value = Json> {
+        let leaves = vec![json!(null), json!(true), json!(-1.5), json!("}\",:{é"), json!([{"a": null}, 7])];
+        prop::sample::select(leaves).prop_recursive(4, 32, 4, |value| {
+            prop::collection::vec(("[ab\"}]?", value), 0..4).prop_map(Json::from_iter)
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn a_merge_does_what_the_rfc_says(target in any_json(), patch in any_json()) {
+            let expected = by_the_book(target.clone(), patch.clone());
+            for (target, patch) in [(format!("{target}"), format!("{patch:#}")), (format!("{target:#}"), format!("{patch}"))] {
+                let merged = merge(target.as_bytes(), patch.as_bytes()).unwrap();
+                prop_assert_eq!(&serde_json::from_str::<Json>(&merged).unwrap(), &expected);
+            }
+        }
+    }
 
     #[test]
     fn a_patch_adds_replaces_and_removes_and_leaves_numbers_exact() {

@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long)]
     threads: Option<NonZero<usize>>,
     /// Stop once this many seeds have failed
-    #[arg(long, default_value_t = 10)]
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u64).range(1..))]
     failures: u64,
 }
 
@@ -62,8 +62,10 @@ fn work(args: &Args, progress: &Mutex<Progress>) {
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>> {
-    Ok(match text.split_once("..") {
+    let seeds = match text.split_once("..") {
         Some((first, end)) => first.parse()?..end.parse()?,
         None => text.parse().map(|seed: u64| seed..seed.saturating_add(1))?,
-    })
+    };
+    ensure!(!seeds.is_empty(), "that range has no seeds");
+    Ok(seeds)
 }

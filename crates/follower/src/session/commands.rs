@@ -1,21 +1,20 @@
 //! Takes a session's commands in order, and its answers as they come.
 
-use liana_graph::Key;
 use liana_graph::command::Operation;
 use liana_wire::buffer::discard;
-use liana_wire::client::{Access, Code, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest};
+use liana_wire::client::{
+    Access, Code, Control, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest,
+};
 
 use super::ahead::Ahead;
 use super::reads::not_reading;
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
-use crate::job::{
-    Answer, Content, Job, Need, READ_TIME, Read, ScanJob, WRITE_TIME, Work, Write, error_reply,
-};
+use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
 use crate::view::View;
 
 impl Session {
     pub fn receive(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
-        if self.ended {
+        if !self.is_open() {
             return;
         }
         if self.paused {
@@ -27,10 +26,9 @@ impl Session {
     }
 
     pub fn resume(&mut self, view: &View, desk: &mut Desk) {
-        let was_ended = self.ended;
         self.take_kept_input(view, desk);
         while !self.paused
-            && self.ended == was_ended
+            && !self.ended
             && let Some(piece) = self.ahead.pop()
         {
             self.arrived_at = self.arrived_at.max(piece.arrived_at);
@@ -124,12 +122,11 @@ impl Session {
                     return input.len();
                 }
             };
-            let was_ended = self.ended;
             if !frame.is_empty() && !self.take_command(&frame, view, desk) {
                 self.paused = true;
                 return taken;
             }
-            if self.ended != was_ended {
+            if self.ended {
                 return input.len();
             }
             taken += length;
@@ -171,6 +168,9 @@ impl Session {
             Ok(Request::Read) => {}
             Ok(Request::Write(request)) => self.write(request, desk),
             Ok(Request::Scan(request)) => self.scan(*request, desk),
+            Ok(Request::Control(Control::LinkTypes)) if view.catalog.names().len() == 0 => {
+                return self.no_link_types(view, desk);
+            }
             Ok(Request::Control(control)) => self.control(control, view),
             Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, desk),
@@ -218,35 +218,5 @@ impl Session {
         let (hole, deadline) = (self.output.hole(), self.arrived_at + READ_TIME);
         let job = ScanJob { client: self.client, protocol: self.protocol, hole, request, deadline };
         desk.jobs.push(Job(Work::Scan(Box::new(job))));
-    }
-
-    /// The type may have been defined in another region a moment ago, so it is an error only after a
-    /// fresh read of the catalog.
-    fn undefined_type(&mut self, name: &str, view: &View, desk: &mut Desk) -> bool {
-        let error = match &self.catalog_check {
-            CatalogCheck::Done(Ok(())) => {
-                Code::Err.because(format!("the link type '{name}' is not defined; see LINK.DEFINE"))
-            }
-            CatalogCheck::Done(Err(error)) => {
-                error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message))
-            }
-            CatalogCheck::Running | CatalogCheck::Outdated => return false,
-            CatalogCheck::None => {
-                self.catalog_check = CatalogCheck::Running;
-                self.ahead.mark_checked();
-                desk.jobs.push(Job(Work::Read(Read {
-                    client: self.client,
-                    protocol: self.protocol,
-                    shard: view.topology.catalog_shard(),
-                    key: Key::CATALOG,
-                    parts: Default::default(),
-                    need: Need { floor: Need::FRESH, ..Need::default() },
-                    deadline: self.arrived_at + READ_TIME,
-                })));
-                return false;
-            }
-        };
-        self.reply().error(&error);
-        true
     }
 }

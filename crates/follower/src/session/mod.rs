@@ -2,6 +2,7 @@
 
 mod ahead;
 mod batch;
+mod catalog;
 mod commands;
 mod control;
 mod login;

@@ -61,7 +61,7 @@ impl Desk {
     }
 }
 
-/// Whether a link type that the view's catalog lacks is known to be undefined.
+/// Whether the link types that the view's catalog lacks are known to be undefined.
 pub(super) enum CatalogCheck {
     None,
     /// It speaks for the input that had come when it began.
@@ -97,7 +97,9 @@ pub struct Session {
     pub(super) ahead: Ahead,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
-    /// No more input will come, or be looked at.
+    /// No more input will come. What has come is still answered.
+    pub(super) hung_up: bool,
+    /// No more input will be looked at, even if it has come.
     pub(super) ended: bool,
     /// It has more than [`FEW_COMMANDS`] waiting, and may not read before it has sent the rest.
     pub(super) still_sending: bool,
@@ -132,6 +134,7 @@ impl Session {
             arrived_at: 0,
             ahead: Ahead::default(),
             paused: false,
+            hung_up: false,
             ended: false,
             still_sending: false,
             batch_items: 1,
@@ -151,7 +154,7 @@ impl Session {
             true => self.ahead.bytes() < READ_AHEAD,
             false => self.input.len() + self.ahead.bytes() < FEW_COMMANDS,
         };
-        !self.ended && (!self.paused || has_room())
+        self.is_open() && (!self.paused || has_room())
     }
 
     /// Whether the next command should wait for the client to read. Replies that nobody reads cost the
@@ -170,11 +173,16 @@ impl Session {
 
     /// The client has stopped sending. What it sent before is still answered.
     pub fn end_input(&mut self) {
-        self.ended = true;
+        self.hung_up = true;
+    }
+
+    #[inline]
+    pub(super) fn is_open(&self) -> bool {
+        !self.hung_up && !self.ended
     }
 
     pub fn is_finished(&self) -> bool {
-        self.ended && !self.paused && self.output.holes() == 0 && self.output.bytes() == 0
+        !self.is_open() && !self.paused && self.output.holes() == 0 && self.output.bytes() == 0
     }
 
     pub fn awaits_answers(&self) -> bool {

@@ -1,7 +1,7 @@
 //! One client, or one follower, cannot exhaust a node.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use rustix::process::Pid;
@@ -165,6 +165,29 @@ fn small_commands_that_each_rewrite_a_megabyte_are_shed_and_take_nothing_down() 
     assert!(last_words(merger).starts_with("*3\r\n:1\r\n"));
     assert!(!server.output().contains("malformed"));
     assert!(peak_mebibytes(server.pid()) < 1000, "{} MiB", peak_mebibytes(server.pid()));
+}
+
+#[test]
+fn a_merge_deep_inside_an_object_reads_the_object_once_and_not_once_a_level() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    let nested = |core: &str| format!("{}{core}{}", r#"{"a":"#.repeat(60), "}".repeat(60));
+    let ones = "1,".repeat(500_000);
+    db.write(&format!("OBJ.PUT 1 deep {}", nested(&format!(r#"{{"ones":[{ones}1]}}"#))));
+    let merges = format!("OBJ.MERGE 1 {}\r\n", nested(r#"{"n":1}"#)).repeat(32);
+    let mut merger = connect(&site.address());
+    merger.write_all((merges + "QUIT\r\n").as_bytes()).unwrap();
+    assert_eq!(last_words(merger).matches("*3\r\n:1\r\n").count(), 32);
+}
+
+#[test]
+fn nothing_after_a_quit_is_carried_out_though_the_client_hung_up_while_it_waited() {
+    let site = Site::new();
+    let _server = site.serve("");
+    let mut client = connect(&site.address());
+    client.write_all(b"LINK.DEFINE likes\r\nQUIT\r\nLINK.ADD 1 likes 2\r\n").unwrap();
+    client.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(last_words(client), "+OK\r\n+OK\r\n");
 }
 
 #[test]

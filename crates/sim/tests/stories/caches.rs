@@ -1,7 +1,7 @@
 use liana_graph::Key;
-use liana_sim::clients::{Read, TAG};
+use liana_sim::clients::{Read, Reply, TAG};
 use liana_sim::world::Pace;
-use liana_sim::{Checked, MS, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_wire::peer::Message;
 
 use crate::cast::*;
@@ -102,5 +102,23 @@ fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
 
     cluster.world.heal()?;
     assert_eq!(cluster.reply(last)?.code(), None);
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Checked {
+    let (mut cluster, _) = begin(three_regions())?;
+    cluster.world.kill(FAR.follower);
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.start(FAR.follower)?;
+
+    let client = cluster.connect(FAR.follower);
+    let list_types = |cluster: &mut Cluster| {
+        let ticket = cluster.clients.chore(client, &[b"LINK.TYPES"], &mut cluster.world);
+        cluster.reply(ticket)
+    };
+    assert_eq!(gist(list_types(&mut cluster)?), "UNAVAILABLE");
+    cluster.world.heal()?;
+    assert!(matches!(list_types(&mut cluster)?, Reply::Array(types) if !types.is_empty()));
     Ok(())
 }

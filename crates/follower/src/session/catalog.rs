@@ -1,0 +1,55 @@
+//! Commands that the view's catalog cannot answer. A type may have been defined in another region a moment ago,
+//! or before this follower started, so it is missing only after a fresh read of the catalog.
+//!
+//! Each returns false if the command must wait for that read.
+
+use liana_graph::Key;
+use liana_wire::client::{Code, Error};
+
+use super::state::{CatalogCheck, Desk, Session};
+use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::view::View;
+
+impl Session {
+    pub(super) fn undefined_type(&mut self, name: &str, view: &View, desk: &mut Desk) -> bool {
+        let error = match self.check_catalog(view, desk) {
+            None => return false,
+            Some(Ok(())) => {
+                Code::Err.because(format!("the link type '{name}' is not defined; see LINK.DEFINE"))
+            }
+            Some(Err(error)) => {
+                error.code.because(format!("the link type '{name}' is unknown here, and {}", error.message))
+            }
+        };
+        self.reply().error(&error);
+        true
+    }
+
+    pub(super) fn no_link_types(&mut self, view: &View, desk: &mut Desk) -> bool {
+        match self.check_catalog(view, desk) {
+            None => return false,
+            Some(Ok(())) => _ = self.reply().array(0),
+            Some(Err(error)) => _ = self.reply().error(&error),
+        }
+        true
+    }
+
+    fn check_catalog(&mut self, view: &View, desk: &mut Desk) -> Option<Result<(), Error>> {
+        match &self.catalog_check {
+            CatalogCheck::Done(result) => return Some(result.clone()),
+            CatalogCheck::Running | CatalogCheck::Outdated => return None,
+            CatalogCheck::None => self.catalog_check = CatalogCheck::Running,
+        }
+        self.ahead.mark_checked();
+        desk.jobs.push(Job(Work::Read(Read {
+            client: self.client,
+            protocol: self.protocol,
+            shard: view.topology.catalog_shard(),
+            key: Key::CATALOG,
+            parts: Default::default(),
+            need: Need { floor: Need::FRESH, ..Need::default() },
+            deadline: self.arrived_at + READ_TIME,
+        })));
+        None
+    }
+}

@@ -98,6 +98,8 @@ Two failed, at a71dec3.
 
 - **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
   [waited for as long as its outcome can come](order-of-writes.md#one-route-for-what).
+- **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
+  had yet to apply, so raft-rs ignored it. It is now sent again on each tick.
 - **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
   could not catch up. The follower asked it for a stream three times, for 1.5 s each, while a far replica offered a level one. Having no stream,
   it then let the stale replica answer a miss, as in a region that is cut off. After one stream that never opened, it now asks only
@@ -131,6 +133,7 @@ left so, and a long run may fail in this way.
 
 The code for doubt, changes of membership, streams, rosters, fills, sources and lanes was read again by someone who had not
 written it. That turned up the second of these. The third came from a later reading, of the commit path, lanes, holdings and shedding.
+The rest came from a reading of the whole repository; each has a test that failed before its fix, but for the refused flags.
 
 ## A late greeting displaced a good link
 
@@ -295,8 +298,6 @@ These came from attacks on real processes. None gave a wrong answer.
 
 - **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
 - **Four traps in `liana reshape` and its runbook.** See [changing shape](changing-shape.md).
-- **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
-  had yet to apply, so raft-rs ignored it. It is now sent again on each tick.
 
 # Bugs that real machines found
 

@@ -48,7 +48,7 @@ runs on one cluster. Plain runs alone then ranged from 0.85 to 2.70 cores, which
 
 Each session already stopped at 32 MiB of unread replies, which is no bound with 20,000 sessions. So each thread has
 a budget for all of its clients, and closes the largest when it is spent. Refusing whoever asks next would have punished
-the innocent. That bounded memory but not time: see the last entry in [bugs-found.md](bugs-found.md).
+the innocent. That bounded memory but not time: see [clients that did not read](bugs-found.md#clients-that-did-not-read-delayed-those-that-did).
 
 One `READ` may still ask for 96 MiB, and holds its thread while that is copied. Lower `--max-replies` if clients are
 not trusted that far.

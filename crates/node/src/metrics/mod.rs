@@ -44,6 +44,24 @@ pub struct Tier {
     pub ready: IntGauge,
 }
 
+impl Tier {
+    fn of_each(roles: &[Role], registry: &Registry) -> Vec<(Role, Tier)> {
+        let gauges = [
+            ("liana_cache_bytes", "Memory that the cache uses, its index included"),
+            ("liana_cache_entries", "Items in the cache"),
+            ("liana_links", "Open links to other nodes"),
+            ("liana_ready", "1 while every shard is current, and led from its home"),
+        ]
+        .map(|(name, help)| add(registry, IntGaugeVec::new(Opts::new(name, help), &["tier"])));
+        let tier = |&role: &Role| {
+            let [cache_bytes, cache_entries, links, ready] =
+                gauges.each_ref().map(|gauge| gauge.with_label_values(&[role.as_str()]));
+            (role, Tier { cache_bytes, cache_entries, links, ready })
+        };
+        roles.iter().map(tier).collect()
+    }
+}
+
 fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<T>) -> T {
     let metric = metric.expect("the name is valid");
     registry.register(Box::new(metric.clone())).expect("the name is new");
@@ -55,27 +73,9 @@ impl Metrics {
         let registry = Registry::new();
         let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help));
         let gauge = |name: &str, help: &str| add(&registry, IntGauge::new(name, help));
-        let by_tier =
-            |name: &str, help: &str| add(&registry, IntGaugeVec::new(Opts::new(name, help), &["tier"]));
         let reads =
             Opts::new("liana_reads_total", "Items read by clients, by whether the follower's cache had them");
         let reads = add(&registry, IntCounterVec::new(reads, &["result"]));
-        let cache_bytes = by_tier("liana_cache_bytes", "Memory that the cache uses, its index included");
-        let cache_entries = by_tier("liana_cache_entries", "Items in the cache");
-        let links = by_tier("liana_links", "Open links to other nodes");
-        let ready = by_tier("liana_ready", "1 while every shard is current, and led from its home");
-        let tier = |role: &Role| {
-            let of = |gauges: &IntGaugeVec| gauges.with_label_values(&[role.as_str()]);
-            (
-                *role,
-                Tier {
-                    cache_bytes: of(&cache_bytes),
-                    cache_entries: of(&cache_entries),
-                    links: of(&links),
-                    ready: of(&ready),
-                },
-            )
-        };
         Metrics {
             cpu: add(&registry, Counter::new("process_cpu_seconds_total", "User and system time")),
             resident: gauge("process_resident_memory_bytes", "Resident memory"),
@@ -104,7 +104,7 @@ impl Metrics {
             ),
             requests: Requests::new(&registry),
             board: Board::new(&registry),
-            tiers: roles.iter().map(tier).collect(),
+            tiers: Tier::of_each(roles, &registry),
             registry,
         }
     }

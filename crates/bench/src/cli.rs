@@ -117,9 +117,15 @@ pub(crate) struct Setup {
     /// Each thread sends one batch this often. Lengthen it where packets are dear; the wait counts as latency
     #[arg(long, default_value_t = 500)]
     pub turn_us: u16,
-    /// Do as Liana's own clients can: ask each id of the follower that owns it, and give each page a priority
+    /// Do as Liana's own clients can: ask each id of its owner, give each page a priority, and take tickets for misses
     #[arg(long)]
     pub route: bool,
+    /// Take no tickets, so that hits wait behind misses
+    #[arg(long, requires = "route")]
+    pub in_order: bool,
+    /// Ask other followers while one has been silent for this long
+    #[arg(long, requires = "route")]
+    pub patience_ms: Option<u16>,
     /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
     #[arg(long)]
     pub no_metrics: bool,

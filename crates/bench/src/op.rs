@@ -93,12 +93,15 @@ pub struct Link {
 pub struct Answers {
     pub items: Vec<Answer>,
     pub links: Vec<Link>,
+    /// The items that are still to come: each one's place, and its ticket.
+    pub tickets: Vec<(usize, u64)>,
 }
 
 impl Answers {
     pub fn clear(&mut self) {
         self.items.clear();
         self.links.clear();
+        self.tickets.clear();
     }
 
     pub fn links_of(&self, answer: &Answer) -> &[Link] {

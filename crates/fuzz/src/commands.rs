@@ -42,6 +42,8 @@ pub const OTHERS: &[&str] = &[
     "ECHO data",
     "HELLO n AUTH name data SETNAME name",
     "HELLO n",
+    "HELLO 3",
+    "CLIENT TICKETS",
     "AUTH data",
     "AUTH name data",
     "AUTH name",

@@ -8,7 +8,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::Context;
 
-pub use pipes::Pipes;
+pub use pipes::{Pipe, Pipes};
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
     let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());

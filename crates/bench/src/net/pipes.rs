@@ -1,9 +1,10 @@
 //! A set of pipelined connections on one event loop. Broken ones are opened again.
 //!
 //! Each request leaves a tag, which comes back with the reply or when the connection is lost.
+//! A tag may be left again under a ticket, for an answer that is pushed later.
 //! Buffers grow only with the requests in flight, which the callers bound.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -28,21 +29,35 @@ pub struct Pipe<T> {
     connected: bool,
     /// Its socket may have more.
     readable: bool,
-    /// It has sent its password, and waits for the answer.
-    logging_in: bool,
+    /// Commands to send on each opening, of which the last alone is answered with `OK`.
+    greeting: &'static [u8],
+    /// How many times it must hear `OK`, for its password and its greeting, before it is ready.
+    awaited_oks: usize,
     /// How many times it has been opened.
     pub openings: u32,
     /// When it was last opened, closed, idle or heard from.
     since: Instant,
+    /// Since when a reply has been owed, with nothing heard.
+    owed_since: Option<Instant>,
     output: Vec<u8>,
     input: Vec<u8>,
     unread: std::ops::Range<usize>,
     waiting: VecDeque<T>,
+    pub tickets: BTreeMap<u64, T>,
 }
 
 impl<T> Pipe<T> {
     pub fn is_up(&self) -> bool {
         self.connected
+    }
+
+    /// Whether a reply was owed at that time, and nothing has come since.
+    pub fn is_silent_since(&self, time: Instant) -> bool {
+        self.owed_since.is_some_and(|since| since < time)
+    }
+
+    pub fn tags(&mut self) -> impl Iterator<Item = &mut T> {
+        self.waiting.iter_mut().chain(self.tickets.values_mut())
     }
 
     pub fn in_flight(&self) -> usize {
@@ -57,23 +72,35 @@ impl<T> Pipe<T> {
 
     /// The oldest request's tag, and the bytes that have come since the last reply.
     pub fn reply(&self) -> Option<(&T, &[u8])> {
-        self.waiting.front().zip(Some(&self.input[self.unread.clone()]).filter(|bytes| !bytes.is_empty()))
+        self.waiting.front().zip(Some(self.unread()).filter(|bytes| !bytes.is_empty()))
+    }
+
+    pub fn unread(&self) -> &[u8] {
+        &self.input[self.unread.clone()]
     }
 
     pub fn consume(&mut self, reply_length: usize) {
         self.waiting.pop_front();
-        self.unread.start += reply_length;
+        self.skip(reply_length);
+    }
+
+    /// Passes over bytes that are not a request's reply.
+    pub fn skip(&mut self, length: usize) {
+        self.unread.start += length;
     }
 
     /// The tag of a request that will get no reply. Take them all after each wait.
     pub fn lost(&mut self) -> Option<T> {
-        if self.stream.is_some() { None } else { self.waiting.pop_front() }
+        if self.stream.is_some() {
+            return None;
+        }
+        self.waiting.pop_front().or_else(|| self.tickets.pop_first().map(|(_, tag)| tag))
     }
 
     pub fn close(&mut self) {
         (self.stream, self.connected, self.since) = (None, false, Instant::now());
         self.output.clear();
-        self.unread = 0..0;
+        (self.unread, self.owed_since) = (0..0, None);
     }
 
     fn open(&mut self, poll: &Poll, token: Token) -> io::Result<()> {
@@ -82,8 +109,9 @@ impl<T> Pipe<T> {
         poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
         let pass = Pass::from_environment()?;
         self.output.extend(pass.login().into_iter().flatten());
-        (self.stream, self.logging_in, self.since) =
-            (Some(pass.wrap(stream)?), pass.password.is_some(), Instant::now());
+        self.output.extend(self.greeting);
+        self.awaited_oks = usize::from(pass.password.is_some()) + usize::from(!self.greeting.is_empty());
+        (self.stream, self.since) = (Some(pass.wrap(stream)?), Instant::now());
         self.openings += 1;
         Ok(())
     }
@@ -101,17 +129,18 @@ impl<T> Pipe<T> {
 
     /// Returns whether it is ready for requests.
     fn log_in(&mut self) -> bool {
-        if self.logging_in && self.send().is_ok() && self.input[self.unread.clone()] == *b"+OK\r\n" {
-            (self.logging_in, self.unread) = (false, 0..0);
+        let oks = |input: &[u8]| input.windows(5).filter(|line| line == b"+OK\r\n").count();
+        if self.awaited_oks > 0 && self.send().is_ok() && oks(self.unread()) == self.awaited_oks {
+            (self.awaited_oks, self.unread) = (0, 0..0);
         }
-        !self.logging_in
+        self.awaited_oks == 0
     }
 
     fn hear(&mut self, now: Instant) {
         if self.receive().is_err() {
             self.close();
         } else if self.stream.is_some() && self.log_in() {
-            (self.connected, self.since) = (true, now);
+            (self.connected, self.since, self.owed_since) = (true, now, None);
         }
     }
 
@@ -149,20 +178,29 @@ pub struct Pipes<T> {
 }
 
 impl<T> Pipes<T> {
-    /// Returns when every connection has been made or has failed, and one at least was made.
     pub fn open(addresses: impl Iterator<Item = SocketAddr>) -> anyhow::Result<Pipes<T>> {
-        let pipe = |address| Pipe {
+        Pipes::open_with(addresses.map(|address| (address, &b""[..])))
+    }
+
+    /// Returns when every connection has been made or has failed, and one at least was made.
+    pub fn open_with(
+        addresses: impl Iterator<Item = (SocketAddr, &'static [u8])>,
+    ) -> anyhow::Result<Pipes<T>> {
+        let pipe = |(address, greeting)| Pipe {
             address,
             stream: None,
             connected: false,
             readable: false,
-            logging_in: false,
+            greeting,
+            awaited_oks: 0,
             openings: 0,
             since: Instant::now(),
+            owed_since: None,
             output: Vec::new(),
             input: Vec::new(),
             unread: 0..0,
             waiting: VecDeque::new(),
+            tickets: BTreeMap::new(),
         };
         let (all, events) = (addresses.map(pipe).collect(), Events::with_capacity(1024));
         let mut pipes = Pipes { all, poll: Poll::new()?, events };
@@ -183,8 +221,15 @@ impl<T> Pipes<T> {
 
     /// The same, but the first `gathering` keep what they have, unless that would fill a few packets.
     pub fn send_but(&mut self, gathering: usize) {
+        let now = Instant::now();
         for (index, pipe) in self.all.iter_mut().enumerate() {
-            if (index >= gathering || pipe.output.len() >= GATHERED) && pipe.send().is_err() {
+            if index < gathering && pipe.output.len() < GATHERED {
+                continue;
+            }
+            if !pipe.waiting.is_empty() {
+                pipe.owed_since.get_or_insert(now);
+            }
+            if pipe.send().is_err() {
                 pipe.close();
             }
         }
@@ -210,7 +255,8 @@ impl<T> Pipes<T> {
             if pipe.readable {
                 pipe.hear(now);
             }
-            let (quiet, idle) = (now.saturating_duration_since(pipe.since), pipe.waiting.is_empty());
+            let quiet = now.saturating_duration_since(pipe.since);
+            let idle = pipe.waiting.is_empty() && pipe.tickets.is_empty();
             let due = idle && (pipe.openings == 0 || quiet > RECONNECT_AFTER);
             if pipe.connected && idle {
                 pipe.since = now;

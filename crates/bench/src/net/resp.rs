@@ -104,9 +104,18 @@ impl<'a> Reader<'a> {
         Ok(&self.bytes[self.span()?])
     }
 
+    /// Whether the next value is of the kind that has this mark.
+    #[inline]
+    pub fn is_next(&self, mark: u8) -> Parsed<bool> {
+        Ok(self.peek(0)? == mark)
+    }
+
     /// Takes a nil if one is next.
     #[inline]
     pub fn nil(&mut self) -> Parsed<bool> {
+        if self.is_next(b'_')? {
+            return self.end_line(self.at + 1).map(|()| true);
+        }
         let is_nil = matches!(self.peek(0)?, b'$' | b'*') && self.peek(1)? == b'-';
         if is_nil {
             self.end_line(self.at + 3)?;

@@ -1,19 +1,39 @@
 //! Opens connections, with the TLS and the password that the caller gave.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use redis::aio::MultiplexedConnection;
 use redis::{
-    AsyncConnectionConfig, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo, RedisError,
-    TlsCertificates,
+    Arg, AsyncConnectionConfig, Cmd, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo,
+    ProtocolVersion, RedisError, RedisResult, TlsCertificates, Value,
 };
 
+use super::tickets::Tickets;
 use crate::config::Config;
 use crate::error::{Error, Result};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(2);
 /// Commands that are waiting for the socket. They go out together, and callers wait once it is full.
 const QUEUE: usize = 4096;
+
+#[derive(Clone)]
+pub struct Connection {
+    shared: MultiplexedConnection,
+    tickets: Arc<Tickets>,
+}
+
+impl Connection {
+    pub async fn ask(&mut self, command: &Cmd) -> RedisResult<Value> {
+        let reply = self.shared.send_packed_command(command).await?;
+        let has_items = matches!(command.args_iter().next(), Some(Arg::Simple(b"READ")));
+        self.tickets
+            .redeem(reply, has_items)
+            .await
+            .ok_or_else(|| io::Error::from(io::ErrorKind::BrokenPipe).into())
+    }
+}
 
 #[derive(Clone)]
 pub struct Dialer {
@@ -26,7 +46,8 @@ impl Dialer {
         let url = if seed.contains("://") { seed.to_owned() } else { format!("redis://{seed}") };
         // The error does not quote it, since it may hold a password.
         let info = url.into_connection_info().map_err(|_| not_an_address())?;
-        let mut settings = info.redis_settings().clone().set_skip_set_lib_name();
+        let mut settings =
+            info.redis_settings().clone().set_skip_set_lib_name().set_protocol(ProtocolVersion::RESP3);
         if let Some(user) = &config.user {
             settings = settings.set_username(user);
         }
@@ -60,7 +81,7 @@ impl Dialer {
         self.info.addr().to_string()
     }
 
-    pub async fn dial(&self) -> Result<MultiplexedConnection> {
+    pub async fn dial(&self) -> Result<Connection> {
         let client = match self.authority.clone() {
             None => redis::Client::open(self.info.clone()),
             root_cert => redis::Client::build_with_tls(
@@ -69,13 +90,22 @@ impl Dialer {
             ),
         };
         let client = client.map_err(|error| Error::Invalid(error.to_string()))?;
+        let tickets = Arc::new(Tickets::new());
+        let hearer = tickets.clone();
         let config = AsyncConnectionConfig::new()
-            .set_connection_timeout(Some(CONNECT_WITHIN))
+            .set_connection_timeout(None)
             .set_response_timeout(None)
+            .set_push_sender(move |push| Ok::<_, ()>(hearer.hear(push)))
             .set_pipeline_buffer_size(QUEUE);
-        client
-            .get_multiplexed_async_connection_with_config(&config)
-            .await
+        let open = async {
+            let mut shared = client.get_multiplexed_async_connection_with_config(&config).await?;
+            // If this is refused, replies are simply in order.
+            shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
+            Ok(Connection { shared, tickets })
+        };
+        let opened = tokio::time::timeout(CONNECT_WITHIN, open).await;
+        opened
+            .unwrap_or_else(|_| Err(io::Error::from(io::ErrorKind::TimedOut).into()))
             .map_err(|error| self.failure(&error))
     }
 
@@ -83,6 +113,9 @@ impl Dialer {
         match error.kind() {
             ErrorKind::AuthenticationFailed => {
                 Error::WrongPassword(format!("{} refuses the user or the password", self.address()))
+            }
+            _ if let Some(code @ ("NOAUTH" | "WRONGPASS")) = error.code() => {
+                Error::from_code(code, error.detail().unwrap_or(""))
             }
             _ => Error::Unavailable(format!("cannot connect to {}: {error}", self.address())),
         }

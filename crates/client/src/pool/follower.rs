@@ -4,11 +4,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use redis::aio::MultiplexedConnection;
 use redis::{Cmd, Value};
 use tokio::sync::OnceCell;
 
-use super::dial::Dialer;
+use super::dial::{Connection, Dialer};
 use crate::error::{Error, Result};
 use crate::reply;
 
@@ -24,7 +23,7 @@ pub enum Lane {
 }
 
 /// Dialled once, for all who wait, and then shared until it fails.
-type Line = Arc<OnceCell<Result<MultiplexedConnection>>>;
+type Line = Arc<OnceCell<Result<Connection>>>;
 
 pub struct Follower {
     pub name: String,
@@ -58,7 +57,7 @@ impl Follower {
         let line = self.line(lane).clone();
         let dialled = line.get_or_init(|| self.dialer.dial()).await.clone();
         let mut connection = dialled.inspect_err(|_| self.hang_up(lane, &line))?;
-        let reason = match tokio::time::timeout(patience, connection.send_packed_command(command)).await {
+        let reason = match tokio::time::timeout(patience, connection.ask(command)).await {
             Ok(Ok(reply)) => return reply::checked(reply),
             Ok(Err(error)) => {
                 self.hang_up(lane, &line);

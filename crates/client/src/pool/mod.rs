@@ -3,6 +3,7 @@
 mod dial;
 mod discovery;
 mod follower;
+mod tickets;
 
 use std::collections::HashMap;
 use std::sync::{Arc, RwLock, Weak};

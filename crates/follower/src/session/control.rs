@@ -2,7 +2,7 @@
 
 use liana_graph::cluster::Survive;
 use liana_graph::{Id, RegionId, ShardId};
-use liana_wire::client::{Control, Protocol, Reply};
+use liana_wire::client::{Code, Control, Error, Protocol, Reply};
 
 use super::state::Session;
 use crate::view::View;
@@ -11,16 +11,16 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 impl Session {
     pub(super) fn control(&mut self, control: Control, view: &View) {
-        if let Control::Hello(Some(protocol), _) = control {
-            self.protocol = protocol;
+        if let Err(error) = self.settle_terms(&control) {
+            self.reply().error(&error);
+            return;
         }
-        self.ended |= control == Control::Quit;
         let (client, protocol) = (self.client, self.protocol);
         let reply = &mut self.reply();
         match control {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
-            Control::Auth(_) | Control::Courtesy | Control::Quit => _ = reply.status("OK"),
+            Control::Auth(_) | Control::Courtesy | Control::Tickets | Control::Quit => _ = reply.status("OK"),
             Control::Command { docs: true } => _ = reply.map(0),
             Control::Command { docs: false } => _ = reply.array(0),
             Control::Hello(..) => hello(reply, client, protocol),
@@ -32,6 +32,21 @@ impl Session {
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
+    }
+
+    fn settle_terms(&mut self, control: &Control) -> Result<(), Error> {
+        let (mut protocol, mut tickets) = (self.protocol, self.output.gives_tickets);
+        match *control {
+            Control::Hello(Some(wanted), _) => protocol = wanted,
+            Control::Tickets => tickets = true,
+            Control::Quit => self.ended = true,
+            _ => {}
+        }
+        if tickets && protocol == Protocol::Resp2 {
+            return Err(Code::Err.because("tickets are answered by pushes, so they need HELLO 3"));
+        }
+        (self.protocol, self.output.gives_tickets) = (protocol, tickets);
+        Ok(())
     }
 }
 

@@ -11,6 +11,7 @@ mod reads;
 mod sampler;
 mod state;
 mod terms;
+mod tickets;
 
 pub use state::{Desk, Session};
 pub use terms::{Sizes, Terms};

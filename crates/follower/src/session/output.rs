@@ -3,11 +3,15 @@
 //! Whatever can be answered at once is appended to the *text*. Whatever cannot leaves a *hole* at its
 //! place. A command's reply goes out when it, and every one before it, has no hole left. It goes out in
 //! pieces, from where they lie: a busy connection always has a hole, and joining them would copy every byte.
+//!
+//! Once a client takes tickets, it gets no more holes, since a push must not wait behind a later command.
 
 use std::collections::VecDeque;
 
 use liana_wire::buffer::discard;
+use liana_wire::client::{Protocol, Reply};
 
+use super::tickets::Tickets;
 use crate::job::Hole;
 
 /// Text that cannot all be sent is kept in chunks of about this size, each freed as soon as it has gone.
@@ -45,6 +49,8 @@ pub struct Output {
     sent_of_gap: usize,
     unanswered_writes: usize,
     command: (Offset, Hole),
+    pub gives_tickets: bool,
+    tickets: Tickets,
 }
 
 impl Output {
@@ -52,6 +58,7 @@ impl Output {
     #[inline]
     pub fn begin(&mut self) {
         self.command = (self.end(), self.next_hole());
+        self.tickets.begin();
     }
 
     #[inline]
@@ -63,6 +70,7 @@ impl Output {
     pub fn rewind(&mut self) {
         self.open.truncate(self.command.0 - self.base);
         self.gaps.truncate((self.command.1 - self.first_hole) as usize);
+        self.tickets.rewind();
     }
 
     pub fn hole(&mut self) -> Hole {
@@ -71,11 +79,21 @@ impl Output {
 
     pub fn hole_for_write(&mut self, written: usize) -> Hole {
         self.unanswered_writes += written;
+        if self.gives_tickets {
+            let (number, hole) = self.tickets.give(written);
+            Reply::new(&mut self.open, Protocol::Resp3).integer(number);
+            return hole;
+        }
         self.gaps.push_back(Gap { at: self.end(), command: self.command, written, bytes: None });
         self.next_hole() - 1
     }
 
+    /// Must not come in the middle of a command's reply.
     pub fn fill(&mut self, hole: Hole, bytes: Vec<u8>) {
+        if let Some((number, written)) = self.tickets.answer(hole) {
+            self.unanswered_writes -= written;
+            return Reply::new(&mut self.open, Protocol::Resp3).redeem(number, &bytes);
+        }
         self.filled_bytes += bytes.len();
         let gap = &mut self.gaps[(hole - self.first_hole) as usize];
         gap.bytes = Some(bytes);
@@ -90,9 +108,9 @@ impl Output {
         self.unanswered_writes
     }
 
-    /// How many holes there are from the first open one on, filled or not.
+    /// How many holes there are from the first open one on, filled or not, and how many open tickets.
     pub fn holes(&self) -> usize {
-        self.gaps.len() - self.filled
+        self.gaps.len() - self.filled + self.tickets.open()
     }
 
     /// The bytes that are ready and not yet sent.
@@ -201,6 +219,21 @@ mod tests {
         output.consume(2);
         output.fill(2, b"2".into());
         assert_eq!(sendable(&output), b"[1b2]c");
+    }
+
+    #[test]
+    fn a_ticket_holds_nothing_up_and_one_that_was_taken_back_is_not_owed() {
+        let mut output = Output { gives_tickets: true, ..Output::default() };
+        output.begin();
+        let first = output.hole_for_write(9);
+        output.begin();
+        output.hole();
+        output.rewind();
+        output.buffer().push(b'a');
+        assert_eq!((sendable(&output), output.holes()), (b":1\r\na".into(), 1));
+        output.fill(first, b"b".into());
+        assert_eq!((sendable(&output), output.holes()), (b":1\r\na>3\r\n+ticket\r\n:1\r\nb".into(), 0));
+        assert_eq!(output.unanswered_writes(), 0);
     }
 
     proptest! {

@@ -9,6 +9,7 @@ use super::command::{Options, Read, words_of_write};
 use super::knowledge::{Knowledge, User};
 use super::reads::{Memory, Moment, SentRead};
 use super::resp::{Reply, Words};
+use super::tickets::Unredeemed;
 use super::writes::{Pipeline, SentWrite};
 use crate::history::{Model, WriteId};
 use crate::time::{Micros, SECOND};
@@ -60,6 +61,8 @@ struct Connection {
     follower: NodeId,
     life: u32,
     waiting: VecDeque<Sent>,
+    /// Those that have a reply, but not yet the answers to its tickets.
+    heard: Vec<(Sent, Unredeemed)>,
     /// The start of a reply, whose end is still to come.
     input: Vec<u8>,
     memory: Memory,
@@ -79,11 +82,17 @@ pub struct Clients {
 
 impl Clients {
     pub fn connect(&mut self, follower: NodeId, world: &World) -> ClientId {
-        let (life, (waiting, input, memory, pipeline)) = (world.life(follower), Default::default());
+        let (life, (waiting, heard, input, memory, pipeline)) = (world.life(follower), Default::default());
         self.numbers += 1;
         self.connections
-            .insert(self.numbers, Connection { follower, life, waiting, input, memory, pipeline });
+            .insert(self.numbers, Connection { follower, life, waiting, heard, input, memory, pipeline });
         self.numbers
+    }
+
+    /// From now on, its replies may come in any order.
+    pub fn take_tickets(&mut self, client: ClientId, world: &mut World) {
+        self.chore(client, &[b"HELLO", b"3"], world);
+        self.chore(client, &[b"CLIENT", b"TICKETS"], world);
     }
 
     pub fn is_open(&self, client: ClientId, world: &World) -> bool {
@@ -105,7 +114,9 @@ impl Clients {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.connections.values().all(|connection| connection.waiting.is_empty())
+        self.connections
+            .values()
+            .all(|connection| connection.waiting.is_empty() && connection.heard.is_empty())
     }
 
     /// These hold for the commands sent from now on.
@@ -116,7 +127,7 @@ impl Clients {
     /// Faults are about to strike, so any command may fail, even one that is already waiting.
     pub fn excuse(&mut self) {
         self.expectations = Expectations::default();
-        let waiting = self.connections.values_mut().flat_map(|connection| &mut connection.waiting);
+        let waiting = self.connections.values_mut().flat_map(Connection::unanswered);
         waiting.for_each(|sent| sent.must_succeed = None);
     }
 
@@ -170,7 +181,10 @@ impl Clients {
             let (mut rest, mut ahead) = (&input[..], &input[..]);
             while let Some(reply) = Reply::take(&mut ahead) {
                 world.trace(follower, format_args!("to client {client}: {reply:?}"));
-                self.check(reply, &mut connection, world, model)?;
+                connection.hear(reply)?;
+                while let Some((sent, reply)) = connection.next_to_check() {
+                    self.check(sent, reply, &mut connection, world, model)?;
+                }
                 rest = ahead;
             }
             connection.input = rest.to_vec();
@@ -184,12 +198,10 @@ impl Clients {
         self.connections.retain(|_, connection| connection.is_open(world));
         for connection in self.connections.values_mut() {
             if world.is_hindered(connection.follower) {
-                connection.waiting.iter_mut().for_each(|sent| sent.since = world.now());
+                connection.unanswered().for_each(|sent| sent.since = world.now());
             }
-            connection
-                .waiting
-                .front()
-                .map_or(Ok(()), |sent| sent.check_deadline(connection.follower, world))?;
+            let follower = connection.follower;
+            connection.unanswered().next().map_or(Ok(()), |sent| sent.check_deadline(follower, world))?;
         }
         Ok(())
     }
@@ -218,13 +230,13 @@ impl Clients {
 
     fn check(
         &mut self,
+        sent: Sent,
         reply: Reply,
         connection: &mut Connection,
         world: &World,
         model: &mut Model,
     ) -> Checked {
-        let Connection { follower, waiting, memory, pipeline, .. } = connection;
-        let Some(sent) = waiting.pop_front() else { broken!(Promise::Answers, "nobody asked for {reply:?}") };
+        let Connection { follower, memory, pipeline, .. } = connection;
         if !world.is_hindered(*follower) {
             sent.check_deadline(*follower, world)?;
         }
@@ -250,6 +262,44 @@ impl Clients {
 }
 
 impl Connection {
+    /// Oldest first.
+    fn unanswered(&mut self) -> impl Iterator<Item = &mut Sent> {
+        self.heard.iter_mut().map(|(sent, _)| sent).chain(&mut self.waiting)
+    }
+
+    /// Takes a reply or a push.
+    fn hear(&mut self, reply: Reply) -> Checked {
+        if let Reply::Push(parts) = &reply
+            && let [_, ticket, answer] = &parts[..]
+        {
+            let is_held = self.heard.iter_mut().any(|(_, reply)| reply.redeem(ticket, answer));
+            demand!(is_held, Promise::Answers, "nobody holds the ticket of {reply:?}");
+            return Ok(());
+        }
+        let Some(sent) = self.waiting.pop_front() else {
+            broken!(Promise::Answers, "nobody asked for {reply:?}")
+        };
+        let items = if let Command::Read(read) = &sent.command { read.read.items.len() } else { 1 };
+        self.heard.push((sent, Unredeemed::new(reply, items)));
+        Ok(())
+    }
+
+    /// A command that has its whole reply. None passes an unanswered write, which may be owed to it.
+    fn next_to_check(&mut self) -> Option<(Sent, Reply)> {
+        for (place, (sent, reply)) in self.heard.iter_mut().enumerate() {
+            if let Command::Read(read) = &mut sent.command {
+                read.note_own_writes(&self.memory);
+            }
+            if reply.is_whole() {
+                let (sent, reply) = self.heard.remove(place);
+                return Some((sent, reply.into_reply()));
+            } else if matches!(sent.command, Command::Write(_)) {
+                break;
+            }
+        }
+        None
+    }
+
     fn is_open(&self, world: &World) -> bool {
         world.is_running(self.follower) && world.life(self.follower) == self.life
     }

@@ -5,6 +5,7 @@ mod connections;
 mod knowledge;
 mod reads;
 mod resp;
+mod tickets;
 mod writes;
 
 pub use command::{FRIEND, LIKED_BY, LIKES, Options, PIN, Question, Read, TAG, definitions};

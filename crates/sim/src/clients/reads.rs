@@ -16,6 +16,7 @@ pub struct SentRead {
     pub read: Read,
     /// For each item, the least version that it may show, and the promise that says so.
     floors: Vec<(Version, Promise)>,
+    knows_own_writes: bool,
     sent_at: Micros,
 }
 
@@ -55,7 +56,21 @@ impl SentRead {
             ];
             floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
         };
-        SentRead { floors: read.items.iter().map(floor).collect(), read, sent_at: moment.now }
+        SentRead {
+            floors: read.items.iter().map(floor).collect(),
+            read,
+            knows_own_writes: false,
+            sent_at: moment.now,
+        }
+    }
+
+    /// The first call counts. It must come when the writes pipelined before it have had their replies, and no later one has.
+    pub fn note_own_writes(&mut self, memory: &Memory) {
+        if !std::mem::replace(&mut self.knows_own_writes, true) && self.read.options.session.is_none() {
+            for ((key, _), floor) in self.read.items.iter().zip(&mut self.floors) {
+                *floor = (memory.written.of(*key), Promise::OwnWrites).max(*floor);
+            }
+        }
     }
 
     /// Returns whether every item was answered. `skew` is the most that clocks have disagreed by now, since one
@@ -82,13 +97,9 @@ impl SentRead {
                 );
                 continue;
             }
-            // Replies come in order, so by now the writes pipelined before this read have had theirs.
-            let own = if options.session.is_none() { memory.written.of(*key) } else { 0 };
             let by_age =
                 |age| knowledge.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
-            let floor = floor
-                .max((own, Promise::OwnWrites))
-                .max((options.max_age.map_or(0, by_age), Promise::MaxAge));
+            let floor = floor.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
             let version = identify(*key, question, reply, floor, model)?;
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
             demand!(

@@ -1,4 +1,4 @@
-//! RESP2, as a client writes and reads it.
+//! RESP, as a client writes and reads it.
 
 use std::fmt::{self, Display};
 use std::io::Write;
@@ -11,6 +11,7 @@ pub enum Reply {
     Bulk(Vec<u8>),
     Nil,
     Array(Vec<Reply>),
+    Push(Vec<Reply>),
 }
 
 /// A command, word by word.
@@ -57,7 +58,14 @@ impl Reply {
         let (&marker, line) = input[..end].split_first()?;
         let line = str::from_utf8(line).ok()?;
         *input = input[end..].strip_prefix(b"\r\n")?;
+        let mut several = |each: u64| -> Option<Vec<Reply>> {
+            (0..each * line.parse::<u64>().ok()?).map(|_| Reply::take(input)).collect()
+        };
         Some(match marker {
+            b'*' => Reply::Array(several(1)?),
+            b'%' => Reply::Array(several(2)?),
+            b'>' => Reply::Push(several(1)?),
+            b'_' => Reply::Nil,
             b'+' => Reply::Status(line.into()),
             b'-' => Reply::Error(line.into()),
             b':' => Reply::Integer(line.parse().ok()?),
@@ -66,9 +74,6 @@ impl Reply {
                 let (data, rest) = input.split_at_checked(line.parse().ok()?)?;
                 *input = rest.strip_prefix(b"\r\n")?;
                 Reply::Bulk(data.into())
-            }
-            b'*' => {
-                Reply::Array((0..line.parse().ok()?).map(|_: u64| Reply::take(input)).collect::<Option<_>>()?)
             }
             _ => return None,
         })
@@ -92,7 +97,9 @@ impl fmt::Debug for Reply {
             Reply::Integer(number) => write!(formatter, "{number}"),
             Reply::Bulk(data) => write!(formatter, "{:.20}", String::from_utf8_lossy(data)),
             Reply::Nil => write!(formatter, "nil"),
-            Reply::Array(parts) => formatter.debug_list().entries(parts.iter().take(12)).finish(),
+            Reply::Array(parts) | Reply::Push(parts) => {
+                formatter.debug_list().entries(parts.iter().take(12)).finish()
+            }
         }
     }
 }

@@ -86,6 +86,9 @@ impl Traffic {
         if !cluster.clients.is_open(*client, &cluster.world) || self.dice.one_in(50) {
             cluster.clients.hang_up(*client, &mut cluster.world);
             *client = cluster.connect(*follower);
+            if client.is_multiple_of(3) {
+                cluster.clients.take_tickets(*client, &mut cluster.world);
+            }
         }
         let (client, region) = (*client, cluster.world.topology().region_of(*follower));
         // Reads wait behind their connection's writes, so a third of the connections only read.

@@ -80,6 +80,11 @@ impl<'a> Reply<'a> {
         self.raw(b"\r\n")
     }
 
+    /// Pushes the reply that a ticket stood for.
+    pub fn redeem(&mut self, ticket: u64, reply: &[u8]) {
+        self.raw(b">3\r\n+ticket\r\n").integer(ticket).raw(reply);
+    }
+
     pub fn status(&mut self, status: &str) -> &mut Self {
         self.raw(b"+").raw(status.as_bytes()).raw(b"\r\n")
     }

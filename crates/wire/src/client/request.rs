@@ -31,6 +31,8 @@ pub enum Control<'w> {
     Auth(Login<'w>),
     /// Something that stock clients send, and that needs no more than `OK`.
     Courtesy,
+    /// From now on, whatever must wait is answered with a ticket.
+    Tickets,
     Command {
         docs: bool,
     },
@@ -76,9 +78,8 @@ impl<'w> Request<'w> {
         use Control::*;
         use Operation::{Add, Link, Object};
         match self {
-            Request::Read | Request::Control(LinkTypes | Topology | Slots(_) | Locate(_) | Info) => {
-                Access::Read
-            }
+            Request::Read
+            | Request::Control(Tickets | LinkTypes | Topology | Slots(_) | Locate(_) | Info) => Access::Read,
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
                 Access::Read
             }
@@ -149,6 +150,7 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
 fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
     let word = arguments.word("the subcommand")?;
     match Keyword::new(word).as_bytes() {
+        b"TICKETS" => return Ok(Control::Tickets),
         b"SETNAME" => arguments.word("the name")?,
         b"SETINFO" => arguments.word("the attribute").and_then(|_| arguments.word("the value"))?,
         _ => return Err(invalid(format!("unknown subcommand {} of CLIENT", quoted(word)))),

@@ -7,13 +7,15 @@ use anyhow::bail;
 use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
 
-use super::gathering::{Gathering, Places};
+use super::gathering::{Part, Places};
+use super::inbox::{Inbox, Tag};
 use super::protocol;
+use super::standing::{Habits, Standing};
 use crate::graph::{Id, Payloads};
-use crate::net::Pipes;
-use crate::net::resp::{Reader, Unreadable};
-use crate::op::{Answers, MOST_READS, Read, Write};
-use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteSession};
+use crate::net::resp::{Parsed, Reader, Unreadable};
+use crate::net::{Pipe, Pipes};
+use crate::op::{MOST_READS, Read, Write};
+use crate::targets::{Client, Failure, Replies, Ticket, WriteSession};
 
 /// Replies come in order, so a write that crosses the world holds up those behind it. Writes
 /// therefore have connections of their own, about this many in all, but within these bounds for each follower.
@@ -22,17 +24,18 @@ const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 
 pub struct LianaClient<'a> {
     /// The first `readers` carry reads, and the others writes. Pipe `n` leads to follower `n % followers`.
-    /// A request that is only part of its round has the places of its reads.
-    pipes: Pipes<(Ticket, Places)>,
+    pipes: Pipes<Tag>,
+    /// For each of the readers, and when they were judged.
+    standings: Vec<Standing>,
+    now: Instant,
+    patience: Option<Duration>,
     readers: usize,
     followers: usize,
     /// Without them, a whole round goes to any follower, as with a stock client.
     routes: Option<Routes>,
     /// When the reads that have gathered are next sent.
     next_send: Instant,
-    /// By ticket.
-    gatherings: Vec<Gathering>,
-    answers: Answers,
+    inbox: Inbox,
     payloads: &'a Payloads,
 }
 
@@ -41,19 +44,25 @@ impl<'a> LianaClient<'a> {
         followers: &[SocketAddr],
         each: usize,
         routes: Option<Routes>,
+        habits: Habits,
         payloads: &'a Payloads,
     ) -> anyhow::Result<Self> {
+        let greeting = if routes.is_some() && !habits.in_order { protocol::TAKE_TICKETS } else { b"" };
         let (fewest, most) = WRITE_CONNECTIONS_EACH;
         let writers = (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most);
         let addresses = followers.iter().copied().cycle().take(followers.len() * (each + writers));
+        let greetings =
+            std::iter::repeat_n(greeting, followers.len() * each).chain(std::iter::repeat(&b""[..]));
         Ok(LianaClient {
-            pipes: Pipes::open(addresses)?,
+            pipes: Pipes::open_with(addresses.zip(greetings))?,
+            standings: vec![Standing::Sound; followers.len() * each],
+            patience: habits.patience,
+            now: Instant::now(),
             readers: followers.len() * each,
             followers: followers.len(),
             routes,
             next_send: Instant::now(),
-            gatherings: Vec::new(),
-            answers: Answers::default(),
+            inbox: Inbox::default(),
             payloads,
         })
     }
@@ -68,9 +77,27 @@ impl<'a> LianaClient<'a> {
         let (first, is_up) = (route % self.readers, |&pipe: &usize| self.pipes.all[pipe].is_up());
         let Some(routes) = &self.routes else { return (first..self.readers).chain(0..first).find(is_up) };
         let row = first - first % self.followers;
-        Some(row + routes.for_read(id.0, route)).filter(is_up).or_else(|| {
-            (0..self.readers).filter(is_up).max_by_key(|pipe| routes.weight(pipe % self.followers, id.0))
+        let is_fit = |&pipe: &usize| self.standings[pipe].is_fit_for(id, self.now);
+        Some(row + routes.for_read(id.0, route)).filter(is_up).filter(is_fit).or_else(|| {
+            (0..self.readers)
+                .filter(is_up)
+                .max_by_key(|pipe| (is_fit(pipe), routes.weight(pipe % self.followers, id.0)))
         })
+    }
+
+    /// Gives up what silent followers owe, so that others are asked. If many are silent, the others are no better.
+    fn review(&mut self, replies: &mut impl Replies) {
+        self.now = Instant::now();
+        let since = self.patience.map(|patience| self.now - patience);
+        let mut room = (self.readers / 4).max(1);
+        for (pipe, standing) in self.pipes.all.iter_mut().zip(&mut self.standings) {
+            let is_silent = room > 0 && since.is_some_and(|since| pipe.is_silent_since(since));
+            *standing = standing.next(pipe.is_up(), is_silent, self.now);
+            if is_silent {
+                room -= 1;
+                pipe.tags().for_each(|tag| self.inbox.lose(tag.take(), replies));
+            }
+        }
     }
 
     /// The reads of one id stay together, so that they are of one version.
@@ -97,18 +124,22 @@ impl Client for LianaClient<'_> {
         let priority = self.priority(route as u64 >> 16);
         if let [(pipe, _)] = parts[..] {
             protocol::encode_reads(
-                self.pipes.all[pipe].request((ticket, Places::new())),
+                self.pipes.all[pipe].request(Some(Part { ticket, places: Places::new() })),
                 reads,
                 token,
                 priority,
             );
             return true;
         }
-        self.gatherings.resize_with(self.gatherings.len().max(ticket + 1), Gathering::default);
-        self.gatherings[ticket].begin(reads.len());
+        self.inbox.gatherings.begin(ticket, reads.len());
         for (pipe, places) in parts {
             let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
-            protocol::encode_reads(self.pipes.all[pipe].request((ticket, places)), &part, token, priority);
+            protocol::encode_reads(
+                self.pipes.all[pipe].request(Some(Part { ticket, places })),
+                &part,
+                token,
+                priority,
+            );
         }
         true
     }
@@ -119,7 +150,7 @@ impl Client for LianaClient<'_> {
         let writers = self.pipes.all[self.readers..].iter_mut().enumerate().filter(|(_, pipe)| pipe.is_up());
         let elsewhere = |index| owner.is_some_and(|owner| index % self.followers != owner);
         let pipe = writers.min_by_key(|(index, pipe)| (elsewhere(*index), pipe.in_flight()));
-        let out = pipe.map(|(_, pipe)| pipe.request((ticket, Places::new())));
+        let out = pipe.map(|(_, pipe)| pipe.request(Some(Part { ticket, places: Places::new() })));
         out.map(|out| protocol::encode_write(out, write, session, priority, self.payloads)).is_some()
     }
 
@@ -135,47 +166,41 @@ impl Client for LianaClient<'_> {
 
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {
         self.pipes.wait(timeout)?;
-        for (index, pipe) in self.pipes.all.iter_mut().enumerate() {
-            let (reads, connection) = (index < self.readers, u64::from(pipe.openings) << 32 | index as u64);
-            while let Some((request, bytes)) = pipe.reply() {
-                let mut reader = Reader::new(bytes);
-                let parsed = if reads {
-                    protocol::parse_reads(&mut reader, &mut self.answers).map(|outcome| {
-                        let (bytes, connections) = (&bytes[..reader.at], [connection; MOST_READS]);
-                        let reply =
-                            outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
-                        hand_over(request, reply, &mut self.gatherings, replies);
-                    })
-                } else {
-                    protocol::parse_write(&mut reader).map(|outcome| replies.written(request.0, outcome))
-                };
-                match parsed {
-                    Ok(()) => pipe.consume(reader.at),
-                    Err(Unreadable::Incomplete) => break,
-                    Err(Unreadable::Malformed) => bail!(Unreadable::describe(bytes)),
-                }
-            }
-            while let Some(request) = pipe.lost() {
-                if reads {
-                    hand_over(&request, Err(Failure::Lost), &mut self.gatherings, replies);
-                } else {
-                    replies.written(request.0, Err(Failure::Lost));
-                }
+        let (readers, writers) = self.pipes.all.split_at_mut(self.readers);
+        for (index, pipe) in readers.iter_mut().enumerate() {
+            let connection = u64::from(pipe.openings) << 32 | index as u64;
+            take_all(pipe, |pipe| self.inbox.take(pipe, connection, replies))?;
+            while let Some(part) = pipe.lost() {
+                self.inbox.lose(part, replies);
             }
         }
+        for pipe in writers {
+            take_all(pipe, |pipe| take_written(pipe, replies))?;
+            while let Some(Some(write)) = pipe.lost() {
+                replies.written(write.ticket, Err(Failure::Lost));
+            }
+        }
+        self.review(replies);
         Ok(())
     }
 }
 
-fn hand_over(
-    (ticket, places): &(Ticket, Places),
-    reply: Result<ReadReply, Failure>,
-    gatherings: &mut [Gathering],
-    replies: &mut impl Replies,
-) {
-    if places.is_empty() {
-        replies.read(*ticket, reply);
-    } else if let Some(whole) = gatherings[*ticket].add(places, reply) {
-        replies.read(*ticket, whole);
+fn take_all(pipe: &mut Pipe<Tag>, mut take: impl FnMut(&mut Pipe<Tag>) -> Parsed<()>) -> anyhow::Result<()> {
+    loop {
+        match take(pipe) {
+            Ok(()) => {}
+            Err(Unreadable::Incomplete) => return Ok(()),
+            Err(Unreadable::Malformed) => bail!(Unreadable::describe(pipe.unread())),
+        }
     }
+}
+
+fn take_written(pipe: &mut Pipe<Tag>, replies: &mut impl Replies) -> Parsed<()> {
+    let (Some(write), bytes) = pipe.reply().ok_or(Unreadable::Incomplete)? else {
+        unreachable!("no write is given up")
+    };
+    let mut reader = Reader::new(bytes);
+    replies.written(write.ticket, protocol::parse_write(&mut reader)?);
+    pipe.consume(reader.at);
+    Ok(())
 }

@@ -1,15 +1,61 @@
-//! A round that was split among followers, while its parts come back.
+//! Rounds that come back in parts: from several followers, or some items later than the rest.
 
 use arrayvec::ArrayVec;
 
 use crate::op::{Answer, Answers, Link, MOST_READS, Span};
-use crate::targets::{Failure, ReadReply};
+use crate::targets::{Failure, ReadReply, Replies, Ticket};
 
 /// The places in a round of the reads that go to one follower.
 pub type Places = ArrayVec<u8, MOST_READS>;
 
+/// Some of a round's reads, or a write.
+#[derive(Clone)]
+pub struct Part {
+    pub ticket: Ticket,
+    /// None, if it is the whole.
+    pub places: Places,
+}
+
+/// By ticket.
 #[derive(Default)]
-pub struct Gathering {
+pub struct Gatherings(Vec<Gathering>);
+
+impl Gatherings {
+    pub fn begin(&mut self, ticket: Ticket, reads: usize) {
+        self.0.resize_with(self.0.len().max(ticket + 1), Gathering::default);
+        self.0[ticket].begin(reads);
+    }
+
+    /// Takes a part's reply, and hands the round over if that completes it.
+    pub fn add(&mut self, part: &Part, reply: Result<ReadReply, Failure>, replies: &mut impl Replies) {
+        if part.places.is_empty() {
+            replies.read(part.ticket, reply);
+        } else if let Some(whole) = self.0[part.ticket].add(&part.places, reply) {
+            replies.read(part.ticket, whole);
+        }
+    }
+
+    /// Takes a reply that has tickets for some items. Returns a part for each of those, with its ticket.
+    pub fn add_early<'a>(
+        &mut self,
+        mut part: Part,
+        reply: ReadReply<'a>,
+    ) -> impl Iterator<Item = (u64, Part)> + use<'a> {
+        let Answers { items, tickets, .. } = reply.answers;
+        if part.places.is_empty() {
+            self.begin(part.ticket, items.len());
+            part.places = (0..).take(items.len()).collect();
+        }
+        self.0[part.ticket].missing += tickets.len();
+        self.0[part.ticket].add(&part.places, Ok(reply));
+        let only =
+            move |at: usize| Part { ticket: part.ticket, places: Places::from_iter([part.places[at]]) };
+        tickets.iter().map(move |&(at, ticket)| (ticket, only(at)))
+    }
+}
+
+#[derive(Default)]
+struct Gathering {
     answers: Answers,
     bytes: Vec<u8>,
     connections: [u64; MOST_READS],
@@ -19,7 +65,7 @@ pub struct Gathering {
 }
 
 impl Gathering {
-    pub fn begin(&mut self, reads: usize) {
+    fn begin(&mut self, reads: usize) {
         self.answers.clear();
         self.answers.items.resize(reads, Answer::Absent);
         self.bytes.clear();
@@ -27,7 +73,7 @@ impl Gathering {
     }
 
     /// Returns the whole round's reply once this is its last part.
-    pub fn add(
+    fn add(
         &mut self,
         places: &Places,
         part: Result<ReadReply, Failure>,

@@ -2,7 +2,9 @@
 
 mod client;
 mod gathering;
+mod inbox;
 pub mod protocol;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpStream};
@@ -19,6 +21,7 @@ use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
 use client::LianaClient;
+pub use standing::Habits;
 
 struct Node {
     name: String,
@@ -38,6 +41,7 @@ pub struct Liana {
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
+    pub habits: Habits,
     /// Whether the servers' metrics are read.
     pub watched: bool,
 }
@@ -56,7 +60,16 @@ impl Liana {
         let slots =
             |region: &String| Ok((region.clone(), resp::call(entry, &["SLOTS", region], parse_slots)?));
         let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
-        Ok(Liana { entry, nodes, regions, slots, read_connections, routed: false, watched: true })
+        Ok(Liana {
+            entry,
+            nodes,
+            regions,
+            slots,
+            read_connections,
+            routed: false,
+            habits: Habits::default(),
+            watched: true,
+        })
     }
 
     pub fn followers(&self, region: &str) -> anyhow::Result<Vec<SocketAddr>> {
@@ -90,7 +103,7 @@ impl Target for Liana {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
-        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, payloads)
+        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, self.habits, payloads)
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {

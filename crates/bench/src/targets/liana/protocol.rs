@@ -5,6 +5,9 @@ use crate::net::resp::{Command, Parsed, Reader, Unreadable};
 use crate::op::{Answer, Answers, Link, Query, Read, Write};
 use crate::targets::{Failure, WriteReply, WriteSession};
 
+/// Sent first on a connection, so that its hits do not wait behind its misses.
+pub const TAKE_TICKETS: &[u8] = b"*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n*2\r\n$6\r\nCLIENT\r\n$7\r\nTICKETS\r\n";
+
 pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: Option<u64>) {
     let words = |read: &Read| match read {
         Read::Object(_) => 2,
@@ -93,17 +96,32 @@ pub fn parse_reads<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<
         return Ok(Err(Failure::Refused(message)));
     }
     answers.clear();
-    let mut outcome = Ok(());
-    for _ in 0..reply.array()? {
-        match reply.error()? {
-            Some(message) => outcome = Err(Failure::Refused(message)),
-            None => {
-                let answer = parse_answer(reply, &mut answers.links)?;
-                answers.items.push(answer);
-            }
-        }
+    (0..reply.array()?).try_fold(Ok(()), |outcome, _| Ok(parse_item(reply, answers)?.and(outcome)))
+}
+
+/// Reads the push that answers a ticket into `answers`. Returns the ticket too.
+pub fn parse_push<'a>(
+    push: &mut Reader<'a>,
+    answers: &mut Answers,
+) -> Parsed<(u64, Result<(), Failure<'a>>)> {
+    answers.clear();
+    let (_length, _kind, ticket) = (push.line()?, push.line()?, push.integer()?);
+    Ok((ticket, parse_item(push, answers)?))
+}
+
+#[inline]
+fn parse_item<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
+    if let Some(message) = reply.error()? {
+        return Ok(Err(Failure::Refused(message)));
     }
-    Ok(outcome)
+    let answer = if reply.is_next(b':')? {
+        answers.tickets.push((answers.items.len(), reply.integer()?));
+        Answer::Absent
+    } else {
+        parse_answer(reply, &mut answers.links)?
+    };
+    answers.items.push(answer);
+    Ok(Ok(()))
 }
 
 fn parse_answer(reply: &mut Reader, links: &mut Vec<Link>) -> Parsed<Answer> {

@@ -1,0 +1,54 @@
+//! Makes whole rounds of the replies and pushes that followers send.
+
+use arrayvec::ArrayVec;
+
+use super::gathering::{Gatherings, Part};
+use super::protocol;
+use crate::net::Pipe;
+use crate::net::resp::{Parsed, Reader, Unreadable};
+use crate::op::{Answers, MOST_READS};
+use crate::targets::{Failure, ReadReply, Replies};
+
+/// None once the request has been given up, and its reply is to be dropped.
+pub type Tag = Option<Part>;
+
+#[derive(Default)]
+pub struct Inbox {
+    pub gatherings: Gatherings,
+    answers: Answers,
+}
+
+impl Inbox {
+    /// Takes one reply or push.
+    pub fn take(&mut self, pipe: &mut Pipe<Tag>, connection: u64, replies: &mut impl Replies) -> Parsed<()> {
+        let (mut reader, connections) = (Reader::new(pipe.unread()), [connection; MOST_READS]);
+        if reader.is_next(b'>')? {
+            let (ticket, outcome) = protocol::parse_push(&mut reader, &mut self.answers)?;
+            let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
+            if let Some(Some(part)) = pipe.tickets.get(&ticket) {
+                let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
+                self.gatherings.add(part, reply, replies);
+            }
+            pipe.tickets.remove(&ticket);
+            pipe.skip(length);
+            return Ok(());
+        }
+        let outcome = protocol::parse_reads(&mut reader, &mut self.answers)?;
+        let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
+        let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
+        match (pipe.reply().ok_or(Unreadable::Malformed)?.0, reply) {
+            (None, _) => {}
+            (Some(part), Ok(reply)) if !self.answers.tickets.is_empty() => {
+                let later: ArrayVec<_, MOST_READS> = self.gatherings.add_early(part.clone(), reply).collect();
+                pipe.tickets.extend(later.into_iter().map(|(ticket, part)| (ticket, Some(part))));
+            }
+            (Some(part), reply) => self.gatherings.add(part, reply, replies),
+        }
+        pipe.consume(length);
+        Ok(())
+    }
+
+    pub fn lose(&mut self, tag: Tag, replies: &mut impl Replies) {
+        tag.inspect(|part| self.gatherings.add(part, Err(Failure::Lost), replies));
+    }
+}

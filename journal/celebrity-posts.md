@@ -30,9 +30,24 @@ done they all do: 38,000 to 48,000 reads, at 50,000 questions a second. So a lon
 now gets its filter before any question comes. Then 0.3% reach the store from the first question on. A bulk load, which nobody
 reads, causes no walk.
 
-If the questions begin at the very moment that the post does, they still all reach the store for 0.9 s, though all are on time.
-Two remedies were weighed, and not built. Holding the questions for the walk would make them late, to save reads that the store
-can bear. Keeping the filter in the store would cost every like of every long list another row.
+If the questions begin at the very moment that the post does, they reach the store until the walk is done, though all are on time. A
+profile of the walk put over a quarter of it in page faults, as it filled RocksDB's block cache with rows that nobody would read again, and a fifth in
+setting the filter's bits, one wait for memory after another. So a walk now seldom keeps its blocks, and collects ids to be set together. It also goes in order
+of id, in 16 stretches, and the filter answers for the ids that it has passed.
+
+| 100,000 questions in the first 2 s, at 10 followers on 8 cores | Reached the store, without the 1,000 who did like it |
+|---|---|
+| One walk | 21,800 and 26,500 |
+| In stretches | 15,300 and 19,600 |
+| The same, with the askers' ids among the likers' | 6,900, 6,400 and 6,600 |
+
+The stretches gain nothing in our benchmark, whose askers all have higher ids than any liker. The last row comes from a copy of it that was changed
+for that trial alone. The walk still takes about 0.3 s. What would remove it was weighed, and not built:
+
+- *Hold the questions for the walk.* That makes them late, to save reads that the store can bear: RocksDB's own filters deny most without the disk.
+- *Keep the filter in the store.* Each like of each long list would rewrite one more row, and a list that doubled would need a walk in the commit path.
+- *Keep the ids in the store too, packed 64 to a row.* The walk would be over in milliseconds. But a deleted id cannot be found there, so a list that churns
+  would grow for ever, unless the commit path compacted it.
 
 ## Other shards
 

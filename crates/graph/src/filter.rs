@@ -46,18 +46,6 @@ impl Filter {
         self.0[self.word_of(mark)] & mark.bits == mark.bits
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        self.0.iter().flat_map(|word| word.to_le_bytes()).collect()
-    }
-
-    /// Adds the members of an encoded filter of the same size.
-    pub fn absorb(&mut self, other: &[u8]) {
-        self.0
-            .iter_mut()
-            .zip(other.as_chunks().0)
-            .for_each(|(word, more)| *word |= u64::from_le_bytes(*more));
-    }
-
     #[inline]
     fn word_of(&self, mark: Mark) -> usize {
         ((u64::from(mark.place) * self.0.len() as u64) >> 32) as usize

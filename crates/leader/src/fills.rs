@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use crate::reads::{ItemReads, ItemsFound, Job, Task};
 use crate::replies::Replies;
-use crate::rosters::Rosters;
+use crate::rosters::{Rosters, Stretch};
 use crate::streams::Streams;
 
 /// With this many reads of the store unfinished, further misses are shed.
@@ -189,8 +189,9 @@ impl Fills {
                         links.send(follower, &Message::Consulted { request, watermark, states });
                     }
                 }
-                Task::Roster { number, .. } => {
-                    self.rosters.walked(key, number, states.as_ref().and_then(|s| s.first()))
+                Task::Roster(stretch) => {
+                    let next = self.rosters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));
+                    self.walk(shard, key, next)
                 }
             }
         }
@@ -204,8 +205,7 @@ impl Fills {
     }
 
     fn ration_slow_answers(&mut self, now: Now) {
-        let slow =
-            self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster { .. }));
+        let slow = self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster(_)));
         self.held_back.extend(slow.map(|job| (now.steady, job)));
         let [_, unfinished] = &mut self.reading;
         while *unfinished - self.held_back.len() < SLOW_AT_ONCE {
@@ -236,10 +236,15 @@ impl Fills {
 
     fn begin_roster(&mut self, shard: ShardId, key: Key) {
         let Some(state) = self.cache.peek(shard, key) else { return self.keep_cached(shard, key) };
-        let number = self.store_reads;
-        let Some(bytes) = self.rosters.begin(shard, key, &List::decode(state), number) else { return };
-        if !self.enqueue(Job { shard, key, task: Task::Roster { number, bytes } }) {
-            self.rosters.walked(key, number, None);
+        let first = self.rosters.begin(shard, key, &List::decode(state), self.store_reads);
+        self.walk(shard, key, first);
+    }
+
+    fn walk(&mut self, shard: ShardId, key: Key, stretch: Option<Stretch>) {
+        if let Some(stretch) = stretch
+            && !self.enqueue(Job { shard, key, task: Task::Roster(stretch) })
+        {
+            self.rosters.walked(key, stretch, None);
         }
     }
 

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use liana_graph::query::Query;
-use liana_graph::{Key, NodeId, ShardId, Version};
+use liana_graph::{Id, Key, NodeId, ShardId, Version};
 use liana_store::disk::{Area, Result};
 use liana_store::{Item, Reader};
 use smallvec::{SmallVec, smallvec};
 
+use crate::rosters::Stretch;
 use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
@@ -49,10 +50,7 @@ pub(crate) enum Task {
         queries: Vec<Query>,
         watermark: Version,
     },
-    Roster {
-        number: u64,
-        bytes: usize,
-    },
+    Roster(Stretch),
 }
 
 pub struct ItemReads {
@@ -81,14 +79,16 @@ impl Job {
             Task::Answer { queries, .. } | Task::Consult { queries, .. } => {
                 queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK
             }
-            Task::Roster { .. } => true,
+            Task::Roster(_) => true,
         }
     }
 
     fn run(&self, item: Item) -> Result<States> {
         Ok(match &self.task {
             Task::Fill { depth, .. } => smallvec![item.fill(*depth)?],
-            Task::Roster { bytes, .. } => smallvec![item.ids(*bytes)?.encode().into()],
+            Task::Roster(Stretch { from, limit, .. }) => {
+                smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
+            }
             Task::Consult { .. } if self.key.is_object() => smallvec![item.fill(0)?],
             Task::Answer { queries, .. } | Task::Consult { queries, .. } => item.answer(queries)?.into(),
         })

@@ -2,14 +2,15 @@
 //!
 //! Each viewer asks about a different link, and for most there is none, so no cache helps. A list that is
 //! asked so often, or is long and hot, gets a *roster*: a filter of every id that it has linked to. It takes
-//! the ids that are added from the moment that it is begun, and the older ones from one walk of the store.
+//! the ids that are added from the moment that it is begun, and the older ones from one walk of the store. The walk goes
+//! in order of id, a stretch at a time, and the roster answers for the ids that it has passed.
 
 use bytes::Bytes;
 use liana_graph::change::{Change, Effect};
 use liana_graph::filter::{Filter, Mark};
 use liana_graph::list::{Links, List};
 use liana_graph::query::Query;
-use liana_graph::{Key, Map, ShardId};
+use liana_graph::{Id, Key, Map, ShardId};
 
 /// A roster starts with four bytes for each link, and is dropped when it is down to two. Then it still
 /// denies 199 in 200 of the ids that it was not given.
@@ -20,15 +21,31 @@ const LONG: u64 = 128;
 /// Questions are counted for this many ticks, and a roster that none needs for this many is dropped.
 const COUNT_FOR: u64 = 10;
 const KEEP_FOR: u64 = 300;
+const STRETCHES: u64 = 16;
+
+/// One read of a walk: so many of the list's ids, from that one on.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Stretch {
+    /// Tells this walk from that of an earlier roster.
+    walk: u64,
+    pub from: Id,
+    pub limit: usize,
+}
 
 struct Roster {
     shard: ShardId,
     ids: Filter,
     /// How many more ids it has room for.
     room: u64,
-    /// The number of the walk that it waits for.
-    walk: Option<u64>,
+    /// The stretch that it waits for.
+    next: Option<Stretch>,
     used_at: u64,
+}
+
+impl Roster {
+    fn may_have(&self, id: Id) -> bool {
+        self.next.is_some_and(|next| id >= next.from) || self.ids.may_have(Mark::of_id(id))
+    }
 }
 
 pub struct Rosters {
@@ -46,11 +63,11 @@ impl Rosters {
 
     /// One state for each query, if the roster and the list's newest links can answer them all.
     pub fn answer(&mut self, key: Key, list: &List, queries: &[Query]) -> Option<Vec<Bytes>> {
-        let roster = self.rosters.get_mut(&key).filter(|roster| roster.walk.is_none())?;
+        let roster = self.rosters.get_mut(&key)?;
         roster.used_at = self.ticks;
         let answer = |query: &Query| {
             let Query::Pick(ids) = query else { return select(query, list) };
-            select(&Query::pick(ids.iter().copied().filter(|&id| roster.ids.may_have(Mark::of_id(id)))), list)
+            select(&Query::pick(ids.iter().copied().filter(|&id| roster.may_have(id))), list)
         };
         queries.iter().map(answer).collect()
     }
@@ -75,24 +92,27 @@ impl Rosters {
         !kept && links > LONG * self.heat
     }
 
-    /// Returns the size of the filter that the walk must make, if there is memory for it.
-    pub fn begin(&mut self, shard: ShardId, key: Key, list: &List, walk: u64) -> Option<usize> {
+    /// Returns the first stretch of its walk, if there is memory for a roster.
+    pub fn begin(&mut self, shard: ShardId, key: Key, list: &List, walk: u64) -> Option<Stretch> {
         let (room, used) = (list.count.max(1), self.rosters.values().map(|it| it.ids.bytes()).sum::<usize>());
         let bytes = usize::try_from(room * BYTES_PER_LINK).ok().filter(|bytes| used + bytes <= MAX_BYTES)?;
-        let roster = Roster { shard, ids: Filter::new(bytes), room, walk: Some(walk), used_at: self.ticks };
-        self.rosters.insert(key, roster);
-        Some(bytes)
+        let next = Some(Stretch { walk, from: 0, limit: (room / STRETCHES + self.heat) as usize });
+        self.rosters.insert(key, Roster { shard, ids: Filter::new(bytes), room, next, used_at: self.ticks });
+        next
     }
 
-    /// `ids` is the walk's filter, or `None` if it was shed.
-    pub fn walked(&mut self, key: Key, walk: u64, ids: Option<&Bytes>) {
-        let Some(roster) = self.rosters.get_mut(&key).filter(|it| it.walk == Some(walk)) else { return };
+    /// `ids` are the stretch's, eight bytes each, or `None` if it was shed. Returns the next.
+    pub fn walked(&mut self, key: Key, stretch: Stretch, ids: Option<&Bytes>) -> Option<Stretch> {
+        let roster = self.rosters.get_mut(&key).filter(|roster| roster.next == Some(stretch))?;
         let Some(ids) = ids else {
             self.rosters.remove(&key);
-            return;
+            return None;
         };
-        roster.ids.absorb(ids);
-        roster.walk = None;
+        let mut ids = ids.as_chunks().0.iter().copied().map(Id::from_le_bytes);
+        ids.clone().for_each(|id| roster.ids.insert(Mark::of_id(id)));
+        let after_last = ids.nth(stretch.limit - 1).and_then(|last| last.checked_add(1));
+        roster.next = after_last.map(|from| Stretch { from, ..stretch });
+        roster.next
     }
 
     #[inline]

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_graph::filter::{Filter, Mark};
 use liana_graph::list::{Capacity, Link, Links, List, Position};
 use liana_graph::query::{MAX_ANSWER, Query};
 use liana_graph::{Id, Key};
@@ -99,13 +98,19 @@ impl Item<'_> {
         Ok(states)
     }
 
-    /// A filter of that size, with every id that the list links to.
-    pub fn ids(&self, bytes: usize) -> Result<Filter> {
-        let mut ids = Filter::new(bytes);
-        List::decode(&self.head).links.for_each(|link| ids.insert(Mark::of_id(link.position.id2)));
-        self.rows(Position::TOP, |link| {
-            ids.insert(Mark::of_id(link.position.id2));
-            true
+    /// The lowest ids that the list links to, from that one on and in order. `limit` must not be 0.
+    pub fn ids(&self, from: Id, limit: usize) -> Result<Vec<Id>> {
+        let (list, mut ids) = (List::decode(&self.head), Vec::new());
+        if list.is_whole() {
+            ids.extend(list.links.map(|link| link.position.id2).filter(|&id| id >= from));
+            ids.sort_unstable();
+            ids.truncate(limit);
+            return Ok(ids);
+        }
+        let range = self.area.times_from(self.key, from);
+        self.reader.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, _| {
+            ids.push(keys::id_of_time(key));
+            ids.len() < limit
         })?;
         Ok(ids)
     }

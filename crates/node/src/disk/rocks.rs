@@ -205,6 +205,6 @@ impl Read for Frozen {
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        scan(self.borrow_owner(), self.options(), space, range, visit)
+        scan(self.borrow_owner(), seldom_keeping(self.options()), space, range, visit)
     }
 }

@@ -131,6 +131,15 @@ impl Area {
     pub(crate) fn time(self, list: Key, id2: Id) -> RawKey {
         self.of(Table::Time, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &id2.to_be_bytes()])
     }
+
+    pub(crate) fn times_from(self, list: Key, id2: Id) -> Range<RawKey> {
+        self.time(list, id2)
+            ..under(self.of(Table::Time, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()])).end
+    }
+}
+
+pub fn id_of_time(key: &[u8]) -> Id {
+    key.last_chunk().map_or(0, |bytes| Id::from_be_bytes(*bytes))
 }
 
 pub fn key_of_item(key: &[u8]) -> Key {

@@ -53,6 +53,12 @@ impl Batch {
         (self.len, self.items) = (self.len + 1, self.items + items.len());
     }
 
+    /// Keeps its place, as a read of no items.
+    pub fn keep_shed(&mut self) {
+        self.reads[self.len].items.clear();
+        (self.len, self.items) = (self.len + 1, self.items + 1);
+    }
+
     pub fn items(&self) -> usize {
         self.items
     }
@@ -89,6 +95,11 @@ impl Sighting {
 }
 
 impl<'a> Sighted<'a> {
+    #[inline]
+    pub fn is_shed(&self) -> bool {
+        self.request.items.is_empty()
+    }
+
     /// The cached state of the item at that position.
     #[inline]
     pub fn state(&self, position: usize, shard: ShardId) -> Option<&'a [u8]> {

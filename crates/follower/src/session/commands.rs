@@ -3,11 +3,11 @@
 use liana_graph::command::Operation;
 use liana_wire::buffer::discard;
 use liana_wire::client::{
-    Access, Code, Control, Frame, Framing, ParseError, Request, ScanRequest, WriteRequest,
+    Access, Code, Control, Frame, Framing, ParseError, ReadRequest, Request, ScanRequest, WriteRequest,
 };
 
 use super::ahead::Ahead;
-use super::reads::not_reading;
+use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
 use crate::view::View;
@@ -155,17 +155,21 @@ impl Session {
         {
             return false;
         }
-        let request = self.parse(words, view, desk.batch.vacancy()).and_then(|it| self.admit(it, desk));
+        let request = self.parse(words, view, desk.batch.vacancy());
         if matches!(request, Ok(Request::Read)) {
-            desk.batch.keep(&view.cache);
+            self.admit_read(view, desk);
             if desk.batch.items() < self.batch_items {
                 return true;
             }
         }
         self.answer_batch(view, desk);
         self.output.begin();
+        let may_shed = request.as_ref().is_ok_and(|request| request.access() == Access::Write);
         match request {
             Ok(Request::Read) => {}
+            Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, desk) => {
+                _ = self.reply().error(&too_busy())
+            }
             Ok(Request::Write(request)) => self.write(request, desk),
             Ok(Request::Scan(request)) => self.scan(*request, desk),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog.names().len() == 0 => {
@@ -178,25 +182,28 @@ impl Session {
         true
     }
 
+    /// Puts the read that has just been parsed into the batch, even if it is shed. To refuse it here would cut the
+    /// batch short, and make hits dearer just when there is no time to spare.
     #[inline]
-    fn admit<'w>(&mut self, request: Request<'w>, desk: &mut Desk) -> Result<Request<'w>, ParseError> {
+    fn admit_read(&mut self, view: &View, desk: &mut Desk) {
         let Desk { now, overload, refusals, batch, .. } = desk;
-        let (priority, items_read) = match &request {
-            Request::Read => (batch.vacancy().priority, Some(batch.vacancy().items.len())),
-            Request::Write(write) if request.access() == Access::Write => (write.priority, None),
-            _ => return Ok(request),
-        };
+        let ReadRequest { priority, ref items, .. } = *batch.vacancy();
         self.names_priorities |= priority.is_some();
-        match items_read {
-            Some(items) if overload.refuses_read(priority, self.client, *now) => {
-                refusals.read(items, 0, Some(Code::Overloaded))
-            }
-            None if overload.refuses_write(priority, self.client, *now) => {
-                refusals.wrote(0, Some(Code::Overloaded))
-            }
-            _ => return Ok(request),
+        if overload.refuses_read(priority, self.client, *now) {
+            refusals.read(items.len(), 0, Some(Code::Overloaded));
+            batch.keep_shed();
+        } else {
+            batch.keep(&view.cache);
         }
-        Err(ParseError::Invalid(Code::Overloaded.because("this follower is too busy; try again later")))
+    }
+
+    fn sheds_write(&mut self, write: &WriteRequest, desk: &mut Desk) -> bool {
+        self.names_priorities |= write.priority.is_some();
+        let is_shed = desk.overload.refuses_write(write.priority, self.client, desk.now);
+        if is_shed {
+            desk.refusals.wrote(0, Some(Code::Overloaded));
+        }
+        is_shed
     }
 
     fn write(&mut self, request: Box<WriteRequest>, desk: &mut Desk) {

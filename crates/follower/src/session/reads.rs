@@ -22,6 +22,10 @@ impl Session {
         let Desk { now, jobs, tally, sampler, batch, .. } = desk;
         let (items, before) = (batch.items(), self.output.bytes());
         for read in batch.take(&view.cache) {
+            if read.is_shed() {
+                self.reply().error(&too_busy());
+                continue;
+            }
             sampler.see(read.request);
             tally.hits += self.read(read, jobs, view, *now) as u64;
         }
@@ -130,6 +134,10 @@ fn need(freshness: &Freshness, shard: ShardId, view: &View, now: Now) -> Need {
         need.floor = Need::FRESH;
     }
     need
+}
+
+pub(super) fn too_busy() -> Error {
+    Code::Overloaded.because("this follower is too busy; try again later")
 }
 
 pub(super) fn not_reading() -> Error {

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use liana_graph::cluster::{Role, Survive};
 use liana_graph::{Millis, Now};
@@ -32,6 +32,8 @@ const BUSY_MESSAGES: usize = 3;
 const BUSY_TURN: Duration = Duration::from_millis(1);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
+/// The most that a turn adds for entries that were left over, lest a pause make it long.
+const LONGEST_SHARE: Duration = Duration::from_millis(100);
 const TRY_DISK_EVERY: Millis = 3000;
 
 pub enum Stop {
@@ -63,6 +65,8 @@ struct Turns<'a> {
     pacer: Pacer,
     sync_pace: Ticker,
     sync_spacing: Spacing,
+    /// When the last flush ended, if it left work.
+    left_over_at: Option<Instant>,
     reported: Stats,
 }
 
@@ -101,6 +105,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
             pacer,
             sync_pace,
             sync_spacing: Spacing::of_syncs(&plan.topology, plan.me),
+            left_over_at: None,
             reported: Stats::default(),
         };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
@@ -148,7 +153,7 @@ impl Turns<'_> {
             self.leader.tick(now);
             self.report(now);
         }
-        self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
+        self.flush(now)?;
         if self.may_sync(now) && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
             self.sync_spacing.note(now.steady);
             self.crew.sync(self.leader.store().sync_wanted());
@@ -160,6 +165,19 @@ impl Turns<'_> {
             self.pacer.rest(work);
         }
         Ok(now)
+    }
+
+    /// One flush applies only a little of the log, so that misses need not wait. But a flood of misses makes turns
+    /// long and few. So while entries are left over, they get as much time as everything else has had.
+    fn flush(&mut self, now: Now) -> Result<(), Stop> {
+        let until = self.left_over_at.map(|at| Instant::now() + at.elapsed().min(LONGEST_SHARE));
+        loop {
+            self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
+            self.left_over_at = self.leader.store().is_busy().then(Instant::now);
+            if self.left_over_at.zip(until).is_none_or(|(at, until)| at >= until) {
+                return Ok(());
+            }
+        }
     }
 
     fn attend_to_life(&mut self) {

@@ -89,7 +89,7 @@ fn a_cluster_grows_and_shrinks_and_resumes_in_its_new_shape() {
     assert!(reshape(&site, "remove a-leader-1").contains("0 shards are to move"));
 
     dev.fault("add b follower");
-    reshape(&site, "remove b-follower-1");
+    verified(&site, || _ = reshape(&site, "remove b-follower-1"));
     eventually("the removed follower stops", || !exists(dev.pid("b-follower-1")));
     assert!(dev.process.stop(Signal::TERM).success());
     let dev = Dev::start(&site, &REGIONS, 20, &flags);

@@ -163,10 +163,16 @@ impl Call {
 
     /// Its failure, or the first among its answers.
     pub fn failure(&self) -> Option<&Failure> {
-        match &self.exchange {
-            Exchange::Write(_, outcome) => outcome.as_ref().err(),
-            Exchange::Read(_, answers) => answers.iter().find_map(|answer| answer.as_ref().err()),
-        }
+        self.failures().next()
+    }
+
+    /// A read has one for each item that failed.
+    pub fn failures(&self) -> impl Iterator<Item = &Failure> {
+        let (of_write, answers) = match &self.exchange {
+            Exchange::Write(_, outcome) => (outcome.as_ref().err(), &[][..]),
+            Exchange::Read(_, answers) => (None, &answers[..]),
+        };
+        of_write.into_iter().chain(answers.iter().filter_map(|answer| answer.as_ref().err()))
     }
 
     pub fn was_refused(&self) -> bool {

@@ -44,6 +44,8 @@ pub enum FaultKind {
     CorruptDisk,
     /// The node was found dead, though nobody had struck it.
     Crash,
+    /// A follower left the cluster, and stopped for good.
+    Removal,
 }
 
 impl FaultKind {
@@ -54,7 +56,7 @@ impl FaultKind {
 
     /// Whether the target is lost to the rest of the cluster.
     pub fn loses(self) -> bool {
-        !matches!(self, Self::Cut | Self::Degrade | Self::Crash)
+        !matches!(self, Self::Cut | Self::Degrade | Self::Crash | Self::Removal)
     }
 }
 

@@ -51,7 +51,7 @@ pub fn well_formed(history: &History) -> Verdict {
             Exchange::Write(write, _) => Some(write),
             Exchange::Read(..) => None,
         };
-        let wrong_failure = call.failure().filter(|failure| match failure.code {
+        let wrong_failure = call.failures().find(|failure| match failure.code {
             Code::Err | Code::Garbled => true,
             Code::Unknown => write.is_none(),
             Code::Conflict => write.is_none_or(|write| write.if_version.is_none()),

@@ -20,8 +20,7 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
     let address = &options.connect;
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
-    let topology = ask(&mut socket, words!["TOPOLOGY"]).await?;
-    let mut nodes = fields(&topology).iter().map(node).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut nodes = nodes(&mut socket).await?;
     let mut taken = BTreeMap::new();
     nodes.retain(|node| {
         let count = taken.entry(node.region.clone()).or_insert(0);
@@ -40,6 +39,10 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
     ensure!(setup.followers().next().is_some(), "TOPOLOGY names no follower");
     setup.lanes = lanes(&mut socket, &setup, keys, options.probed_shards).await?;
     Ok(setup)
+}
+
+pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
+    fields(&ask(socket, words!["TOPOLOGY"]).await?).iter().map(node).collect()
 }
 
 async fn ask(socket: &mut Socket, words: Vec<String>) -> anyhow::Result<Value> {

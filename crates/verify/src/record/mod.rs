@@ -11,6 +11,7 @@ mod probe;
 mod read_back;
 mod reader;
 mod recorder;
+mod removals;
 mod replies;
 mod resp;
 mod socket;
@@ -89,11 +90,12 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
     eprintln!("loading {} followers for {} s", recorder.followers.len(), options.seconds);
-    let (faults, struck) = bear_faults(&recorder, options).await;
+    let (mut faults, struck) = bear_faults(&recorder, options).await;
     recorder.end_load();
     clients.join_all().await;
     eprintln!("reading everything back");
     let outcome = struck.and(read_back::read_back(&recorder).await);
+    faults.extend(removals::faults(&recorder).await);
 
     let mut calls = std::mem::take(&mut *recorder.calls());
     calls.sort_by_key(|call| call.id);

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::connection::{Connection, Request};
 use super::recorder::Recorder;
+use super::removals::is_removed;
 use crate::evidence::Deed;
 use crate::history::{Ask, Exchange, Freshness, Item, Purpose, Read};
 
@@ -27,11 +28,15 @@ pub async fn read_back(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     let mut followers = JoinSet::new();
     for (follower, node) in recorder.followers.iter().enumerate() {
         let mut connection = Connection::new(recorder, follower, Purpose::ReadBack);
-        let (items, name) = (items.clone(), node.name.clone());
+        let (recorder, items, name) = (recorder.clone(), items.clone(), node.name.clone());
         followers.spawn(async move {
             // Plain first, because a FRESH read might repair a stale copy.
             for freshness in [Freshness::Any, Freshness::Fresh] {
-                ensure!(read_all(&mut connection, items.clone(), freshness).await, "{name} is still down");
+                let was_reached = read_all(&mut connection, items.clone(), freshness).await;
+                if !was_reached && is_removed(&recorder, &name).await {
+                    break;
+                }
+                ensure!(was_reached, "{name} is still down");
             }
             Ok(())
         });

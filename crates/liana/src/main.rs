@@ -71,7 +71,21 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// `println!` panics when its reader has gone, as in `liana sim | head`. Other programs are ended by SIGPIPE then,
+/// without a word, but here that signal must stay off for the sake of the sockets.
+fn end_quietly_when_unread() {
+    const AS_BY_SIGPIPE: i32 = 128 + 13;
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| match panic.payload().downcast_ref::<String>() {
+        Some(text) if text.starts_with("failed printing to") && text.contains("Broken pipe") => {
+            std::process::exit(AS_BY_SIGPIPE)
+        }
+        _ => report(panic),
+    }));
+}
+
 fn main() -> ExitCode {
+    end_quietly_when_unread();
     match run(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -22,3 +22,17 @@ raising one counter, and the leader's bound on unfinished reads paces the refill
 
 A snapshot is received into a second area of the store, and switched in with one write. Wiping first would have been
 simpler, but a cut half-way would then leave the region with no copy at all.
+
+## Between two far streams
+
+A follower with no stream lets its region's replica answer misses, however far behind that is, so that a region that is cut off goes on
+serving (`detours.rs`). Could that happen while far replicas are reachable, and break a promise?
+
+- **2, 3 and 8: no.** The replica's answer is a committed state, and is used only if it reaches the read's token, and if no client
+  has seen or written the item newer. None of that depends on why the stream was lost.
+- **4: not by its letter,** since the stream was lost to a fault less than 5 s before. But a story showed the harm. With the near replica
+  20 s behind, a follower's connections were broken. With round trips of 100 and 300 ms, its miss waited for the next far stream. With
+  450 ms, it got the 20 s old state, because "no stream for 1.1 s" was taken to mean "cut off".
+
+Now that wait grows with the time to dial and probe the nearest far replica, and nothing stands in while a far stream is opening.
+The story passes up to 600 ms. With the default round trips the wait is still 1.1 s.

@@ -69,3 +69,21 @@ price of another row for each write.
 
 **`ONCE` keys** expire by the shard's *age*: the sum of the steady time that its leaders saw pass between entries. It
 can run slow but never fast, so no clock can shorten a key's life.
+
+## Should the best log stand sooner?
+
+In seed 583285, the voter with the best log waited 2.2 s for its rank's turn, though the one before it could not win. Simulated, with three
+voters, from the leader's death to the next one's election:
+
+| Round trip | The second voter wins | It is behind, so the third does |
+|---|---|---|
+| 60 ms | 1.68 s | 2.15 s |
+| 200 ms | 2.07 s | 2.64 s |
+| 600 ms | 3.12 s | 3.61 s |
+
+So it costs half a second. Two ways to save that were weighed, and neither was built.
+
+- *Stand on hearing a candidate with a shorter log.* That news takes half a round trip, so it saves least where failover is slowest. And among
+  five voters that candidate may well win, so the vote could split.
+- *Skip the lost leader's own rank.* It would take half a second off most failovers. But a leader that stalls would then be replaced
+  after 1.2 s of silence, not 1.7, and overloaded machines do stall. The promise is kept without it.

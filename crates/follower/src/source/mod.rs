@@ -17,7 +17,7 @@ use liana_wire::peer::{Health, Lead, Links, Message};
 const STALLED: Millis = 1500;
 const PROBE_EVERY: Millis = 200;
 const OFFER_LASTS: Millis = 1000;
-/// A change of source takes less than this.
+/// A change of source takes less than this, unless the other regions are very far.
 const LONG_LOST: Millis = 1100;
 const OPEN_WITHIN: Millis = 1500;
 /// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with
@@ -132,9 +132,13 @@ impl Source {
         if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
     }
 
-    /// Whether it has been without a stream for longer than a change of source takes.
+    /// Whether it has been without a stream for longer than a change of source takes, and no far one is on its way.
     pub fn is_long_lost(&self, now: Now) -> bool {
-        self.peer().is_none() && self.outage(now) > LONG_LOST
+        match self.stream {
+            Stream::Open { .. } => false,
+            Stream::Opening { from, .. } if self.far().iter().any(|replica| replica.node == from) => false,
+            _ => self.outage(now) > LONG_LOST.max(self.time_to_far_offer()),
+        }
     }
 
     /// Whether the stream comes from the follower's own region.
@@ -238,6 +242,11 @@ impl Source {
     /// The replicas in this follower's region.
     fn near(&self) -> &[Replica] {
         &self.replicas[..self.replicas.partition_point(|replica| replica.cost <= LEAVING)]
+    }
+
+    /// The others.
+    fn far(&self) -> &[Replica] {
+        &self.replicas[self.near().len()..]
     }
 }
 

@@ -27,8 +27,13 @@ impl Source {
 
     /// Whether the near replica's stream has stalled, and no far one can be reached.
     pub fn is_cut_off(&self, links: &Links, now: Now) -> bool {
-        let far = &self.replicas[self.near().len()..];
-        self.is_near() && now.since(self.moved_at) >= STALLED && !far.iter().any(|it| links.is_up(it.node))
+        let is_reachable = |replica: &Replica| links.is_up(replica.node);
+        self.is_near() && now.since(self.moved_at) >= STALLED && !self.far().iter().any(is_reachable)
+    }
+
+    /// From the loss of a stream. It takes two round trips to dial a replica, and one to probe it.
+    pub(super) fn time_to_far_offer(&self) -> Millis {
+        self.far().first().map_or(0, |nearest| NEAR_OFFER + 3 * nearest.cost / 2)
     }
 
     /// A read that was held up behind its connection's write has less time left to wait for a better stream.
@@ -63,7 +68,7 @@ impl Source {
 
     /// The one far replica that a sparing follower may probe now. They take turns, nearest first.
     fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
-        let (near, far) = self.replicas.split_at(self.near().len());
+        let (near, far) = (self.near(), self.far());
         let quiet = now.since(self.moved_at);
         let is_unwell = |replica: &Replica| {
             self.offers.get(&replica.node).is_some_and(|offer| offer.health != Health::Current)

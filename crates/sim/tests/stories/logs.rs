@@ -102,3 +102,22 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_no_client_has_seen_
     assert_eq!(gist(cluster.read(FAR.follower, get(unseen))?), "during");
     cluster.audit()
 }
+
+/// Its own region's replica is far behind, and would answer at once. But that is for a region that is cut off.
+#[test]
+fn a_follower_between_two_far_streams_waits_for_the_second() -> Checked {
+    for trip in [100.0, 300.0, 450.0, 600.0] {
+        let mut plan = three_regions();
+        plan.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = trip);
+        let (mut cluster, id) = begin(plan)?;
+        save(&mut cluster, HOME.follower, put(id, "before"))?;
+        cluster.run_for(2 * SECOND)?;
+        cluster.world.cut(&[HOME.leader, NEAR.leader], &[FAR.leader]);
+        save(&mut cluster, HOME.follower, put(id, "during"))?;
+        cluster.run_for(20 * SECOND)?;
+
+        (0..20).for_each(|_| cluster.world.sever_connections(FAR.follower));
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during", "with trips of {trip} ms");
+    }
+    Ok(())
+}

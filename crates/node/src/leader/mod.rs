@@ -1,6 +1,7 @@
 //! A leader node. When its disk fails it starts afresh within the process, as it would after a crash:
 //! read-only while the disk refuses writes, or empty if the data is damaged.
 
+mod arrears;
 mod crew;
 mod turns;
 

@@ -13,6 +13,7 @@ use liana_store::disk::DiskError;
 use liana_store::{Start, TICK};
 use mio::{Events, Poll, Token, Waker};
 
+use super::arrears::Arrears;
 use super::crew::{Crew, Finished, Upkeep};
 use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, Rocks, Scribe};
@@ -32,8 +33,6 @@ const BUSY_MESSAGES: usize = 3;
 const BUSY_TURN: Duration = Duration::from_millis(1);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
-/// The most that a turn adds for entries that were left over, lest a pause make it long.
-const LONGEST_SHARE: Duration = Duration::from_millis(100);
 const TRY_DISK_EVERY: Millis = 3000;
 
 pub enum Stop {
@@ -65,8 +64,7 @@ struct Turns<'a> {
     pacer: Pacer,
     sync_pace: Ticker,
     sync_spacing: Spacing,
-    /// When the last flush ended, if it left work.
-    left_over_at: Option<Instant>,
+    arrears: Arrears,
     reported: Stats,
 }
 
@@ -105,7 +103,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
             pacer,
             sync_pace,
             sync_spacing: Spacing::of_syncs(&plan.topology, plan.me),
-            left_over_at: None,
+            arrears: Arrears::default(),
             reported: Stats::default(),
         };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
@@ -167,14 +165,13 @@ impl Turns<'_> {
         Ok(now)
     }
 
-    /// One flush applies only a little of the log, so that misses need not wait. But a flood of misses makes turns
-    /// long and few. So while entries are left over, they get as much time as everything else has had.
     fn flush(&mut self, now: Now) -> Result<(), Stop> {
-        let until = self.left_over_at.map(|at| Instant::now() + at.elapsed().min(LONGEST_SHARE));
+        let until = self.arrears.time_to_apply(Instant::now());
         loop {
             self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
-            self.left_over_at = self.leader.store().is_busy().then(Instant::now);
-            if self.left_over_at.zip(until).is_none_or(|(at, until)| at >= until) {
+            let ended = self.leader.store().has_arrears().then(Instant::now);
+            self.arrears.note(ended);
+            if ended.is_none_or(|ended| ended >= until) {
                 return Ok(());
             }
         }

@@ -45,6 +45,11 @@ impl Replica {
         self.raft.has_ready() || !self.backlog.is_empty()
     }
 
+    pub(crate) fn has_arrears(&self) -> bool {
+        let log = &self.raft.raft.raft_log;
+        !self.in_doubt && self.machine.applied().0 < log.committed.min(log.persisted)
+    }
+
     /// Whether it holds proposals back for a later flush, which should come within milliseconds.
     pub(crate) fn is_gathering(&self, now: Now) -> bool {
         let last_entry_at = self.office.as_ref().and_then(|office| office.last_entry_at);

@@ -186,6 +186,12 @@ impl Store {
         !self.touched.is_empty() || !self.chunks.is_empty()
     }
 
+    /// Whether a flush has left committed entries that followers may be waiting for. A replica in doubt has
+    /// just started, and they will not turn to it until it has caught up.
+    pub fn has_arrears(&self) -> bool {
+        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(Replica::has_arrears)
+    }
+
     /// Whether some proposals wait for a later flush, which should come within milliseconds.
     pub fn is_gathering(&self) -> bool {
         !self.gathering.is_empty()

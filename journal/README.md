@@ -23,6 +23,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [Which changes a follower hears](fan-out.md): routing, filters, holdings, and why many followers cost packets.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
+- [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
 - [On time through faults](on-time-through-faults.md): it is the return that costs, and not the loss.
 
 ## How we know

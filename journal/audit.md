@@ -117,7 +117,7 @@ What it does not reach was recorded apart, at 1af35a0; the rows with a star were
 **The flood that delayed writes.** At b711cac, with nine nodes and the relay on two cores and no routing, 36 of 3,055 writes were
 missing in other regions for 1.0 to 1.8 s. The worst came in the seconds before commands with no priority are shed. The relay, which
 plays the WAN, was starved too; with a core of its own the worst was 0.6 s. But two later runs with it starved gave 0.9 and 0.5 s, so
-the cause is not proven, and nothing was fixed. `docs/protocol.md` now warns of it.
+the audit did not prove the cause. It [was found later](changes-under-a-flood.md), and was not the relay.
 
 **Not tried:** power cuts, wrong clocks, TLS, reshaping, and the retries of our own clients.
 

@@ -307,7 +307,7 @@ These came from attacks on real processes. None gave a wrong answer.
 - **One region's fast clock made renders late everywhere.** Tokens folded fresh writes.
 - **A leader's packets grew with its region**, so that 100 nodes carried less than 25.
 
-# Bugs that later seeds found
+# Bugs that were found later
 
 ## A read lost its time to the commands ahead of it
 
@@ -318,3 +318,9 @@ These came from attacks on real processes. None gave a wrong answer.
   that had come when it began, or a long pipeline would fall ever further behind.
 - **Seen on the way,** by reading only: a check that was overtaken by the catalog itself could have its answer taken for a later check's,
   and so call a new type undefined. Such an answer is now dropped.
+
+## Two doubts that proved right
+
+- **A flood of reads delayed changes** by up to 2.2 s, against promise 4. [Misses starved the leader's log](changes-under-a-flood.md).
+- **A replica that was 20 s behind answered a miss** while a far stream was opening, with round trips of 450 ms.
+  [It now waits](choosing-a-source.md#between-two-far-streams).

@@ -1,7 +1,11 @@
 #!/usr/bin/env bash
-# A long run at 70% of the highest rate, with the largest leader's and follower's memory and disk each minute.
+# A long run at 70% of the highest rate. Each minute it prints the largest leader's and follower's memory and disk, and at
+# the end the late seconds, each with what the machine, the threads and the nodes' logs showed.
 #
 #   MINUTES   30
+#   USERS     200,000. The run's own writes would multiply a smaller graph, while the caches keep their size.
+#   KEEP      a folder, to keep the report, the notes of each second and the nodes' logs in
+USERS=${USERS:-200000}
 . "$(dirname "$0")/common.sh"
 
 start_and_load
@@ -12,11 +16,21 @@ largest_mib() {
         sort -n | tail -n 1
 }
 
-offer 70 $((60 * ${MINUTES:-30})) &
-for minute in $(seq "${MINUTES:-30}"); do
+minutes=${MINUTES:-30} start=$(($(date +%s) + 2)) warm_up=2
+offer 70 $((60 * minutes)) --start-at $start --warm-up $warm_up &
+generator=$!
+sleep 1
+scripts/measure/witness.py watch "$scratch" $((60 * minutes + warm_up + 2)) "$(pgrep -P $generator)" &
+witness=$!
+for minute in $(seq "$minutes"); do
     sleep 60
     disk=$(du -sm "$scratch"/dev/*-leader-*/data 2>/dev/null | sort -n | tail -n 1 | cut -f 1) || true
     echo "minute $minute: leader $(largest_mib leader) MiB, follower $(largest_mib follower) MiB, disk $disk MiB"
 done
-wait $!
+wait $witness $generator
 scripts/measure/summary.py on-time "$scratch/run.json"
+if [ -n "${KEEP:-}" ]; then
+    mkdir -p "$KEEP"
+    (cd "$scratch" && tar -c run.json witness.jsonl dev/*/log) | tar -x -C "$KEEP"
+fi
+scripts/measure/witness.py tell "$scratch" $((start + warm_up))

@@ -23,6 +23,7 @@ mod plan;
 mod reporter;
 mod serve;
 mod spacing;
+mod stall;
 
 pub use plan::{Limits, Options};
 pub use serve::{serve_alone, serve_node};

@@ -116,7 +116,7 @@ impl<'a> Lane<'a> {
         let route = self.rng.random::<u32>() as usize;
         let ticket = self.renders.insert(Rendering { render, session, route, due, round_sent: now });
         if self.window.contains(&due) {
-            self.tally.start_delay.record(now - due);
+            self.tally.record_start(due - self.window.start, now - due);
         }
         if self.renders.len() > MOST_IN_FLIGHT {
             self.end_render(ticket, Err(Failure::Refused(b"too many renders were in flight")));

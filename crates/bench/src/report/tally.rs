@@ -40,6 +40,8 @@ pub struct Tally {
 pub struct Second {
     pub renders: u64,
     pub on_time: u64,
+    /// The most that the generator itself was late in starting one.
+    pub start_delay_ms: u64,
 }
 
 impl Second {
@@ -48,11 +50,23 @@ impl Second {
     }
 
     fn plus(self, other: Second) -> Second {
-        Second { renders: self.renders + other.renders, on_time: self.on_time + other.on_time }
+        Second {
+            renders: self.renders + other.renders,
+            on_time: self.on_time + other.on_time,
+            start_delay_ms: self.start_delay_ms.max(other.start_delay_ms),
+        }
     }
 }
 
 impl Tally {
+    pub fn record_start(&mut self, due: Duration, delay: Duration) {
+        self.start_delay.record(delay);
+        self.add_second(
+            due.as_secs() as usize,
+            Second { start_delay_ms: delay.as_millis() as u64, ..Second::default() },
+        );
+    }
+
     pub fn record_render(&mut self, due: Duration, latency: Result<Duration, Failure>) {
         let latency = latency.unwrap_or_else(|failure| {
             self.failed += 1;
@@ -60,7 +74,10 @@ impl Tally {
             NEVER
         });
         self.latency.record(latency);
-        self.add_second(due.as_secs() as usize, Second { renders: 1, on_time: (latency <= DEADLINE).into() });
+        self.add_second(
+            due.as_secs() as usize,
+            Second { renders: 1, on_time: (latency <= DEADLINE).into(), start_delay_ms: 0 },
+        );
     }
 
     pub fn note_error(&mut self, failure: Failure) {

@@ -14,11 +14,11 @@ use rocksdb::{
 };
 
 use super::tuning::{self, Indexes};
+use crate::stall::Watch;
 
 /// Enough for the indexes and filters of a small store, however little memory the node was given.
 const LEAST_CACHE: usize = 16 << 20;
 const INSPECTION: Duration = Duration::from_secs(1);
-const SLOW_WRITE: Duration = Duration::from_millis(40);
 /// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted
 /// again, and keeping one costs nearly half as much as reading it. A block that is wanted often, as those of
 /// the index are, gets in soon enough if only one get in this many keeps what it reads.
@@ -91,6 +91,7 @@ impl Rocks {
 
     /// Makes every earlier write durable. Writes go on meanwhile.
     pub fn sync(&self) -> Result<()> {
+        let _watch = Watch::for_writes("a sync");
         self.db.flush_wal(true).map_err(classify)
     }
 }
@@ -167,15 +168,8 @@ impl Engine for Rocks {
                 None => write.delete_cf(families[space as usize], key),
             }
         }
-        let began = Instant::now();
-        self.db.write(write).map_err(classify)?;
-        if began.elapsed() > SLOW_WRITE {
-            tracing::warn!(
-                ms = began.elapsed().as_millis(),
-                "a write to the store was slow, and held up misses"
-            );
-        }
-        Ok(())
+        let _watch = Watch::for_reads("a write to the store");
+        self.db.write(write).map_err(classify)
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {

@@ -48,7 +48,7 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
-    // Only the turn thread writes.
+    // The turn thread and the scribe both write, but never at once.
     options.set_allow_concurrent_memtable_write(false);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(3);

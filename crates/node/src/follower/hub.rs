@@ -18,6 +18,7 @@ use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::pacer::Pacer;
 use crate::plan::Plan;
+use crate::stall::Watch;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
 /// While turns find this many misses and writes, they are kept this far apart. Hits alone never cause a rest.
@@ -74,7 +75,7 @@ impl<'a> Hub<'a> {
             knocking |= event.token() == CLIENTS;
             self.mesh.note(event, now)
         })?;
-        let now = self.worker.desk.now;
+        let (now, _watch) = (self.worker.desk.now, Watch::for_reads("a turn"));
         // On ticks too, since an accept that failed for want of files raises no second event.
         if knocking || ticking {
             self.accept();

@@ -10,6 +10,7 @@ use liana_store::disk::{Result, keys_of_replica};
 use mio::Waker;
 
 use crate::disk::{Rocks, Scribe};
+use crate::stall::Watch;
 
 /// Results that the turn thread has not yet taken. Beyond this, the crew waits.
 const FINISHED: usize = 16;
@@ -51,9 +52,7 @@ impl Crew {
             (unbounded(), unbounded(), unbounded());
         for (name, batches) in std::iter::repeat_n(("read", quick), readers).chain([("slow-read", slow)]) {
             let report = report.clone();
-            spawn(scope, name, move || {
-                batches.iter().all(|batch: ReadBatch| report(batch.run().map(Finished::Read)))
-            });
+            spawn(scope, name, move || batches.iter().all(|batch| report(read(batch))));
         }
         // One sync covers everything that was written while the last was running: the group commit.
         spawn(scope, "sync", move || {
@@ -90,6 +89,11 @@ impl Crew {
     pub fn read(&self, batch: ReadBatch) {
         _ = if batch.is_slow() { &self.slow_reads } else { &self.quick_reads }.send(batch);
     }
+}
+
+fn read(batch: ReadBatch) -> Result<Finished> {
+    let _watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
+    batch.run().map(Finished::Read)
 }
 
 fn spawn<'s>(scope: &'s Scope<'s, '_>, name: &str, work: impl FnOnce() -> bool + Send + 's) {

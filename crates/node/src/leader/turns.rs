@@ -22,6 +22,7 @@ use crate::net::Mesh;
 use crate::pacer::Pacer;
 use crate::plan::Plan;
 use crate::spacing::Spacing;
+use crate::stall::Watch;
 
 /// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
 const BLOCK_CACHE_SHARE: usize = 8;
@@ -128,7 +129,7 @@ impl Turns<'_> {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,
         }
-        let now = clock::now();
+        let (now, _watch) = (clock::now(), Watch::for_reads("a turn"));
         self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
         self.mesh.receive(now);
         let ticking = self.ticker.fires(now);

@@ -1,0 +1,124 @@
+#!/usr/bin/env python3
+"""Tells why a run's late seconds were late. It needs Linux.
+
+  witness.py watch FOLDER SECONDS GENERATOR_PID   notes each second what the machine and every thread did
+  witness.py tell FOLDER FIRST_SECOND             sets that, and the nodes' warnings, beside the run's late seconds
+
+FOLDER holds the cluster in dev/, and the generator's report in run.json. FIRST_SECOND is a Unix time.
+"""
+import json
+import sys
+import time
+from collections import Counter, defaultdict
+from datetime import datetime
+from pathlib import Path
+
+SPELLS_SHOWN = 12
+WARNINGS_SHOWN = 8
+LOOK_EVERY = 0.01
+
+
+def machine():
+    """Milliseconds so far: that the host took from all cores, and that some thread waited for each resource."""
+    totals = {"stolen": 10 * int(Path("/proc/stat").read_text().split()[8])}
+    for path in Path("/proc/pressure").glob("*"):
+        totals[path.name] = int(path.read_text().split()[4].removeprefix("total=")) // 1000
+    return Counter(totals)
+
+
+def threads(processes):
+    """Milliseconds so far that each thread ran, and that it waited for a core."""
+    ran, queued = Counter(), Counter()
+    for process, pid in processes.items():
+        for task in Path(f"/proc/{pid}/task").glob("*"):
+            try:
+                name, times = (task / "comm").read_text().strip(), (task / "schedstat").read_text().split()
+            except OSError:
+                continue
+            # Compactions are meant to take whole cores, and to wait for them.
+            if not name.startswith("rocksdb:low"):
+                key = (f"{process}/{name}", task.name)
+                ran[key], queued[key] = int(times[0]) // 10**6, int(times[1]) // 10**6
+    return ran, queued
+
+
+def longest_pause(until):
+    """This process does next to nothing, so a pause in it is the whole machine's."""
+    longest = 0
+    while (before := time.time()) < until:
+        time.sleep(LOOK_EVERY)
+        longest = max(longest, time.time() - before - LOOK_EVERY)
+    return round(1000 * longest)
+
+
+def watch(folder, seconds, generator):
+    processes = {path.parent.name: path.read_text().strip() for path in folder.glob("dev/*/pid")}
+    processes["generator"] = generator
+    first, before = int(time.time()), (machine(), *threads(processes))
+    with open(folder / "witness.jsonl", "w", buffering=1) as notes:
+        for second in range(first, first + int(seconds)):
+            paused, after = longest_pause(second + 1), (machine(), *threads(processes))
+            totals, ran, queued = (new - old for new, old in zip(after, before))
+            most = [max(((ms, key[0]) for key, ms in each.items()), default=(0, "")) for each in (ran, queued)]
+            print(json.dumps({"second": second, "paused": paused, **totals, "ran": most[0], "queued": most[1]}), file=notes)
+            before = after
+
+
+def warnings(folder):
+    by_second = defaultdict(list)
+    for log in folder.glob("dev/*/log"):
+        for line in log.read_text().splitlines():
+            stamp, _, text = line.partition("Z ")
+            if text.lstrip().startswith(("WARN", "ERROR")):
+                moment = datetime.fromisoformat(stamp + "+00:00").timestamp()
+                by_second[int(moment)].append(f"{stamp[17:23]} {log.parent.name}: {text.split(None, 1)[1]}")
+    return by_second
+
+
+def spells(seconds):
+    """Runs of adjacent seconds."""
+    runs = []
+    for second in sorted(seconds):
+        if runs and runs[-1][-1] == second - 1:
+            runs[-1].append(second)
+        else:
+            runs.append([second])
+    return runs
+
+
+def describe(notes):
+    def most(name):
+        return max(note.get(name, 0) for note in notes)
+
+    (ran, busiest), (queued, starved) = most("ran"), most("queued")
+    return (
+        f"{busiest} ran {ran} ms; {starved} waited {queued} ms for a core; the machine paused for {most('paused')} ms, "
+        f"its host took {most('stolen')} ms, and threads waited {most('io')} ms for the disk and {most('memory')} ms for memory"
+    )
+
+
+def tell(folder, first):
+    regions = {name: tally["seconds"] for name, tally in json.loads((folder / "run.json").read_text())["regions"].items()}
+    notes = {note["second"] - int(first): note for note in map(json.loads, open(folder / "witness.jsonl"))}
+    late, logged = defaultdict(Counter), warnings(folder)
+    for region, seconds in regions.items():
+        for number, second in enumerate(seconds):
+            if second["on_time"] < second["renders"]:
+                late[number][region] = second["renders"] - second["on_time"]
+
+    def late_in(spell):
+        return sum((late[number] for number in spell), Counter())
+
+    usual = sorted(notes.values(), key=lambda note: note["ran"])[len(notes) // 2]
+    print(f"{late_in(list(late)).total()} renders were late, in {len(late)} seconds. In a usual second, {describe([usual])}.")
+    for spell in sorted(sorted(spells(late), key=lambda spell: -late_in(spell).total())[:SPELLS_SHOWN]):
+        around = range(spell[0], spell[-1] + 2)
+        delay = max(seconds[number]["start_delay_ms"] for seconds in regions.values() for number in spell)
+        print(f"seconds {spell[0]} to {spell[-1]}: late", ", ".join(f"{n} in {region}" for region, n in late_in(spell).most_common()))
+        print(f"    at worst, the generator was {delay} ms behind;", describe([notes.get(number, usual) for number in around]))
+        for line in [line for number in around for line in sorted(logged[int(first) + number])][:WARNINGS_SHOWN]:
+            print("   ", line)
+
+
+action, folder, *more = sys.argv[1:]
+{"watch": watch, "tell": tell}[action](Path(folder), *more)

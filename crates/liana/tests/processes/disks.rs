@@ -1,4 +1,4 @@
-//! Disks that fill up, fail to sync, rot or vanish.
+//! Disks that fill up, fail to sync, lose power, rot or vanish.
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -7,7 +7,9 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, Dev, Ledger, Site, break_disk, eventually, mend_disk, obtain};
+use crate::harness::{
+    Client, Dev, Ledger, Site, break_disk, eventually, lose_unsynced, mend_disk, note_syncs, obtain,
+};
 
 /// Writes until one is refused with the reason, and then some more. None may be acknowledged.
 #[track_caller]
@@ -43,6 +45,26 @@ fn a_full_disk_ends_in_clear_refusals() {
 #[test]
 fn a_failed_sync_ends_in_clear_refusals() {
     a_lone_server_refuses_writes_until_the_disk_is_mended("nosync");
+}
+
+/// Each round writes more than the Raft log's buffer holds, and the megabytes at its end leave flushes or a compaction under way.
+#[test]
+fn a_lone_server_keeps_every_acknowledged_write_through_power_cuts() {
+    let (site, mut ledger) = (Site::with_shim(), Ledger::default());
+    let (data, filler) = (site.path("data"), format!("OBJ.PUT 1000000 filler {}", "x".repeat(1 << 20)));
+    fs::create_dir(&data).unwrap();
+    note_syncs(&data);
+    for megabytes in [0, 4, 45, 300] {
+        let (mut server, mut db) = (site.serve(""), Client::connect(&site.address()));
+        ledger.audit(&mut db).unwrap();
+        ledger.add(&mut db, 1200);
+        (0..megabytes).for_each(|_| _ = db.insist(&filler));
+        ledger.add(&mut db, 1);
+        server.stop(Signal::KILL);
+        lose_unsynced(&data);
+    }
+    let _server = site.serve("");
+    ledger.audit(&mut Client::connect(&site.address())).unwrap();
 }
 
 /// A small file system that is unmounted when dropped.

@@ -1,12 +1,16 @@
 //! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
 
+use std::ops::Range;
+
 use liana_store::disk::Space;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
     DBCompressionType, DBRecoveryMode, Env, LogLevel, Options,
 };
 
-const GRAPH_BUFFER: usize = 32 << 20;
+/// Each node draws its own size. A shard's replicas take the same writes, and with equal buffers they would all
+/// flush and compact at the same moment.
+const GRAPH_BUFFER: Range<usize> = 24 << 20..40 << 20;
 const LOG_BUFFER: usize = 4 << 20;
 
 /// How a new file of the graph keeps its index and its filter. Both live in the block cache, so that they
@@ -74,9 +78,11 @@ pub fn family(space: Space, cache: &Cache) -> Options {
             table.set_index_block_restart_interval(4);
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
-            options.set_write_buffer_size(GRAPH_BUFFER);
+            options.set_write_buffer_size(rand::random_range(GRAPH_BUFFER));
             options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::Lz4);
+            // Each compaction of new files rewrites the whole next level, however few they are.
+            options.set_level_zero_file_num_compaction_trigger(8);
         }
         Space::Log => {
             options.set_write_buffer_size(LOG_BUFFER);
@@ -85,7 +91,7 @@ pub fn family(space: Space, cache: &Cache) -> Options {
             options.set_compression_type(DBCompressionType::None);
             // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
             options.set_compaction_style(DBCompactionStyle::Universal);
-            options.set_level_zero_file_num_compaction_trigger(32);
+            options.set_level_zero_file_num_compaction_trigger(64);
             options.set_level_zero_slowdown_writes_trigger(256);
             options.set_level_zero_stop_writes_trigger(512);
         }

@@ -1,6 +1,7 @@
 // Preloaded into nodes, to make the system misbehave while one of these files lies beside a node's --data DIR:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
+//   DIR.synced  each sync adds a line to it: how long the file was when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -9,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -21,19 +23,24 @@ __attribute__((constructor)) static void find_data(int count, char **words) {
         if (!strcmp(words[i - 1], "--data") && !realpath(words[i], data)) data[0] = 0;
 }
 
-static int open_switch(const char *name) {
+static int open_switch(const char *name, int mode) {
     char path[4200];
     snprintf(path, sizeof path, "%s.%s", data, name);
-    return data[0] ? open(path, O_RDONLY | O_CLOEXEC) : -1;
+    return data[0] ? open(path, mode | O_CLOEXEC) : -1;
+}
+
+static int is_in_data(int file, char path[4096]) {
+    char link[64];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    return readlink(link, path, 4095) >= 0 && !strncmp(path, data, strlen(data));
 }
 
 static int fails(int file, const char *name, int error) {
-    int on = open_switch(name);
+    int on = open_switch(name, O_RDONLY);
     if (on < 0) return 0;
     close(on);
-    char link[64], path[4096] = "";
-    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
-    if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, data, strlen(data))) return 0;
+    char path[4096] = "";
+    if (!is_in_data(file, path)) return 0;
     errno = error;
     return 1;
 }
@@ -42,12 +49,23 @@ ssize_t write(int file, const void *bytes, size_t count) {
     return fails(file, "full", ENOSPC) ? -1 : REAL(write)(file, bytes, count);
 }
 
-int fsync(int file) { return fails(file, "nosync", EIO) ? -1 : REAL(fsync)(file); }
+static int sync_with(int (*real)(int), int file) {
+    struct stat before;
+    if (fails(file, "nosync", EIO) || fstat(file, &before) || real(file)) return -1;
+    int notes = open_switch("synced", O_WRONLY | O_APPEND);
+    if (notes < 0) return 0;
+    char path[4096] = "";
+    if (is_in_data(file, path)) dprintf(notes, "%lld %s\n", (long long)before.st_size, path);
+    close(notes);
+    return 0;
+}
 
-int fdatasync(int file) { return fails(file, "nosync", EIO) ? -1 : REAL(fdatasync)(file); }
+int fsync(int file) { return sync_with(REAL(fsync), file); }
+
+int fdatasync(int file) { return sync_with(REAL(fdatasync), file); }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = REAL(clock_gettime)(clock, time), on = clock == CLOCK_REALTIME ? open_switch("clock") : -1;
+    int result = REAL(clock_gettime)(clock, time), on = clock == CLOCK_REALTIME ? open_switch("clock", O_RDONLY) : -1;
     if (on < 0) return result;
     char text[32] = "";
     if (read(on, text, sizeof text - 1) > 0) time->tv_sec += atol(text);

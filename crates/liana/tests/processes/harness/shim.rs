@@ -29,6 +29,26 @@ pub fn mend_disk(data: &Path, fault: &str) {
     fs::remove_file(data.with_extension(fault)).unwrap();
 }
 
+/// To be called before the node starts.
+pub fn note_syncs(data: &Path) {
+    fs::write(data.with_extension("synced"), "").unwrap();
+}
+
+/// Does to a killed node's store what a power cut may: each file keeps only what a sync has covered.
+pub fn lose_unsynced(data: &Path) {
+    let notes = fs::read_to_string(data.with_extension("synced")).unwrap();
+    for file in fs::read_dir(data.join("store")).unwrap() {
+        let path = file.unwrap().path().canonicalize().unwrap();
+        // The other files are synced under one name, and then given another.
+        let is_appended = path.extension().is_some_and(|it| it == "log" || it == "sst");
+        if is_appended || path.to_string_lossy().contains("MANIFEST") {
+            let syncs = notes.lines().filter_map(|line| line.strip_suffix(&format!(" {}", path.display())));
+            let length = syncs.map(|length| length.parse().unwrap()).max().unwrap_or(0);
+            fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
+        }
+    }
+}
+
 pub fn shift_clock(data: &Path, seconds: i64) {
     fs::write(data.with_extension("draft"), seconds.to_string()).unwrap();
     fs::rename(data.with_extension("draft"), data.with_extension("clock")).unwrap();

@@ -18,8 +18,6 @@ const COUNTS: usize = 256;
 const HOT: u16 = 48;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 const LONGEST_GATHER: Duration = Duration::from_millis(8);
-/// A follower that comes back takes this long to get all of its ids again.
-pub const SLOW_START: Duration = Duration::from_secs(8);
 
 /// How some followers divide the ids. Each is known by its place among the names given.
 pub struct Routes {
@@ -80,12 +78,6 @@ impl Routes {
     pub fn gather_for(&self) -> Duration {
         LONGEST_GATHER.min(GATHER_PER_FOLLOWER * self.names.len() as u32)
     }
-}
-
-/// Whether a follower that has been back for this long should be asked about the id. Its cache may be cold, and
-/// given its whole share at once, it would swamp its leader with misses.
-pub fn is_back_for(id: Id, time: Duration) -> bool {
-    SLOW_START * u32::from(mix(id) as u8) / 256 <= time
 }
 
 fn slot(id: Id) -> u64 {

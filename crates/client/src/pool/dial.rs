@@ -95,7 +95,10 @@ impl Dialer {
         let config = AsyncConnectionConfig::new()
             .set_connection_timeout(None)
             .set_response_timeout(None)
-            .set_push_sender(move |push| Ok::<_, ()>(hearer.hear(push)))
+            .set_push_sender(move |push| {
+                hearer.hear(push);
+                Ok::<_, ()>(())
+            })
             .set_pipeline_buffer_size(QUEUE);
         let open = async {
             let mut shared = client.get_multiplexed_async_connection_with_config(&config).await?;

@@ -1,22 +1,20 @@
 //! The connections to one follower, and whether it is worth using.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, RwLock};
-use std::time::{Duration, Instant};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use redis::{Cmd, Value};
 use tokio::sync::OnceCell;
 
 use super::dial::{Connection, Dialer};
 use crate::error::{Error, Result};
-use crate::graph::Id;
 use crate::reply;
-use crate::routing::is_back_for;
 
 /// A follower answers every command within five seconds, unless it has failed.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(6);
 
-/// Replies come in order, so a command that may cross regions must not stand before one that will not.
+/// A command that may cross regions needs more patience, and many writes can make a follower stop taking commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Reads,
@@ -32,26 +30,16 @@ pub struct Follower {
     pub dialer: Dialer,
     lines: [Mutex<Line>; 2],
     suspect: AtomicBool,
-    /// Whether a connection to it has failed since it last answered a probe, so that it may have started afresh.
-    was_lost: AtomicBool,
-    back_at: RwLock<Option<Instant>>,
 }
 
 impl Follower {
     pub fn new(name: String, dialer: Dialer) -> Follower {
-        let (lines, suspect, was_lost, back_at) = Default::default();
-        Follower { name, dialer, lines, suspect, was_lost, back_at }
+        Follower { name, dialer, lines: Default::default(), suspect: AtomicBool::new(false) }
     }
 
     /// It has let a command down, and has not answered a probe since.
     pub fn is_suspect(&self) -> bool {
         self.suspect.load(Relaxed)
-    }
-
-    /// One that has come back gets its ids a few at a time.
-    pub fn is_ready_for(&self, id: Id) -> bool {
-        let back_at = self.back_at.read().expect("nothing panics while holding it");
-        back_at.is_none_or(|at| is_back_for(id, at.elapsed()))
     }
 
     pub fn suspect(&self) {
@@ -60,9 +48,6 @@ impl Follower {
 
     pub async fn probe(&self) {
         if self.send(Lane::Reads, &redis::cmd("PING"), ANSWER_WITHIN).await.is_ok() {
-            if self.was_lost.swap(false, Relaxed) {
-                *self.back_at.write().expect("nothing panics while holding it") = Some(Instant::now());
-            }
             self.suspect.store(false, Relaxed);
         }
     }
@@ -100,7 +85,6 @@ impl Follower {
         let mut line = self.line(lane);
         if Arc::ptr_eq(&line, failed) {
             *line = Line::default();
-            self.was_lost.store(true, Relaxed);
             self.suspect();
         }
     }

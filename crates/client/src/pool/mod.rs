@@ -145,11 +145,8 @@ impl Pool {
 
 impl Region {
     fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
-        let fitness = |at: usize| {
-            let follower = &self.followers[at];
-            (!follower.is_suspect(), !tried.contains(&at), follower.is_ready_for(aim.id))
-        };
-        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true, true));
+        let fitness = |at: usize| (!self.followers[at].is_suspect(), !tried.contains(&at));
+        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true));
         let best =
             || (0..self.followers.len()).max_by_key(|&at| (fitness(at), self.routes.weight(at, aim.id)));
         first.or_else(best).expect("there is always a follower")

@@ -19,4 +19,5 @@ mod rescue;
 mod reshape;
 mod rust_client;
 mod security;
+mod tickets;
 mod tools_under_faults;

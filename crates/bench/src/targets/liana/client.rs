@@ -10,7 +10,6 @@ use liana_client::routing::Routes;
 use super::gathering::{Part, Places};
 use super::inbox::{Inbox, Tag};
 use super::protocol;
-use super::standing::{Habits, Standing};
 use crate::graph::{Id, Payloads};
 use crate::net::resp::{Parsed, Reader, Unreadable};
 use crate::net::{Pipe, Pipes};
@@ -22,12 +21,18 @@ use crate::targets::{Client, Failure, Replies, Ticket, WriteSession};
 const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 
+/// How a generator that routes treats its followers.
+#[derive(Clone, Copy, Default)]
+pub struct Habits {
+    pub in_order: bool,
+    pub patience: Option<Duration>,
+}
+
 pub struct LianaClient<'a> {
     /// The first `readers` carry reads, and the others writes. Pipe `n` leads to follower `n % followers`.
     pipes: Pipes<Tag>,
-    /// For each of the readers, and when they were judged.
-    standings: Vec<Standing>,
-    now: Instant,
+    /// Which readers have owed a reply for longer than the patience.
+    silent: Vec<bool>,
     patience: Option<Duration>,
     readers: usize,
     followers: usize,
@@ -55,9 +60,8 @@ impl<'a> LianaClient<'a> {
             std::iter::repeat_n(greeting, followers.len() * each).chain(std::iter::repeat(&b""[..]));
         Ok(LianaClient {
             pipes: Pipes::open_with(addresses.zip(greetings))?,
-            standings: vec![Standing::Sound; followers.len() * each],
+            silent: vec![false; followers.len() * each],
             patience: habits.patience,
-            now: Instant::now(),
             readers: followers.len() * each,
             followers: followers.len(),
             routes,
@@ -77,7 +81,7 @@ impl<'a> LianaClient<'a> {
         let (first, is_up) = (route % self.readers, |&pipe: &usize| self.pipes.all[pipe].is_up());
         let Some(routes) = &self.routes else { return (first..self.readers).chain(0..first).find(is_up) };
         let row = first - first % self.followers;
-        let is_fit = |&pipe: &usize| self.standings[pipe].is_fit_for(id, self.now);
+        let is_fit = |&pipe: &usize| !self.silent[pipe];
         Some(row + routes.for_read(id.0, route)).filter(is_up).filter(is_fit).or_else(|| {
             (0..self.readers)
                 .filter(is_up)
@@ -87,13 +91,11 @@ impl<'a> LianaClient<'a> {
 
     /// Gives up what silent followers owe, so that others are asked. If many are silent, the others are no better.
     fn review(&mut self, replies: &mut impl Replies) {
-        self.now = Instant::now();
-        let since = self.patience.map(|patience| self.now - patience);
+        let Some(since) = self.patience.map(|patience| Instant::now() - patience) else { return };
         let mut room = (self.readers / 4).max(1);
-        for (pipe, standing) in self.pipes.all.iter_mut().zip(&mut self.standings) {
-            let is_silent = room > 0 && since.is_some_and(|since| pipe.is_silent_since(since));
-            *standing = standing.next(pipe.is_up(), is_silent, self.now);
-            if is_silent {
+        for (pipe, is_silent) in self.pipes.all.iter_mut().zip(&mut self.silent) {
+            *is_silent = room > 0 && pipe.is_silent_since(since);
+            if *is_silent {
                 room -= 1;
                 pipe.tags().for_each(|tag| self.inbox.lose(tag.take(), replies));
             }

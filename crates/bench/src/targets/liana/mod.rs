@@ -4,7 +4,6 @@ mod client;
 mod gathering;
 mod inbox;
 pub mod protocol;
-mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpStream};
@@ -20,8 +19,8 @@ use crate::check::CONVERGENCE;
 use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
+pub use client::Habits;
 use client::LianaClient;
-pub use standing::Habits;
 
 struct Node {
     name: String,

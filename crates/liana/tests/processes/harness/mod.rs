@@ -21,7 +21,7 @@ pub use shim::{break_disk, lose_unsynced, mend_disk, note_syncs, shift_clock};
 pub use site::Site;
 
 /// For what should take a moment. It is generous because these tests judge outcomes, not speed.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 /// Tries until the attempt gives something.
 #[track_caller]

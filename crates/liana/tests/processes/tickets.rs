@@ -1,0 +1,41 @@
+//! `CLIENT TICKETS`, byte for byte.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use crate::harness::{Dev, PATIENCE, Site};
+
+/// Sends the commands, and returns what comes up to `end`.
+fn exchange(socket: &mut TcpStream, commands: &str, end: &str) -> String {
+    socket.write_all(commands.as_bytes()).unwrap();
+    let (mut heard, mut byte) = (String::new(), [0]);
+    while !heard.ends_with(end) {
+        socket.read_exact(&mut byte).unwrap_or_else(|error| panic!("{error} after {heard:?}"));
+        heard.push(byte[0].into());
+    }
+    heard
+}
+
+#[test]
+fn a_hit_passes_a_miss_whose_answer_is_pushed_even_after_quit() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing");
+    let mut db = dev.client("a");
+    db.insist("OBJ.PUT 1 user alice");
+    db.comes_to_see(1, "alice");
+    let socket = &mut TcpStream::connect(site.address()).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+
+    assert!(exchange(socket, "CLIENT TICKETS\r\n", "\r\n").contains("need HELLO 3"));
+    exchange(socket, "HELLO 3\r\nCLIENT TICKETS\r\n", "+OK\r\n");
+    assert!(exchange(socket, "HELLO 2\r\n", "\r\n").contains("need HELLO 3"));
+
+    dev.fault("pause a-leader-1");
+    assert_eq!(exchange(socket, "OBJ.GET 2\r\n", "\r\n"), ":1\r\n");
+    assert!(exchange(socket, "OBJ.GET 1\r\n", "alice\r\n").starts_with("*3\r\n"));
+    assert_eq!(exchange(socket, "QUIT\r\n", "\r\n"), "+OK\r\n");
+    dev.fault("resume a-leader-1");
+    let mut rest = String::new();
+    socket.read_to_string(&mut rest).unwrap();
+    assert_eq!(rest, ">3\r\n+ticket\r\n:1\r\n_\r\n");
+}

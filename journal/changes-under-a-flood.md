@@ -24,17 +24,17 @@ The longer the turns, the slower the log. The entries and the misses were ration
 
 | A turn applies | Runs | 99% of writes visible within | The slowest write |
 |---|---|---|---|
-| 200 rows (before) | 7 | 0.51 to 1.75 s; over 1 s in 3 | 2.2 s |
+| 200 rows (before) | 11 | 0.51 to 1.75 s; over 1 s in 6 | 2.2 s |
 | The same, and followers drain their links | 5 | 0.49 to 1.78 s; over 1 s in 4 | 2.4 s |
 | For as long as all else took, whenever the store has work left | 6 | 0.24 to 0.66 s | 1.6 s |
 | That, and followers drain their links | 4 | 0.25 to 1.07 s; over 1 s in 1 | 1.6 s |
-| **For three times as long, once entries have been left over for 50 ms** | 4 | 0.11 to 0.40 s | 0.9 s |
-| Until it has caught up, once they have | 4 | 0.11 to 0.24 s | 0.5 s |
+| **For three times as long, once entries have been left over for 50 ms** | 8 | 0.11 to 0.74 s | 1.1 s |
+| Until it has caught up, once they have | 8 | 0.08 to 0.27 s | 0.6 s |
 
-No turn adds more than 100 ms.
+No turn adds more than 100 ms. The last two rules ran side by side with eight of the first, each on two cores of its own.
 
 **Chosen:** three times as long (`node/src/leader/arrears.rs`). It is in proportion, so with few misses the turns stay short, also beside a bulk load,
-where the last rule would make a miss wait 100 ms. A burst gets no more than before. Nor does a snapshot, or a replica that has just started, since no
+where the last rule could make a miss wait 100 ms. A burst gets no more than before. Nor does a snapshot, or a replica that has just started, since no
 follower is waiting for those.
 
 **What remains.** Nothing slows a shard's writers for a replica that lacks the CPU to apply them at all. At 1.9 s behind it is no longer current,

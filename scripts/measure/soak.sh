@@ -4,6 +4,7 @@
 #
 #   MINUTES   30
 #   USERS     200,000. The run's own writes would multiply a smaller graph, while the caches keep their size.
+#             Five regions then need some 35 GB of disk.
 #   KEEP      a folder, to keep the report, the notes of each second and the nodes' logs in
 USERS=${USERS:-200000}
 . "$(dirname "$0")/common.sh"
@@ -27,10 +28,12 @@ for minute in $(seq "$minutes"); do
     disk=$(du -sm "$scratch"/dev/*-leader-*/data 2>/dev/null | sort -n | tail -n 1 | cut -f 1) || true
     echo "minute $minute: leader $(largest_mib leader) MiB, follower $(largest_mib follower) MiB, disk $disk MiB"
 done
-wait $witness $generator
-scripts/measure/summary.py on-time "$scratch/run.json"
+status=0
+wait $witness $generator || status=$?
 if [ -n "${KEEP:-}" ]; then
     mkdir -p "$KEEP"
-    (cd "$scratch" && tar -c run.json witness.jsonl dev/*/log) | tar -x -C "$KEEP"
+    (cd "$scratch" && tar -c --ignore-failed-read run.json witness.jsonl dev/*/log) | tar -x -C "$KEEP"
 fi
+scripts/measure/summary.py on-time "$scratch/run.json"
 scripts/measure/witness.py tell "$scratch" $((start + warm_up))
+exit $status

@@ -10,7 +10,7 @@ use rocksdb::{
 
 /// Each node draws its own size. A shard's replicas take the same writes, and with equal buffers they would all
 /// flush and compact at the same moment.
-const GRAPH_BUFFER: Range<usize> = 24 << 20..40 << 20;
+const GRAPH_BUFFER: Range<usize> = 24 << 20..32 << 20;
 const LOG_BUFFER: usize = 4 << 20;
 
 /// How a new file of the graph keeps its index and its filter. Both live in the block cache, so that they

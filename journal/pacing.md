@@ -25,6 +25,19 @@ With a client that batches every 0.5 ms by itself, a follower's rest gained noth
 while rests gather work, and tries again every 100 ms. A follower never rests for hits alone. A leader first
 needed eight messages in a turn to rest; three cut its CPU by a fifth at 10,000 renders/s, and changed nothing at 1,000.
 
+**Longer turns, once hits no longer waited for misses** ([tickets](tickets.md)). Three regions on twelve cores, at 260,000 renders/s, with
+the setting changed between trials on one running cluster. Two trials of each, in cores for each node:
+
+| Leader's turn, follower's | Leader | Follower | p50, p99 in ms |
+|---|---|---|---|
+| 1 ms, 0.5 ms | 0.64, 0.68 | 0.43, 0.43 | 4, 13 |
+| **2 ms, 0.5 ms** | 0.59, and 0.79 in a disturbed trial | 0.44, 0.46 | 5, 19 |
+| 4 ms, 0.5 ms | 0.57, 0.58 | 0.44, 0.44 | 5, 24 |
+| 4 ms, 2 ms | 0.62, 0.62 | 0.39, 0.39 | 7, 30 |
+
+On machines of one core, 3 ms took a leader's machine from 68% busy to 61%, and 6 ms to 57%. We took 2 ms for leaders. Longer, or any
+more for followers, is paid for by clients that take their replies in order, on every round.
+
 **Also tried, on the leader.**
 
 - Reading the store on the turn thread, to save the hand-over: no less CPU (15.0 against 15.1), and the one thread

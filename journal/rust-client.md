@@ -4,8 +4,9 @@ It is built on the `redis` crate's multiplexed connection, which brings TLS and 
 all callers onto one socket. Merging different users' reads into one `READ` was not tried: each user has their own
 token, and a `READ` takes one.
 
-Replies come in order, so each follower gets two connections. Writes, `FRESH` and a `MAXAGE` under a second may cross
-regions, and take the second. Every write carries `SESSION`, if only an empty one. Otherwise the connection would be
+Each follower gets two connections. Writes, `FRESH` and a `MAXAGE` under a second may cross regions, and take the second.
+At first that was because replies came in order. Now it takes [tickets](tickets.md), and the second remains because a flood of writes can
+make a follower stop reading a connection. Every write carries `SESSION`, if only an empty one. Otherwise the connection would be
 a session, and every user's reads would wait for every other's writes.
 
 A frozen follower breaks no connection. A plain read gives it one second and then goes to another; a write waits the

@@ -79,7 +79,7 @@ peak() {
 }
 
 for _ in $(seq "$runs"); do
-    peak liana --address "127.0.0.1:$port"
+    peak liana --address "127.0.0.1:$port" --route
     peak look-aside "${look_aside[@]}"
 done
 ratio liana look-aside

@@ -31,7 +31,7 @@ const REPLAY_BYTES: usize = 32 << 20;
 const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 3;
-const BUSY_TURN: Duration = Duration::from_millis(1);
+const BUSY_TURN: Duration = Duration::from_millis(2);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
 const TRY_DISK_EVERY: Millis = 3000;

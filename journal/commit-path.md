@@ -60,12 +60,45 @@ They come back when the disk itself is behind.
 | Two | 84,100; 83,700; 81,700 | 243,000 |
 | One, with the data in memory and no disk | 88,300 | 192,000 |
 
+## Where the bytes go
+
+The graph is 438 MiB, and all five regions write it to one disk. Each thread's writes, and RocksDB's own log, gave these MiB for one region:
+
+| | Write-ahead log | Flushes of the Raft log | of the graph | Compaction of the Raft log | of the graph |
+|---|---|---|---|---|---|
+| Before | 1,110 | 460 | 570 | 560 | 1,100 |
+| The graph compacts 8 new files at once, not 4, and the log 64, not 32 | 1,060 | the same | the same | 780 for both | |
+
+That took the five regions from 18 GB to 15, and to 12.5 with two leaders in each, whose stores are half the size. On the main job's
+traffic, side by side, waiting for 8 files saved 2.0 s of compaction in a leader's 58, and cost 1.6 s in gets.
+
+| Also tried | Result |
+|---|---|
+| The log's large entries in RocksDB's blob files, which compaction leaves alone | The log's compaction fell to nothing. But a file stays while one entry in it lives. With one busy shard and a few quiet ones, 10 GB of writes left 4.9 GB on disk, and still growing; or 3.7 GB with more eager collection. Without blobs it was 0.2 GB. Dropped. |
+| A thread that reads the keys of each large entry before it is applied | Gets were 46% of the turn thread, and this found 70% of the items. That thread went from 10.3 s to 9.2, the new one took 4.8 s, and the load was no faster: 74,300 and 82,800 links a second, against 76,800. Dropped, with its 250 lines. |
+| Loaders that start with four times the window | 83,100 against 77,700 with one leader, but 96,000 against 107,100 with two. It also makes writes wait too long on a slow cluster. Dropped. |
+| The graph without a write-ahead log | Not built. A replica's applied index stands in for its commit index after a restart, and a snapshot or a move changes the log and the graph in one batch. All that would need another proof. |
+| The Raft log in a store of its own | Not built, for the same reason. It would save the log's flushes and compaction, a quarter of the bytes. |
+
+No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../crates/liana/tests/processes/disks.rs).
+It fails if the write-ahead log's syncs are not counted.
+
+## A lone write
+
+It seemed to have gone from 3.5 ms beyond its round trip to 5.6 to 8.1, and we suspected the spacing of packets. Clusters that ran at the
+same moment showed otherwise. These are the medians of five regions' p50s, in ms, on a busy machine:
+
+| | Now | Without spacing or rests | The commit that gave 3.5 |
+|---|---|---|---|
+| On the disk | 5.7 | 5.2 | 6.6 |
+| With the data in memory | 4.3 | | 3.9 |
+
+So the code had not changed it; the machine had. Some 4 ms remain with no disk, part of them in the timers of `liana dev`'s delays.
+
 ## What is still short
 
-100,000 links a second are 143,000 writes, with the objects. A cluster passes that for seconds on end, but not over the whole load.
+100,000 links a second are 143,000 writes, with the objects.
 
-- **All five regions share one disk here**, which takes 1.0 to 1.4 GB a second. The graph is 438 MiB, and each region writes 3.5 GiB for it:
-  1.1 of write-ahead log, 1.0 of flushes and 1.4 of compaction. About half is the Raft log, which is written three times and hardly ever read.
-  A log in files of its own would write it once, and let the graph do without a write-ahead log. That is the next thing to build.
-- **The first two seconds** of the 14 go to opening windows across the world, and save 3% of the writes.
-- **A leader's turn thread** takes 7 µs a write, half of it in gets. More leaders share that.
+- **With one leader in a region, its turn thread** is the limit: it is 99% busy for most of the load, at 6.5 µs a write. Without gets the profile is flat.
+- **With two, the one disk** is: it takes 1.5 to 1.8 GB a second, and each byte of the graph still goes to it four times before any compaction.
+- **The first three seconds** go to opening windows across the world.

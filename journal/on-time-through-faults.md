@@ -40,6 +40,23 @@ compaction held. We timed every turn, every read of the store and every miss in 
 0.4 s and no turn over 60 ms, while renders took 1.2 s. So the queue was most likely in the generator, one thread for each region on cores that were nine
 tenths full; as many writes a second with a third of the reads were 99.99% on time. We did not prove it.
 
+**It was compaction, in every region at once.** Every replica takes the same writes, so all five leaders filled their buffers together, and
+RocksDB's logs showed them starting each compaction in the same second, every 15 s. It runs at the lowest priority, but on one machine that
+is five more busy threads for two or three seconds. A short run shows it: five regions on eight cores, 115,000 renders/s, and 170 reads for each write.
+
+| About a minute each, with builds running at the lowest priority | On time | Late seconds |
+|---|---|---|
+| As it was, with compactions at seconds 9, 24, 39 and 53 | 92.2%, 94.6% | 9 to 11, 24 to 27, 39, 53 |
+| Each node draws its own buffer size; the log's large entries in blob files | 95.9% | wherever several still met |
+| And compaction in Linux's idle class | 97.5% | the same |
+| **Each draws its own size, and compacts half as often** | 99.998% | none under 99.9% |
+
+The last is one run, on a later commit, straight before the 94.6%. The idle class was dropped: its gain was within the noise, and a thread
+that holds RocksDB's lock should not starve. Nothing else stalled. One region at twice the soak's writes, with `ONCE` keys expiring every 30 s and
+the log being truncated, had no late render in 7 million, and no step over 50 ms. The generator's tables are of fixed size, and files
+are deleted only by background threads. Nodes now [log any slow step](../crates/node/src/stall.rs), and the soak ends by
+[setting its late seconds](../scripts/measure/witness.py) beside those, and beside what every thread, the disk and the host did.
+
 The graph was also wrong for the test. Ten minutes of writes made it four times as large, and the misses doubled, so 70% of the first
 minute's highest rate was soon all of it. With 200,000 users and twenty cores, hits stayed at 96% and 99.7% were on time. That is still a
 miss. The late renders bunch in two minutes, when no node logged a slow write, and the machine's other cores were full of builds and simulations

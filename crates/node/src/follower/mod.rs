@@ -1,6 +1,7 @@
 //! A follower node: several workers that serve clients from one view. The first is the *hub*, which also
 //! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
 
+mod balance;
 mod client;
 mod door;
 mod hub;
@@ -9,7 +10,7 @@ mod mail;
 mod worker;
 
 use std::net::TcpListener;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 use crossbeam_utils::sync::ShardedLock;
@@ -27,14 +28,16 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     // Each reader locks a line of memory of its own, so hits on different threads do not contend.
     let view =
         &ShardedLock::new(View::new(plan.topology.clone(), plan.me, plan.options.memory, rand::random()));
-    let (mut workers, mut mailboxes) = (Vec::new(), Vec::new());
-    for number in 0..plan.options.threads {
+    let (mut polls, mut mailboxes) = (Vec::new(), Vec::new());
+    for _ in 0..plan.options.threads {
         let poll = Poll::new()?;
         let (mailbox, inbox) = Mailbox::new(poll.registry())?;
-        workers.push(Worker::new(plan, number, view, poll, inbox));
+        polls.push((poll, inbox));
         mailboxes.push(mailbox);
     }
-    let mailboxes = &mailboxes;
+    let (mailboxes, loads) = (&mailboxes, &Vec::from_iter(polls.iter().map(|_| AtomicU64::new(0))));
+    let worker = |(number, (poll, inbox))| Worker::new(plan, number, view, poll, inbox, (mailboxes, loads));
+    let mut workers: Vec<_> = polls.into_iter().enumerate().map(worker).collect();
     door.open(mailboxes[mailboxes.len() - 1].clone(), plan.metrics.clone());
     std::thread::scope(|scope| {
         let spokes: Vec<_> =

@@ -147,11 +147,6 @@ impl Session {
         }
     }
 
-    /// Only while it awaits no answers, since those would come under its old name.
-    pub fn rename(&mut self, client: ClientId) {
-        self.client = client;
-    }
-
     /// While this is false, the client's bytes should be left in its socket.
     pub fn wants_input(&self) -> bool {
         let awaits_catalog = || self.catalog_check.is_running() || !self.defines.is_empty();

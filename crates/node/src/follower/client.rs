@@ -23,9 +23,6 @@ pub struct Client {
     opened_at: Millis,
     /// When its socket was last ready for anything.
     pub active_at: Millis,
-    /// It is to move to another worker, and is given no input meanwhile; and it is not chosen again before then.
-    pub is_held: bool,
-    pub stays_until: Millis,
     /// Its part of [`Budget::held`].
     held: usize,
 }
@@ -40,19 +37,8 @@ impl Client {
             intake: Intake::default(),
             opened_at: now.steady,
             active_at: now.steady,
-            is_held: false,
-            stays_until: 0,
             held: 0,
         }
-    }
-
-    pub fn wants_input(&self) -> bool {
-        !self.is_held && self.session.wants_input()
-    }
-
-    /// Nothing outside it knows it by its id.
-    pub fn is_settled(&self) -> bool {
-        !self.session.awaits_answers()
     }
 
     pub fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {

@@ -20,8 +20,6 @@ pub struct Intake {
     /// Each with the time when it was read.
     backlog: VecDeque<(Millis, Vec<u8>)>,
     bytes: usize,
-    /// The bytes that have been read since they were last counted.
-    count: u64,
     /// The socket has no more to give.
     ended: bool,
     /// When the session last wanted no input. That wait is the client's doing, and is not counted.
@@ -31,10 +29,6 @@ pub struct Intake {
 impl Intake {
     pub fn bytes(&self) -> usize {
         self.bytes
-    }
-
-    pub fn take_count(&mut self) -> u64 {
-        std::mem::take(&mut self.count)
     }
 
     /// Reads what has come. Returns it, if it is so little that it need not wait.
@@ -47,7 +41,7 @@ impl Intake {
     ) -> &'a [u8] {
         let room = if session.is_stranger() { SHARE } else { MAX_BYTES };
         while !self.ended && self.bytes < room {
-            match socket.read(scratch).map(<[u8]>::len).inspect(|&length| self.count += length as u64) {
+            match socket.read(scratch).map(<[u8]>::len) {
                 Ok(0) => break,
                 Ok(length @ ..=SHARE) if self.backlog.is_empty() => {
                     return &scratch[..length];

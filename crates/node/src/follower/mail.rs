@@ -8,8 +8,6 @@ use liana_follower::{Answer, Job};
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 
-use super::client::Client;
-
 /// Above every client's token, and below the mesh's.
 pub const MAIL: Token = Token(1 << 29);
 
@@ -17,8 +15,6 @@ pub enum Mail {
     Client(TcpStream),
     /// A client within the process, which has checked its own callers.
     Insider(TcpStream),
-    /// A client of a busier worker.
-    Moved(Box<Client>),
     Jobs(Vec<Job>),
     Answers(Vec<Answer>),
 }

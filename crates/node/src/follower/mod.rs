@@ -1,7 +1,6 @@
 //! A follower node: several workers that serve clients from one view. The first is the *hub*, which also
 //! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
 
-mod balance;
 mod client;
 mod door;
 mod hub;
@@ -10,7 +9,7 @@ mod mail;
 mod worker;
 
 use std::net::TcpListener;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use crossbeam_utils::sync::ShardedLock;
@@ -28,16 +27,14 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     // Each reader locks a line of memory of its own, so hits on different threads do not contend.
     let view =
         &ShardedLock::new(View::new(plan.topology.clone(), plan.me, plan.options.memory, rand::random()));
-    let (mut polls, mut mailboxes) = (Vec::new(), Vec::new());
-    for _ in 0..plan.options.threads {
+    let (mut workers, mut mailboxes) = (Vec::new(), Vec::new());
+    for number in 0..plan.options.threads {
         let poll = Poll::new()?;
         let (mailbox, inbox) = Mailbox::new(poll.registry())?;
-        polls.push((poll, inbox));
+        workers.push(Worker::new(plan, number, view, poll, inbox));
         mailboxes.push(mailbox);
     }
-    let (mailboxes, loads) = (&mailboxes, &Vec::from_iter(polls.iter().map(|_| AtomicU64::new(0))));
-    let worker = |(number, (poll, inbox))| Worker::new(plan, number, view, poll, inbox, (mailboxes, loads));
-    let mut workers: Vec<_> = polls.into_iter().enumerate().map(worker).collect();
+    let mailboxes = &mailboxes;
     door.open(mailboxes[mailboxes.len() - 1].clone(), plan.metrics.clone());
     std::thread::scope(|scope| {
         let spokes: Vec<_> =

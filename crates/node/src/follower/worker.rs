@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
@@ -16,9 +15,8 @@ use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::balance::{Balance, Move};
 use super::client::{Budget, Client};
-use super::mail::{Mail, Mailbox};
+use super::mail::Mail;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
 use crate::plan::Plan;
@@ -39,8 +37,6 @@ pub struct Worker<'a> {
     poll: Poll,
     events: Events,
     inbox: Receiver<Mail>,
-    mailboxes: &'a [Mailbox],
-    balance: Balance<'a>,
     ticker: Ticker,
     clients: Slab<Client>,
     admitted: u64,
@@ -71,7 +67,6 @@ impl<'a> Worker<'a> {
         view: &'a ShardedLock<View>,
         poll: Poll,
         inbox: Receiver<Mail>,
-        (mailboxes, loads): (&'a [Mailbox], &'a [AtomicU64]),
     ) -> Self {
         let (events, ticker, scratch) = (Events::with_capacity(1024), Ticker::new(TICK), vec![0; SCRATCH]);
         let (clients, stirred, desk) = Default::default();
@@ -85,8 +80,6 @@ impl<'a> Worker<'a> {
             poll,
             events,
             inbox,
-            mailboxes,
-            balance: Balance::new(loads, number),
             ticker,
             clients,
             admitted: 0,
@@ -145,47 +138,17 @@ impl<'a> Worker<'a> {
     }
 
     pub fn admit(&mut self, stream: TcpStream, from_outside: bool) {
-        let (id, place) = (self.next_id(), self.clients.vacant_entry());
+        let place = self.clients.vacant_entry();
         let tls = self.plan.options.identity.as_deref().filter(|_| from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
             return self.plan.metrics.connections.dec();
         };
+        self.admitted += 1;
+        let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
         let terms =
             if from_outside { self.terms.clone() } else { Terms { users: None, ..*self.terms }.into() };
         place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
-    }
-
-    /// For the client that will have the next vacant place.
-    fn next_id(&mut self) -> ClientId {
-        self.admitted += 1;
-        (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | self.clients.vacant_key() as u64
-    }
-
-    /// Sends a client to another worker if it can go, and else lets it carry on.
-    #[cold]
-    fn see_off(&mut self, Move { place, to, .. }: Move) {
-        let Some(client) = self.clients.get_mut(place).filter(|client| client.is_held) else { return };
-        client.is_held = false;
-        if !client.is_settled() || client.socket.leave(self.poll.registry()).is_err() {
-            return client.stir(place, &mut self.stirred);
-        }
-        let mut client = self.clients.remove(place);
-        self.budget.release(&mut client);
-        self.stirred.retain(|&other| other != place);
-        self.mailboxes[to].send(Mail::Moved(Box::new(client)));
-    }
-
-    #[cold]
-    fn take_in(&mut self, mut client: Client) {
-        let (id, place) = (self.next_id(), self.clients.vacant_key());
-        if client.socket.join(self.poll.registry(), Token(place)).is_err() {
-            return self.plan.metrics.connections.dec();
-        }
-        (client.id, client.stirred) = (id, false);
-        client.session.rename(id);
-        client.stir(place, &mut self.stirred);
-        self.clients.insert(client);
     }
 
     /// Takes commands from the clients that have sent any, a share from each.
@@ -194,11 +157,7 @@ impl<'a> Worker<'a> {
             let group = first..self.stirred.len().min(first + TOGETHER);
             let ends = self.gather(group.clone());
             for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
-                let (Client { session, intake, is_held: false, .. }, view) =
-                    (&mut self.clients[place], read(self.view))
-                else {
-                    continue;
-                };
+                let (Client { session, intake, .. }, view) = (&mut self.clients[place], read(self.view));
                 if ends[0] < ends[1] {
                     session.receive(&self.gathered[ends[0]..ends[1]], &view, &mut self.desk);
                 }
@@ -214,9 +173,8 @@ impl<'a> Worker<'a> {
         let (now, mut ends) = (self.desk.now, [0; TOGETHER + 1]);
         self.gathered.clear();
         for (&place, end) in self.stirred[group].iter().zip(&mut ends[1..]) {
-            let wants_input = self.clients[place].wants_input();
             let Client { socket, session, intake, .. } = &mut self.clients[place];
-            match wants_input {
+            match session.wants_input() {
                 true => self.gathered.extend_from_slice(intake.read(socket, &mut self.scratch, session, now)),
                 false => intake.hold(now),
             }
@@ -256,13 +214,9 @@ impl<'a> Worker<'a> {
         });
         let ended = clock::now();
         self.desk.note_turn(ended.since(self.desk.now.steady), &read(self.view));
-        let length_us = ended.wall_us.saturating_sub(self.desk.now.wall_us);
         if tally.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
-            self.latencies.record(length_us, tally.hits);
-        }
-        if let Some(planned) = self.balance.note_turn(length_us, &mut self.clients, ended) {
-            self.see_off(planned);
+            self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
         }
     }
 
@@ -286,7 +240,6 @@ impl<'a> Worker<'a> {
             match mail {
                 Mail::Client(stream) => self.admit(stream, true),
                 Mail::Insider(stream) => self.admit(stream, false),
-                Mail::Moved(client) => self.take_in(*client),
                 Mail::Jobs(jobs) => self.desk.jobs.extend(jobs),
                 Mail::Answers(answers) => answers.into_iter().for_each(|answer| self.deliver(answer)),
             }
@@ -303,7 +256,7 @@ impl Client {
         }
         let more_to_send = sent_all && self.session.sendable().next().is_some();
         let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;
-        Ok(more_to_send || (more_to_take && self.wants_input()))
+        Ok(more_to_send || (more_to_take && self.session.wants_input()))
     }
 
     /// Returns whether the socket took all that there was.

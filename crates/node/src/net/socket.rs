@@ -44,15 +44,6 @@ impl Socket {
         Ok(Socket { wire, tls: tls.map(Box::new) })
     }
 
-    /// Until it has joined another, it gets no events.
-    pub fn leave(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.wire.stream)
-    }
-
-    pub fn join(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.wire.stream, token, Interest::READABLE | Interest::WRITABLE)
-    }
-
     pub fn note(&mut self, event: &Event) {
         self.wire.hung_up |= event.is_read_closed() || event.is_error();
         self.wire.readable |= event.is_readable() || self.wire.hung_up;

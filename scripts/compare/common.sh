@@ -30,10 +30,10 @@ give_servers() {
     taskset -cp "0-$((cores - $1 - 1))" $$ >/dev/null
 }
 
-# start_liana FLAGS... starts one leader and one follower, with one copy of the data, as PostgreSQL has.
+# start_liana FLAGS... starts one leader and $followers followers, or one, with one copy of the data, as PostgreSQL has.
 start_liana() {
-    start_server dev --dir "$scratch/liana" --port "$port" --regions local --survive nothing --followers 1 "$@"
-    follower=$(cat "$scratch/liana/local-follower-1/pid")
+    start_server dev --dir "$scratch/liana" --port "$port" --regions local --survive nothing --followers "${followers:-1}" "$@"
+    follower=$(awk 1 "$scratch"/liana/local-follower-*/pid)
     leader=$(cat "$scratch/liana/local-leader-1/pid")
 }
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The whole job in one region: Liana against Redis as a look-aside cache over PostgreSQL. Both get the same
-# graph, traffic and cores, and fsync every write. Redis gets the follower's memory, and PostgreSQL the leader's.
+# graph, traffic and cores, and fsync every write. Redis gets the followers' memory, and PostgreSQL the leader's.
 #
 #   CORES        for all of a side's servers    4, or 1 on a small machine
 #   PEAK_FLAGS   for `liana bench peak`
@@ -65,9 +65,11 @@ start_postgres "$pinned" on
 start_caches
 
 echo "Loading Liana."
-start_liana --threads "$server_cores" --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB"
+# As many followers as there are Redis servers, and they too share the memory.
+followers=$halves
+start_liana --threads $((server_cores / halves)) --follower-memory "$((cache_kib / halves))KiB" --leader-memory "${cache_kib}KiB"
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads "$server_cores"
-pin "$follower" "$leader"
+pin $follower "$leader"
 
 # peak NAME FLAGS...
 peak() {

@@ -19,15 +19,22 @@ for each Redis, and one prepared, binary statement over arrays for each kind of 
 3.06. So it is LFU. PostgreSQL took two thirds of that CPU, and the two Redis servers half a core each.
 
 **The same means.** Both sides are pinned to the same cores, and keep one copy of the data, with fsync before each
-acknowledgment. Redis gets the follower's memory, and `shared_buffers` the leader's. Both may use the page cache.
+acknowledgment. Redis gets the followers' memory, and `shared_buffers` the leader's. Both may use the page cache.
 PostgreSQL's links are clustered by list and vacuumed after loading, which it does without fsync (12 s against 81).
 
-**Our follower has a thread for each of those cores.** It first had one for each Redis, which is two. The highest rate was then
-2.5 times look-aside's, with a third of the cores idle: one thread does all the misses, and its share of the hits besides. With four,
-and [cheaper reads of the store](store-reads.md), it is 2.9 times, and still short of the aim of 3. More connections, to shorten the
-wait behind another render's miss, did not lower the latency. In trials on a shared machine, the rate at which renders became late left every
-thread under two thirds busy. So the limit seems to be waiting, not work: a miss passes through up to four threads, takes about
-5 ms at that load, and holds up the replies behind it. We did not find which hand-over costs most.
+**Liana has as many followers as Redis has servers**, which is two, and they share the memory in the same way. It took four tries to
+get there. Rates are the highest on four cores; the last three are single runs on one machine, where look-aside reached 66,000.
+
+| | Against look-aside | What we saw |
+|---|---|---|
+| One follower with two threads | 2.5 times | A third of the cores were idle. |
+| With four, and [cheaper reads of the store](store-reads.md) | 2.9 times | Renders became late with every thread under two thirds busy. We blamed hits that wait behind misses. |
+| With [tickets](tickets.md) | 2.95 times: 195,000 | So that was a wrong guess. Two workers were 70% busy, and another 5%, since connections are dealt in turn whatever they carry. |
+| Moving connections to idle workers (fc363eb) | no gain: under too much load 187,000 to 203,000 were served, against 206,000 to 211,000 | Another wrong guess. Removed. |
+| Two followers with two threads each, and clients that route | 3.7 times: 247,000 | The cores were 88% busy. |
+
+The likely limit of one follower is its lock: all of its threads wait while fills enter the cache, and here 9% of reads miss. Threads scale
+for hits, and processes for misses.
 
 ## What the generator costs
 

@@ -66,6 +66,10 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 900000..1000000 | 408d902 | 730 | 130 million | 31 million | 983,345 | none |
 | 1000000..1100000 | 252659d | 731 | 130 million | 31 million | 986,966 | none |
 | 1100000..1200000 | b6c9abe | 732 | 130 million | 31 million | 988,537 | one, [since mended](bugs-found.md#a-read-lost-its-time-to-the-commands-ahead-of-it) |
+| 1200000..1300000 | just before fbf6bea, with its fix | 731 | 130 million | 31 million | 983,983 | none |
+| 1300000..1400000 | just before 92b6a00, with its fix | 731 | 131 million | 31 million | 988,223 | none |
+| 1400000..1500000 | 68acfec | 732 | 130 million | 31 million | 986,266 | none |
+| 1500000..1600000 | 8076fe8 | 733 | 131 million | 31 million | 987,582 | none |
 
 The hours leave out three times as many in which every machine is paused.
 

@@ -26,7 +26,11 @@ queue, and care with half-sent replies. It was simpler to let such a connection 
 | The servers' CPU in that run, in cores | 4.2 | 4.0 |
 | 25 machines of one core, at 60,000: p50 and p99 | 26 ms, 74 ms | 15 ms, 53 ms |
 | The same at 130,000, which is too much: on time in each region | 33% to 93% | 96% to 100% |
+| The same machines as one region of 5 leaders and 20 followers, at 60,000: on time, in two trials | 98.1%, 96.3% | 99.97%, 99.96% |
+| The same at 90,000 | 80%, 57% | 98.1%, 98.7% |
 | On time while a region's only leader is dead (in order: an earlier run) | 0% | 75% |
+
+The gain grows with the region, as we had reasoned: with one leader, at 60,000, both were 99.98% on time.
 
 Stock clients, and ours in Python and TypeScript, gain nothing: they take their replies in order as before.
 
@@ -35,3 +39,8 @@ Stock clients, and ours in Python and TypeScript, gain nothing: they take their 
 **A slow start.** A follower that returns is cold, so we gave it its ids back over 8 s (c77899e). On 25 machines, in ten returns with and ten without,
 none made a render late enough to see. Where the servers were short of cores it did harm, 88% and 91% on time against 98% and 93%: the one other
 follower carried both shares for longer. And the loss of a follower sends the leader the same misses, with no way to slow them. Removed.
+
+**Asking another follower.** The generator gave up on a follower that had owed a reply for 30 ms and said nothing, and asked others until it
+spoke (c77899e). In regions of four followers that never happened. In the region of twenty it gave 99.96% and 99.68% on time against 99.97% and 99.96%,
+and at the higher rate 99.0% and 99.7% against 98.1% and 98.7%. That is no clear gain. What holds renders up there is a leader's machine
+or the generator's own, and no other follower can help with either. Removed.

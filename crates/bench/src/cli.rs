@@ -123,9 +123,6 @@ pub(crate) struct Setup {
     /// Take no tickets, so that hits wait behind misses
     #[arg(long, requires = "route")]
     pub in_order: bool,
-    /// Ask other followers while one has been silent for this long
-    #[arg(long, requires = "route")]
-    pub patience_ms: Option<u16>,
     /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
     #[arg(long)]
     pub no_metrics: bool,

@@ -59,8 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             None => {
                 let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
                 (liana.routed, liana.watched) = (setup.route, !setup.no_metrics);
-                let patience = setup.patience_ms.map(|ms| Duration::from_millis(ms.into()));
-                liana.habits = targets::liana::Habits { in_order: setup.in_order, patience };
+                liana.in_order = setup.in_order;
                 drive(&liana, setup, action)
             }
         },

@@ -37,8 +37,6 @@ pub struct Pipe<T> {
     pub openings: u32,
     /// When it was last opened, closed, idle or heard from.
     since: Instant,
-    /// Since when a reply has been owed, with nothing heard.
-    owed_since: Option<Instant>,
     output: Vec<u8>,
     input: Vec<u8>,
     unread: std::ops::Range<usize>,
@@ -49,15 +47,6 @@ pub struct Pipe<T> {
 impl<T> Pipe<T> {
     pub fn is_up(&self) -> bool {
         self.connected
-    }
-
-    /// Whether a reply was owed at that time, and nothing has come since.
-    pub fn is_silent_since(&self, time: Instant) -> bool {
-        self.owed_since.is_some_and(|since| since < time)
-    }
-
-    pub fn tags(&mut self) -> impl Iterator<Item = &mut T> {
-        self.waiting.iter_mut().chain(self.tickets.values_mut())
     }
 
     pub fn in_flight(&self) -> usize {
@@ -100,7 +89,7 @@ impl<T> Pipe<T> {
     pub fn close(&mut self) {
         (self.stream, self.connected, self.since) = (None, false, Instant::now());
         self.output.clear();
-        (self.unread, self.owed_since) = (0..0, None);
+        self.unread = 0..0;
     }
 
     fn open(&mut self, poll: &Poll, token: Token) -> io::Result<()> {
@@ -140,7 +129,7 @@ impl<T> Pipe<T> {
         if self.receive().is_err() {
             self.close();
         } else if self.stream.is_some() && self.log_in() {
-            (self.connected, self.since, self.owed_since) = (true, now, None);
+            (self.connected, self.since) = (true, now);
         }
     }
 
@@ -195,7 +184,6 @@ impl<T> Pipes<T> {
             awaited_oks: 0,
             openings: 0,
             since: Instant::now(),
-            owed_since: None,
             output: Vec::new(),
             input: Vec::new(),
             unread: 0..0,
@@ -221,15 +209,8 @@ impl<T> Pipes<T> {
 
     /// The same, but the first `gathering` keep what they have, unless that would fill a few packets.
     pub fn send_but(&mut self, gathering: usize) {
-        let now = Instant::now();
         for (index, pipe) in self.all.iter_mut().enumerate() {
-            if index < gathering && pipe.output.len() < GATHERED {
-                continue;
-            }
-            if !pipe.waiting.is_empty() {
-                pipe.owed_since.get_or_insert(now);
-            }
-            if pipe.send().is_err() {
+            if (index >= gathering || pipe.output.len() >= GATHERED) && pipe.send().is_err() {
                 pipe.close();
             }
         }

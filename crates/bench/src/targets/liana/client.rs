@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
 
 use super::gathering::{Part, Places};
-use super::inbox::{Inbox, Tag};
+use super::inbox::Inbox;
 use super::protocol;
 use crate::graph::{Id, Payloads};
 use crate::net::resp::{Parsed, Reader, Unreadable};
@@ -21,19 +21,9 @@ use crate::targets::{Client, Failure, Replies, Ticket, WriteSession};
 const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 
-/// How a generator that routes treats its followers.
-#[derive(Clone, Copy, Default)]
-pub struct Habits {
-    pub in_order: bool,
-    pub patience: Option<Duration>,
-}
-
 pub struct LianaClient<'a> {
     /// The first `readers` carry reads, and the others writes. Pipe `n` leads to follower `n % followers`.
-    pipes: Pipes<Tag>,
-    /// Which readers have owed a reply for longer than the patience.
-    silent: Vec<bool>,
-    patience: Option<Duration>,
+    pipes: Pipes<Part>,
     readers: usize,
     followers: usize,
     /// Without them, a whole round goes to any follower, as with a stock client.
@@ -49,10 +39,10 @@ impl<'a> LianaClient<'a> {
         followers: &[SocketAddr],
         each: usize,
         routes: Option<Routes>,
-        habits: Habits,
+        in_order: bool,
         payloads: &'a Payloads,
     ) -> anyhow::Result<Self> {
-        let greeting = if routes.is_some() && !habits.in_order { protocol::TAKE_TICKETS } else { b"" };
+        let greeting = if routes.is_some() && !in_order { protocol::TAKE_TICKETS } else { b"" };
         let (fewest, most) = WRITE_CONNECTIONS_EACH;
         let writers = (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most);
         let addresses = followers.iter().copied().cycle().take(followers.len() * (each + writers));
@@ -60,8 +50,6 @@ impl<'a> LianaClient<'a> {
             std::iter::repeat_n(greeting, followers.len() * each).chain(std::iter::repeat(&b""[..]));
         Ok(LianaClient {
             pipes: Pipes::open_with(addresses.zip(greetings))?,
-            silent: vec![false; followers.len() * each],
-            patience: habits.patience,
             readers: followers.len() * each,
             followers: followers.len(),
             routes,
@@ -81,25 +69,9 @@ impl<'a> LianaClient<'a> {
         let (first, is_up) = (route % self.readers, |&pipe: &usize| self.pipes.all[pipe].is_up());
         let Some(routes) = &self.routes else { return (first..self.readers).chain(0..first).find(is_up) };
         let row = first - first % self.followers;
-        let is_fit = |&pipe: &usize| !self.silent[pipe];
-        Some(row + routes.for_read(id.0, route)).filter(is_up).filter(is_fit).or_else(|| {
-            (0..self.readers)
-                .filter(is_up)
-                .max_by_key(|pipe| (is_fit(pipe), routes.weight(pipe % self.followers, id.0)))
+        Some(row + routes.for_read(id.0, route)).filter(is_up).or_else(|| {
+            (0..self.readers).filter(is_up).max_by_key(|pipe| routes.weight(pipe % self.followers, id.0))
         })
-    }
-
-    /// Gives up what silent followers owe, so that others are asked. If many are silent, the others are no better.
-    fn review(&mut self, replies: &mut impl Replies) {
-        let Some(since) = self.patience.map(|patience| Instant::now() - patience) else { return };
-        let mut room = (self.readers / 4).max(1);
-        for (pipe, is_silent) in self.pipes.all.iter_mut().zip(&mut self.silent) {
-            *is_silent = room > 0 && pipe.is_silent_since(since);
-            if *is_silent {
-                room -= 1;
-                pipe.tags().for_each(|tag| self.inbox.lose(tag.take(), replies));
-            }
-        }
     }
 
     /// The reads of one id stay together, so that they are of one version.
@@ -126,7 +98,7 @@ impl Client for LianaClient<'_> {
         let priority = self.priority(route as u64 >> 16);
         if let [(pipe, _)] = parts[..] {
             protocol::encode_reads(
-                self.pipes.all[pipe].request(Some(Part { ticket, places: Places::new() })),
+                self.pipes.all[pipe].request(Part { ticket, places: Places::new() }),
                 reads,
                 token,
                 priority,
@@ -137,7 +109,7 @@ impl Client for LianaClient<'_> {
         for (pipe, places) in parts {
             let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
             protocol::encode_reads(
-                self.pipes.all[pipe].request(Some(Part { ticket, places })),
+                self.pipes.all[pipe].request(Part { ticket, places }),
                 &part,
                 token,
                 priority,
@@ -152,7 +124,7 @@ impl Client for LianaClient<'_> {
         let writers = self.pipes.all[self.readers..].iter_mut().enumerate().filter(|(_, pipe)| pipe.is_up());
         let elsewhere = |index| owner.is_some_and(|owner| index % self.followers != owner);
         let pipe = writers.min_by_key(|(index, pipe)| (elsewhere(*index), pipe.in_flight()));
-        let out = pipe.map(|(_, pipe)| pipe.request(Some(Part { ticket, places: Places::new() })));
+        let out = pipe.map(|(_, pipe)| pipe.request(Part { ticket, places: Places::new() }));
         out.map(|out| protocol::encode_write(out, write, session, priority, self.payloads)).is_some()
     }
 
@@ -173,21 +145,23 @@ impl Client for LianaClient<'_> {
             let connection = u64::from(pipe.openings) << 32 | index as u64;
             take_all(pipe, |pipe| self.inbox.take(pipe, connection, replies))?;
             while let Some(part) = pipe.lost() {
-                self.inbox.lose(part, replies);
+                self.inbox.gatherings.add(&part, Err(Failure::Lost), replies);
             }
         }
         for pipe in writers {
             take_all(pipe, |pipe| take_written(pipe, replies))?;
-            while let Some(Some(write)) = pipe.lost() {
+            while let Some(write) = pipe.lost() {
                 replies.written(write.ticket, Err(Failure::Lost));
             }
         }
-        self.review(replies);
         Ok(())
     }
 }
 
-fn take_all(pipe: &mut Pipe<Tag>, mut take: impl FnMut(&mut Pipe<Tag>) -> Parsed<()>) -> anyhow::Result<()> {
+fn take_all(
+    pipe: &mut Pipe<Part>,
+    mut take: impl FnMut(&mut Pipe<Part>) -> Parsed<()>,
+) -> anyhow::Result<()> {
     loop {
         match take(pipe) {
             Ok(()) => {}
@@ -197,10 +171,8 @@ fn take_all(pipe: &mut Pipe<Tag>, mut take: impl FnMut(&mut Pipe<Tag>) -> Parsed
     }
 }
 
-fn take_written(pipe: &mut Pipe<Tag>, replies: &mut impl Replies) -> Parsed<()> {
-    let (Some(write), bytes) = pipe.reply().ok_or(Unreadable::Incomplete)? else {
-        unreachable!("no write is given up")
-    };
+fn take_written(pipe: &mut Pipe<Part>, replies: &mut impl Replies) -> Parsed<()> {
+    let (write, bytes) = pipe.reply().ok_or(Unreadable::Incomplete)?;
     let mut reader = Reader::new(bytes);
     replies.written(write.ticket, protocol::parse_write(&mut reader)?);
     pipe.consume(reader.at);

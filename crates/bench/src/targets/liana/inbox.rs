@@ -7,10 +7,7 @@ use super::protocol;
 use crate::net::Pipe;
 use crate::net::resp::{Parsed, Reader, Unreadable};
 use crate::op::{Answers, MOST_READS};
-use crate::targets::{Failure, ReadReply, Replies};
-
-/// None once the request has been given up, and its reply is to be dropped.
-pub type Tag = Option<Part>;
+use crate::targets::{ReadReply, Replies};
 
 #[derive(Default)]
 pub struct Inbox {
@@ -20,12 +17,12 @@ pub struct Inbox {
 
 impl Inbox {
     /// Takes one reply or push.
-    pub fn take(&mut self, pipe: &mut Pipe<Tag>, connection: u64, replies: &mut impl Replies) -> Parsed<()> {
+    pub fn take(&mut self, pipe: &mut Pipe<Part>, connection: u64, replies: &mut impl Replies) -> Parsed<()> {
         let (mut reader, connections) = (Reader::new(pipe.unread()), [connection; MOST_READS]);
         if reader.is_next(b'>')? {
             let (ticket, outcome) = protocol::parse_push(&mut reader, &mut self.answers)?;
             let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
-            if let Some(Some(part)) = pipe.tickets.get(&ticket) {
+            if let Some(part) = pipe.tickets.get(&ticket) {
                 let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
                 self.gatherings.add(part, reply, replies);
             }
@@ -37,18 +34,13 @@ impl Inbox {
         let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
         let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
         match (pipe.reply().ok_or(Unreadable::Malformed)?.0, reply) {
-            (None, _) => {}
-            (Some(part), Ok(reply)) if !self.answers.tickets.is_empty() => {
+            (part, Ok(reply)) if !self.answers.tickets.is_empty() => {
                 let later: ArrayVec<_, MOST_READS> = self.gatherings.add_early(part.clone(), reply).collect();
-                pipe.tickets.extend(later.into_iter().map(|(ticket, part)| (ticket, Some(part))));
+                pipe.tickets.extend(later);
             }
-            (Some(part), reply) => self.gatherings.add(part, reply, replies),
+            (part, reply) => self.gatherings.add(part, reply, replies),
         }
         pipe.consume(length);
         Ok(())
-    }
-
-    pub fn lose(&mut self, tag: Tag, replies: &mut impl Replies) {
-        tag.inspect(|part| self.gatherings.add(part, Err(Failure::Lost), replies));
     }
 }

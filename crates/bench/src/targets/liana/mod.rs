@@ -19,7 +19,6 @@ use crate::check::CONVERGENCE;
 use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
-pub use client::Habits;
 use client::LianaClient;
 
 struct Node {
@@ -40,7 +39,8 @@ pub struct Liana {
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
-    pub habits: Habits,
+    /// Whether it takes no tickets, even so.
+    pub in_order: bool,
     /// Whether the servers' metrics are read.
     pub watched: bool,
 }
@@ -66,7 +66,7 @@ impl Liana {
             slots,
             read_connections,
             routed: false,
-            habits: Habits::default(),
+            in_order: false,
             watched: true,
         })
     }
@@ -102,7 +102,7 @@ impl Target for Liana {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
-        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, self.habits, payloads)
+        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, self.in_order, payloads)
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {

@@ -70,7 +70,8 @@ The graph is 438 MiB, and all five regions write it to one disk. Each thread's w
 | The graph compacts 8 new files at once, not 4, and the log 64, not 32 | 1,060 | the same | the same | 780 for both | |
 
 That took the five regions from 18 GB to 15, and to 12.5 with two leaders in each, whose stores are half the size. On the main job's
-traffic, side by side, waiting for 8 files saved 2.0 s of compaction in a leader's 58, and cost 1.6 s in gets.
+traffic, side by side, waiting for 8 files saved 2.0 s of compaction in a leader's 58, and cost 1.6 s on the threads that read.
+The load went from 74,000 links a second to 77,700 and 80,600. With two leaders it gave 107,100 once, and then 89,800, 91,400 and 96,100.
 
 | Also tried | Result |
 |---|---|
@@ -93,7 +94,13 @@ same moment showed otherwise. These are the medians of five regions' p50s, in ms
 | On the disk | 5.7 | 5.2 | 6.6 |
 | With the data in memory | 4.3 | | 3.9 |
 
-So the code had not changed it; the machine had. Some 4 ms remain with no disk, part of them in the timers of `liana dev`'s delays.
+So the code had not changed it; the machine had, and a quieter run gave 3.1 to 4.2. Some 4 ms remain with no disk, part of them in the timers of `liana dev`'s delays.
+
+## A leader's memory
+
+Four leaders with 55 MiB each took the same load side by side. As built, one peaked at 405 MiB; without huge pages, 345; with mimalloc giving pages back
+after 10 ms, 341; and with both, 289, for 4% more CPU. CPU is what we are judged by, so none was taken. `MIMALLOC_ALLOW_THP=0` and
+`MIMALLOC_PURGE_DELAY=10` do it without a new build.
 
 ## What is still short
 

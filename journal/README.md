@@ -20,7 +20,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
-- [Which changes a follower hears](fan-out.md): routing, filters, holdings, and why many followers cost packets.
+- [Which changes a follower hears](fan-out.md): routing, filters, holdings, who owns a slot, and why many followers cost packets.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.

@@ -178,6 +178,10 @@ Every read that named a priority was shed for another connection's backlog, whic
   will come" and "look at no more".
 - **`liana sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer with no threads. These are refused.
 
+## One follower's coming or going moved up to 26 shares of the slots
+
+Its test had a single shard, and so could not tell. See [fan-out](fan-out.md#moving-only-one-followers-share).
+
 # Bugs that bad input, bad disks and bad clients found
 
 `make fuzz` hands mutated commands to a real session, follower and leader, and mutated copies of a cluster's own messages

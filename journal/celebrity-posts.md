@@ -42,7 +42,7 @@ of id, in 16 stretches, and the filter answers for the ids that it has passed.
 | The same, with the askers' ids among the likers' | 6,900, 6,400 and 6,600 |
 
 The stretches gain nothing in our benchmark, whose askers all have higher ids than any liker. The last row comes from a copy of it that was changed
-for that trial alone. The walk still takes about 0.3 s. What would remove it was weighed, and not built:
+for that trial alone. The walk still takes 0.3 to 0.4 s. What would remove it was weighed, and not built:
 
 - *Hold the questions for the walk.* That makes them late, to save reads that the store can bear: RocksDB's own filters deny most without the disk.
 - *Keep the filter in the store.* Each like of each long list would rewrite one more row, and a list that doubled would need a walk in the commit path.
@@ -67,8 +67,20 @@ by one. Only answers about a changing item now wait for a hot shard's next telli
 has one thread for each region, not two. And clients gather their reads for 4 ms, which is why p99 starts at 15 and not 8: that
 flatters the ratio, but the rise also fell from 21 ms to 2.
 
-The rest is the machine. Confined to 18 cores of a busy one, p99 went from 14.5 ms to 44.8, 23.0 and 48.6. On 32 whose host was
+The rest was blamed on the machine. Confined to 18 cores of a busy one, p99 went from 14.5 ms to 44.8, 23.0 and 48.6. On 32 whose host was
 short of CPU, it went from 16.9 to 22.9, 46.1 and 19.6.
+
+That was only half true. The late renders were mostly in the first second, and in the first trial after a start. The generator was suspected, but its
+threads were half idle. A profile of the whole machine, cut into fifths of a second, showed the followers clearing fresh memory: 3 s of CPU
+among the 200, just as the post began. The allocator asks for huge pages, so the first reply buffer beyond the last one costs a whole 2 MiB. One follower on its own
+machine would hardly notice, but here all stall together. So `liana dev` gives a large cluster's followers none, which also saves each 19 MiB.
+
+| On 20 busy cores; 16 ms alone | Ordinary p99 in the first trial after a start | In the next two | The post's first second on time, in the first trial |
+|---|---|---|---|
+| Huge pages | 181, 114 ms | 20 to 47 | 21%, 28% |
+| None | 28, 27, 37 | 20 to 27 | 100%, 99.9%, 97% |
+
+Replies out of order had not helped: with them, and with huge pages, it was still 45.6 ms against 17.0.
 
 ## Likes with an inverse
 

@@ -145,6 +145,7 @@ at 83 µs a render.
 Closing streams sooner exposed a weakness. In a region that was cut off, a shard that woke waited 2.5 s for a current replica, and
 held up its connection. At 1,000 nodes 94.8% of all renders were on time, and 81% in the worst 5 s. The catalog's stream is always open, so
 the follower now takes its silence, with no far link up, to mean a cut, and does not wait. That gave 99.7% and 95%. A run before all these changes had 99.995%, and why the rest are late was not found.
+With replies out of order, and other changes made meanwhile, it is 99.96% and 99.95%. In the first of those, nearly all the late ones came in the seconds of an election or a heal.
 
 ## CPU for a render, from 50 followers to 400
 
@@ -153,6 +154,15 @@ caches and cores among 440 processes. So the small one was run eight times at on
 By then each follower's slots had also been put on one leader, which that comparison does not separate out. A repeat on a machine whose
 host was short of CPU gave 567 for one small cluster, 644 for eight, and 593 for the large one; but the large one was only 84% to 89%
 on time there, and late renders share packets.
+
+Measured again with pairing, on 20 cores, the large cluster took 412 to 452 µs whatever else ran. The small one took 658 and 561 beside builds, and 312 and 361 on
+quieter cores; eight at once took about 420. So the same code falls by a quarter, rises by a quarter or is flat, according to the small cluster's
+neighbours. A follower wakes about 450 times a second at either size, and a third of its time is the switch itself. What does grow, the leaders' beats, is 27 of
+those wake-ups against 3, so nothing was changed for it. One machine cannot settle this: the large cluster can never have it to itself.
+
+Changes at a follower are 10% to 24% apart. Part of that is the graph: the small one has too few items for a slot to become whole. Given the large graph
+(`USERS=16000`), the 50 heard 8.3, 7.8 and 8.2 a second, though that is within the noise. The rest is probably hot items, which more followers must share; that was
+not measured. Spreading them later would trade it for uneven load, and was not tried.
 
 What still grows is small: a follower hears each leader's beat, and up to 256 shards, every shard's watermark (85 a second, and 540).
 A leader links to its region's followers and leaders, and to the other replicas of its shards: 119 of 440 nodes. Mirrors go by way of

@@ -4,6 +4,7 @@
 #
 #   FOLLOWERS   for each region; one cluster for each number   10 80
 #   EACH        renders a second for each follower             60
+#   USERS       in the graph, if it is not to grow
 #   RUNS        of eight seconds each                          3
 #   WARM_RATE   renders a second in all, while the caches fill     60,000
 #   DEV_FLAGS, RUN_FLAGS   more flags for `liana dev`; others for `liana bench run`
@@ -12,7 +13,7 @@
 ulimit -n "$(ulimit -Hn)"
 for followers in ${FOLLOWERS:-10 80}; do
     tens=$(((followers + 9) / 10))
-    graph=("${address[@]}" --users $((200 * followers)) --connections 1)
+    graph=("${address[@]}" --users "${USERS:-$((200 * followers))}" --connections 1)
     shape=(--followers "$followers" --leaders "$tens" --follower-memory 450KiB --leader-memory 4500KiB --threads 1)
     fresh_cluster "${shape[@]}" ${DEV_FLAGS:-}
     "$liana" bench load "${graph[@]}" --route >/dev/null

@@ -328,3 +328,19 @@ These came from attacks on real processes. None gave a wrong answer.
 - **A flood of reads delayed changes** by up to 2.2 s, against promise 4. [Misses starved the leader's log](changes-under-a-flood.md).
 - **A replica that was 20 s behind answered a miss** while a far stream was opening, with round trips of 450 ms.
   [It now waits](choosing-a-source.md#between-two-far-streams).
+
+## A cut-off region refused a miss that its replica could answer
+
+- **Symptom.** Seed 1659415, against promise 7. A follower took a far stream for a tenth of a second, and then the WAN failed. Its own region's
+  replica was 0.3 s behind, and was not allowed to answer for a list that had not changed in nine seconds.
+- **Cause.** A detour forbade every id that it had noted, however far the replica had come since.
+- **Wrong guesses,** two. Keeping the newest version for each group of ids did not mend the seed, and nor did noting items in place of ids. Both
+  are kept, since they forbid less. The id had been noted as the far end of a link with no inverse, where a write changes nothing.
+- **Fix.** A write is noted only on the shards that its token covers, and at that version.
+
+## Two handovers in a row outlasted a write
+
+- **Symptom.** Seed 1689798: with no fault, a write was refused after 2.8 s.
+- **Cause.** As a shard moved, its lead went home to one voter, and 0.15 s later the first voter at home claimed it. Each handover pauses writes
+  for over a second when regions are 250 ms apart, and a far follower never saw the gap between them.
+- **Fix.** A new leader hears no claim for 1.5 s.

@@ -6,20 +6,51 @@
 
 use std::collections::BTreeMap;
 
+use liana_graph::change::Change;
 use liana_graph::filter::{Filter, Mark};
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::{Id, Key, ShardId, Version};
 
 use crate::job::Read;
+use crate::random;
 
 /// For each detour. A filter that fills up forbids more than it must, and never less.
 const FILTER_BYTES: usize = 16 << 10;
 
-/// No client has been shown, or told of, a version above `since` of any item, unless its id is in `newer`.
+const GROUPS: usize = 1024;
+
+/// No client has been shown, or told of, a version above `since` of any item, unless the item or its id is in `newer`.
+/// Even then, none is above the `newest` of its group, which spares a replica that has caught up with most of them.
 struct Detour {
     since: Version,
     newer: Filter,
+    newest: Vec<Version>,
+}
+
+impl Detour {
+    fn new(since: Version) -> Detour {
+        Detour { since, newer: Filter::new(FILTER_BYTES), newest: vec![0; GROUPS] }
+    }
+
+    /// `name` is an id, or an item's [`name`].
+    fn note(&mut self, name: u64, version: Version) {
+        self.newer.insert(Mark::of_id(name));
+        self.newest[group(name)] = version.max(self.newest[group(name)]);
+    }
+
+    fn may_have_shown_above(&self, watermark: Version, key: Key) -> bool {
+        let is_above = |name| self.newer.may_have(Mark::of_id(name)) && self.newest[group(name)] > watermark;
+        is_above(key.id) || is_above(name(key))
+    }
+}
+
+fn name(key: Key) -> u64 {
+    random::next(key.id) ^ u64::from(key.kind)
+}
+
+fn group(name: u64) -> usize {
+    random::next(name) as usize % GROUPS
 }
 
 #[derive(Default)]
@@ -31,9 +62,7 @@ impl Detours {
         if is_near {
             self.0.remove(&shard);
         } else {
-            self.0
-                .entry(shard)
-                .or_insert_with(|| Detour { since: watermark, newer: Filter::new(FILTER_BYTES) });
+            self.0.entry(shard).or_insert_with(|| Detour::new(watermark));
         }
     }
 
@@ -41,11 +70,15 @@ impl Detours {
         self.0.contains_key(&shard)
     }
 
-    /// These have changed, or have been written.
-    pub fn note_ids(&mut self, shard: ShardId, ids: impl IntoIterator<Item = Id>) {
+    pub fn note_changes(&mut self, shard: ShardId, changes: &[Change]) {
         if let Some(detour) = self.0.get_mut(&shard) {
-            ids.into_iter().for_each(|id| detour.newer.insert(Mark::of_id(id)));
+            changes.iter().for_each(|change| detour.note(name(change.key), change.version));
         }
+    }
+
+    /// A write may have changed any of the id's items, at that version or a lower one.
+    pub fn note_write(&mut self, shard: ShardId, id: Id, version: Version) {
+        self.0.entry(shard).and_modify(|detour| detour.note(id, version));
     }
 
     /// An absent object has no version, and may have been deleted a moment ago.
@@ -56,7 +89,7 @@ impl Detours {
             false => List::decode(state).version,
         };
         if version > detour.since {
-            detour.newer.insert(Mark::of_id(key.id));
+            detour.note(name(key), version);
         }
     }
 
@@ -71,7 +104,23 @@ impl Detours {
             watermark >= detour.since.max(read.need.version).max(read.need.floor).max(1)
                 && read.need.wall_us == 0
                 && read.key != Key::CATALOG
-                && !detour.newer.may_have(Mark::of_id(read.key.id))
+                && !detour.may_have_shown_above(watermark, read.key)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_forbids_only_its_item_and_only_to_the_replicas_that_have_not_reached_it() {
+        let (mut detour, likes, tags) = (Detour::new(10), Key::list(1, 1), Key::list(1, 2));
+        detour.note(name(likes), 30);
+        detour.note(name(likes), 20);
+        assert!(detour.may_have_shown_above(29, likes));
+        assert!(!detour.may_have_shown_above(30, likes) && !detour.may_have_shown_above(10, tags));
+        detour.note(tags.id, 40);
+        assert!(detour.may_have_shown_above(39, tags), "a write speaks for all of an id's items");
     }
 }

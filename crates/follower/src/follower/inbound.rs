@@ -121,7 +121,7 @@ impl Follower {
     ) {
         let is_near = self.uplink.source(shard).is_near();
         self.uplink.detours.opened(shard, is_near, view.watermark(shard).version);
-        self.uplink.detours.note_ids(shard, missed.iter().flatten().map(|change| change.key.id));
+        self.uplink.detours.note_changes(shard, missed.as_deref().unwrap_or_default());
         if missed.is_none() {
             view.distrust(shard);
             self.has_catalog &= shard != view.topology.catalog_shard();
@@ -147,7 +147,7 @@ impl Follower {
         if let Some(change) = changes.last() {
             self.auditor.saw_change(change.key);
         }
-        self.uplink.detours.note_ids(shard, changes.iter().map(|change| change.key.id));
+        self.uplink.detours.note_changes(shard, changes);
         self.waste.weigh(shard, changes, view, &mut self.uplink);
         view.advance(shard, watermark, changes, now);
         let source = &mut self.uplink.sources[usize::from(shard)];

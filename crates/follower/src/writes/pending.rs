@@ -78,7 +78,10 @@ impl Pending {
             Operation::Link { id1, id2, .. } => [Some(id1), Some(id2)],
             Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => [None; 2],
         };
-        ids.into_iter().flatten().for_each(|id| uplink.detours.note_ids(topology.shard_of(id), [id]));
+        for (shard, version) in self.marks(receipt) {
+            let here = ids.into_iter().flatten().filter(|&id| topology.shard_of(id) == shard);
+            here.for_each(|id| uplink.detours.note_write(shard, id, version));
+        }
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
         if matches!(self.write.request.operation, Operation::Define { .. }) {

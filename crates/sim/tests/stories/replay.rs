@@ -9,3 +9,9 @@ fn a_seed_replays_exactly() -> Checked {
     assert_ne!(simulate(0, false)?.fingerprint, simulate(1, false)?.fingerprint);
     Ok(())
 }
+
+/// The first was refused a miss that its region's replica could answer, and the second a write, by two handovers in a row.
+#[test]
+fn seeds_that_once_failed_pass() -> Checked {
+    [1_659_415, 1_689_798].into_iter().try_for_each(|seed| simulate(seed, false).map(drop))
+}

@@ -105,6 +105,7 @@ impl Replica {
         if entry.members.is_some() {
             office.regrouped_at = self.raft.raft.raft_log.last_index();
         }
+        office.first_entry_at.get_or_insert(now.steady);
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
         self.proposals.logged((self.raft.raft.raft_log.last_index(), term), bundle);
         Ok(())

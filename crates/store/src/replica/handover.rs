@@ -6,10 +6,12 @@ use liana_wire::peer::raft::GroupMessage;
 use raft::ProgressState;
 
 use super::envelope::raft_id;
-use super::state::{Context, Replica};
+use super::state::{Context, Office, Replica};
 
 /// How long a voter at home must have been well before it asks to lead.
 const PROVEN_FIT: Millis = 1000;
+/// A new leader hears no claim for this long, so that the writes that waited for it need not wait for another.
+const SETTLE: Millis = 1500;
 /// How long a handover waits for writes in progress, and then for the heir to take over.
 const DRAIN: Millis = 1000;
 const HANDOVER: Millis = 2500;
@@ -42,7 +44,8 @@ impl Replica {
         let progress = self.raft.raft.prs().get(raft_id(from));
         let following = progress.is_some_and(|progress| progress.state == ProgressState::Replicate);
         let welcome = following && self.outranks(from, self.host.me);
-        if let Some(office) = self.office.as_mut().filter(|_| welcome) {
+        let has_settled = |office: &Office| office.first_entry_at.is_some_and(|at| now.since(at) >= SETTLE);
+        if let Some(office) = self.office.as_mut().filter(|office| welcome && has_settled(office)) {
             office.handover.get_or_insert((from, now.steady));
         }
     }

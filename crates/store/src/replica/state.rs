@@ -56,6 +56,7 @@ pub struct Office {
     pub hearing: Hearing,
     /// The last stamp from each peer, to be sent back to it.
     pub stamps: BTreeMap<NodeId, Millis>,
+    pub first_entry_at: Option<Millis>,
     pub last_entry_at: Option<Millis>,
     /// The next flush must propose an entry, even an empty one.
     pub tick_due: bool,

@@ -344,3 +344,10 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Cause.** As a shard moved, its lead went home to one voter, and 0.15 s later the first voter at home claimed it. Each handover pauses writes
   for over a second when regions are 250 ms apart, and a far follower never saw the gap between them.
 - **Fix.** A new leader hears no claim for 1.5 s.
+
+## Patience after a cut began again after an election
+
+- **Symptom.** Seed 1794327, against promise 4: a follower served an old copy just over 5 s after heavy packet loss had ended.
+- **Cause.** Its region's replica was stuck behind retransmissions, and the shard took 3 s to elect a leader. The follower then gave the near replica
+  the long patience that is meant for the first seconds after a heal, counted from when the far replicas became current. Those seconds were gone.
+- **Fix.** It counts from when the far replica was first heard again, in whatever health.

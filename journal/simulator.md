@@ -70,7 +70,8 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 1300000..1400000 | just before 92b6a00, with its fix | 731 | 131 million | 31 million | 988,223 | none |
 | 1400000..1500000 | 68acfec | 732 | 130 million | 31 million | 986,266 | none |
 | 1500000..1600000 | 8076fe8 | 733 | 131 million | 31 million | 987,582 | none |
-| 1600000..1700000 | 27cdbdd | 732 | 130 million | 31 million | 987,000 | two, [both mended](bugs-found.md#a-cut-off-region-refused-a-miss-that-its-replica-could-answer) |
+| 1600000..1700000 | 27cdbdd | 730 | 131 million | 31 million | 984,009 | two, [both mended](bugs-found.md#a-cut-off-region-refused-a-miss-that-its-replica-could-answer) |
+| 1700000..1800000 | ca0e284 | 730 | 131 million | 31 million | 983,781 | one, [mended](bugs-found.md#patience-after-a-cut-began-again-after-an-election) |
 
 The hours leave out three times as many in which every machine is paused.
 

@@ -45,8 +45,8 @@ struct Offer {
     heard_at: Millis,
     /// Since when its health has been the same.
     since: Millis,
-    /// Whether it came after the stream had long been silent, as when a cut heals.
-    ends_cut: bool,
+    /// When its replica was heard again, if the stream had long been silent by then, as when a cut heals.
+    healed_at: Option<Millis>,
     /// The follower's own watermark when it came, and whether it has reached what that was at the offer before.
     own: Version,
     keeps_up: bool,

@@ -11,7 +11,7 @@ use super::{Offer, Replica, Source, Stream};
 const PATIENCE: Millis = 1100;
 /// The same, while the near one is visibly catching up.
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
-/// The same after a cut, when the near one has the whole cut to catch up with. Healing may take five seconds, and
+/// This long from the end of a cut, when the near one has the whole cut to catch up with. Healing may take five seconds, and
 /// dialling the far one, probing it and opening its stream take up to 1.3 of them and six round trips.
 const PATIENCE_AFTER_CUT: Millis = 3000;
 /// A stream that has been quiet for this long, with no replica to offer a better one, was cut off.
@@ -23,12 +23,13 @@ const LAST_RESORT_ON_WAKING: Millis = 2500;
 
 impl Source {
     pub fn offered(&mut self, from: NodeId, watermark: Version, health: Health, own: Version, now: Now) {
-        let keeps_up = watermark >= self.offers.get(&from).map_or(own, |offer| offer.own);
-        let earlier = self.offers.get(&from).filter(|offer| offer.health == health);
-        let first = (now.steady, now.since(self.moved_at) > CUT && !self.sparing);
-        let (since, ends_cut) = earlier.map_or(first, |offer| (offer.since, offer.ends_cut));
+        let earlier = self.offers.get(&from);
+        let keeps_up = watermark >= earlier.map_or(own, |offer| offer.own);
+        let since = earlier.filter(|offer| offer.health == health).map_or(now.steady, |offer| offer.since);
+        let ends_cut = now.since(self.moved_at) > CUT && !self.sparing;
+        let healed_at = earlier.map_or(ends_cut.then_some(now.steady), |offer| offer.healed_at);
         let heard_at = now.steady;
-        self.offers.insert(from, Offer { watermark, health, heard_at, since, ends_cut, own, keeps_up });
+        self.offers.insert(from, Offer { watermark, health, heard_at, since, healed_at, own, keeps_up });
     }
 
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
@@ -67,14 +68,15 @@ impl Source {
             }
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
             Stream::Open { .. } => {
-                cost == self.cost() || (current && now.since(offer.since) >= self.patience(offer, cost, now))
+                cost == self.cost() || (current && self.has_waited_enough(offer, cost, now))
             }
         }
     }
 
-    fn patience(&self, offer: &Offer, cost: u64, now: Now) -> Millis {
+    fn has_waited_enough(&self, offer: &Offer, cost: u64, now: Now) -> bool {
         let usual = if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
-        if offer.ends_cut { PATIENCE_AFTER_CUT.saturating_sub(3 * cost).max(usual) } else { usual }
+        now.since(offer.since) >= usual
+            && offer.healed_at.is_none_or(|at| now.since(at) + 3 * cost >= PATIENCE_AFTER_CUT)
     }
 }
 

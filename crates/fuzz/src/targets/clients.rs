@@ -77,8 +77,9 @@ fn hang_up(rig: &mut Rig) -> usize {
     assert!(rig.session.is_finished(), "a command was not answered within five seconds");
     let (mut rest, mut count) = (&rig.replies[..], 0);
     while !rest.is_empty() {
+        // A push answers a ticket, whose command has been counted.
+        count += usize::from(!rest.starts_with(b">"));
         rest = after_reply(rest).unwrap_or_else(|| panic!("a malformed reply: {}", rest.escape_ascii()));
-        count += 1;
     }
     count
 }
@@ -92,6 +93,7 @@ fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
         (":", number) => number.parse::<i64>().ok().map(|_| rest),
         ("$", length) => rest.get(length.parse().ok()?..)?.strip_prefix(b"\r\n"),
         ("*", items) => after(items.parse().ok()?),
+        (">", "3") if rest.starts_with(b"+ticket\r\n:") => after(3),
         ("%", pairs) => after(2 * pairs.parse::<usize>().ok()?),
         _ => None,
     }

@@ -134,3 +134,42 @@ the audit did not prove the cause. It [was found later](changes-under-a-flood.md
 | 33844ab | The unit test of shedding was replaced | Five tests of the new design cover its burst, flood and calm. |
 | 9e1e33e, b8d8930, 570eeaa | The simulator follows new interfaces | Mechanical. |
 | 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new defects, with those of 4735dca, are all caught. |
+
+## The third audit
+
+After tickets and the mending of changes under a flood, the promises were listed afresh, and recorded at 27cdbdd and 5ed8bf1. No run
+found a violation. `liana verify --demand-all` ran beside 3,000 routed renders a second, with 1 MiB caches. Each run had 23 kept and none
+untested, no render was wrong, the slowest answer took 4.65 s, and `liana check` found no difference.
+
+| Commit | `--survive` | Seed | Seconds | Faults | Reads | Writes | Longest failover | Stale after a heal |
+|---|---|---|---|---|---|---|---|---|
+| 5ed8bf1 | `region`, five regions | 9304 | 330 | 29 | 2,811,287 | 91,103 | 3.1 s | 2.0 s |
+| 5ed8bf1 | `node`, two regions | 9305 | 330 | 30 | 881,168 | 71,856 | 2.4 s | 1.3 s |
+| 27cdbdd | `region`, five regions | 9301 | 390 | 34 | 3,281,526 | 107,231 | 3.2 s | 1.9 s |
+| 27cdbdd | `node`, two regions | 9302 | 390 | 38 | 991,082 | 80,826 | 2.4 s | 1.3 s |
+| 27cdbdd | `region`, three regions, two copies | 9303 | 390 | 39 | 1,594,363 | 78,262 | 4.0 s | 1.2 s |
+
+It takes no tickets, so a recorder on raw sockets did, in 15 runs (two at 5ed8bf1): through 96 kills, SIGTERMs, pauses, cuts and isolations, in both
+modes, and in six floods. Its checker caught all 13 lies that were planted in a history.
+
+| Promise | Cases | Verdict |
+|---|---|---|
+| With tickets: one push for each, also after `QUIT` or SIGTERM | 8.9 million | kept |
+| An answer in 5 s | 12.9 million | kept: 4.66 s at most |
+| 1 and 3, a read is the state at its version; a refused write never appears | 11.7 million; 58,000 | kept |
+| 2 by connection (with the write still unanswered); by token | 1.3 million (593,000); 168,000 | kept |
+| 5; 8 | 2.4 million; 8.7 million | kept |
+| `FRESH`; `MAXAGE`; `ONCE`; the order of a connection's writes | 1.5 million; 1.4 million; 130,000; 316,000 | kept |
+| 4, with 400,000 renders a second offered to two cores | 5 runs, 11,067 writes | kept: 99% in 0.31 s, and all in 0.63 s |
+| `SLOTS`, as followers come and go | 7 changes | kept: all agree, and no other follower's slot moves |
+| `LINK.TYPES` at a follower that has just started | 24 starts | kept: whole, or `UNAVAILABLE` if it is cut off |
+| `OBJ.MERGE`, against a model of RFC 7396 | 12,000, up to 59 deep | kept. A patch over 64 deep is `ERR`, which the docs had not said |
+
+**Tests that changed since effaf1b.** None was weakened, and all 33 planted defects are still caught. `liana verify` now judges every item
+of a reply, and excuses a removed follower only if `TOPOLOGY` no longer names it.
+
+**`overload.sh` is an easier trial** than the one in `faults.sh`, and cannot replace it. On the same eight cores it kept 123 and 138% of the
+highest rate, and the other 57 and 46%. Its servers were full, and did shed. But its search stopped at 62,000 renders a second, and they then
+served 86,000 on time, so its "twice" was under one and a half times what they can carry.
+
+**Not tried:** power cuts, wrong clocks, TLS, HTTP, tickets through lost disks or reshaping, and our own clients.

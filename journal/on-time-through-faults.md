@@ -24,13 +24,15 @@ turns are the whole reason.
 behind with no fault, where the five seconds are partly gone already. After a cut they start at the heal, so the near replica
 now gets 3 s less six round trips to the far one.
 
-**What is left.** In five regions at four times the rate, two runs of three met each aim. The third had 95% through a follower's loss and return, so a
-slow start may be needed after all, and 98.2% through a cut. Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
+**Tickets.** In five regions at four times the rate, two runs of three met each aim. The third had 95% through a follower's loss and return,
+and 98.2% through a cut. Once [hits no longer waited behind misses](tickets.md), all three met both, and a slow start proved needless.
+
+**What is left.** Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
 promise 4, and their region's renders are late until they can come back.
 
 **Reasoned, and not built:** take changes from the far replica, but fills from the near one, for items that have not changed
-since. It fails on the order of replies. Changed items are the popular ones, so some miss always has to go far, and one in a
-hundred is enough to hold up a whole connection.
+since. It failed on the order of replies. Changed items are the popular ones, so some miss always has to go far, and one in a
+hundred was enough to hold up a whole connection. With tickets it could work.
 
 ## Thirty minutes
 

@@ -41,8 +41,24 @@ against 98.1%, but 99.9% was still reached only at 165,000, and then a machine v
 
 **What is left** is a few late renders in a thousand, at any rate. Some machines lost half of their time to their hosts. A probe that only
 slept, at real-time priority, found leaders stopped for about 20 ms at intervals of 100 ms, as a CPU quota would, in many of the late seconds. In
-others it found nothing, so a pause of Liana's own is not ruled out. A render touches several followers and waits for the slowest, and nothing
-asks a second one meanwhile. That is the next thing to try.
+others it found nothing, so a pause of Liana's own is not ruled out. A render touches several followers and waits for the slowest.
+
+## The slowest renders, again
+
+The second time, no more than 36 machines could be had, in eight requests over 85 minutes. So we looked closely at 25.
+
+- **Replies in order** made a render wait for the leader of every follower that it touched. That grows with the region, and
+  [tickets](tickets.md) end it. In one region of 25 nodes they took 57 to 80% on time to over 98%.
+- **Asking a second follower** gained nothing clear. No follower fell silent for long.
+- **A wrong guess: BBR.** Some late seconds had renders spread evenly up to 200 ms, and no machine had stalled. These machines use BBR, which cuts a
+  connection's window to four packets for 200 ms every ten seconds, and we saw it do so. But with CUBIC on our sockets there were as many late seconds.
+  They stay unexplained, and were in one region only.
+- **The generators' machines** lost up to half of their time to their hosts. The worst trial that we looked into, 40% on time, had that, and servers that were a third
+  busy or less, but for a leader at 70%. One such machine cannot offer over some 30,000 renders a second.
+- **A leader's one core** is the limit otherwise. It is 55% busy at 65,000 renders a second, half of that with tunnels and the kernel. From 75% on, its host stops it for 20 ms at a time.
+
+So these machines cannot tell 99.9% from 99%: one rate gave 100% and 40% within minutes. They can show that the cost of a render stays level. At
+the same load for each node, it was 65, 70 and 70 µs at 25, 100 and 250 nodes.
 
 ## A slow return from a power cut
 

@@ -72,6 +72,7 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 1500000..1600000 | 8076fe8 | 733 | 131 million | 31 million | 987,582 | none |
 | 1600000..1700000 | 27cdbdd | 730 | 131 million | 31 million | 984,009 | two, [both mended](bugs-found.md#a-cut-off-region-refused-a-miss-that-its-replica-could-answer) |
 | 1700000..1800000 | ca0e284 | 730 | 131 million | 31 million | 983,781 | one, [mended](bugs-found.md#patience-after-a-cut-began-again-after-an-election) |
+| 1800000..1900000 | 5ed8bf1 | 730 | 131 million | 31 million | 983,277 | none |
 
 The hours leave out three times as many in which every machine is paused.
 

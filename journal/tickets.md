@@ -30,7 +30,8 @@ queue, and care with half-sent replies. It was simpler to let such a connection 
 | The same at 90,000 | 80%, 57% | 98.1%, 98.7% |
 | On time while a region's only leader is dead (in order: an earlier run) | 0% | 75% |
 
-The gain grows with the region, as we had reasoned: with one leader, at 60,000, both were 99.98% on time.
+The gain grows with the region, as we had reasoned. In regions of one leader, at 60,000, both were 99.98% on time, and in other such trials
+the machines' noise hid any difference.
 
 Stock clients, and ours in Python and TypeScript, gain nothing: they take their replies in order as before.
 

@@ -25,7 +25,7 @@ behind with no fault, where the five seconds are partly gone already. After a cu
 now gets 3 s less six round trips to the far one.
 
 **Tickets.** In five regions at four times the rate, two runs of three met each aim. The third had 95% through a follower's loss and return,
-and 98.2% through a cut. Once [hits no longer waited behind misses](tickets.md), all three met both, and a slow start proved needless.
+and 98.2% through a cut. Once [hits no longer waited behind misses](tickets.md), six runs of six met the aim for a cut, and five for a follower. A slow start did not help.
 
 **What is left.** Catching up takes time in proportion to the cut. Once that passes about 3 s, followers must go far to keep
 promise 4, and their region's renders are late until they can come back.
@@ -62,4 +62,11 @@ are deleted only by background threads. Nodes now [log any slow step](../crates/
 The graph was also wrong for the test. Ten minutes of writes made it four times as large, and the misses doubled, so 70% of the first
 minute's highest rate was soon all of it. With 200,000 users and twenty cores, hits stayed at 96% and 99.7% were on time. That is still a
 miss. The late renders bunch in two minutes, when no node logged a slow write, and the machine's other cores were full of builds and simulations
-throughout. It has not been run on a machine of its own.
+throughout.
+
+**Alone on 32 cores, it was no better:** 99.68%, at two thirds more load. So blaming the builds was a wrong guess. A dozen spells hold most of the late renders.
+In most, several leaders logged reads of the store that took 50 to 200 ms, at the same instant, while the disk was busy. We guessed at the file system's journal,
+and then sampled the stacks of blocked threads in a second, short run. Nearly all, 692 of 701, were waiting for a page of a file, though the machine had
+memory to spare; we do not know why it had let them go. Six were readers that had closed a deleted file, and waited while its blocks were freed. So a
+miss can queue behind five regions' compactions on one disk. In other spells a generator's thread was full. **Not tried:** a disk for each
+leader, as a real cluster has, and a limit on compaction's rate.

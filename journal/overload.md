@@ -76,7 +76,17 @@ the backlogs of connections that name none. None of 1,720 was refused.
 did. Now a read that names a priority ends at its first refusal.
 
 **In five regions at full size it falls short:** 57 to 69% on one machine of 32 cores, and 68 to 75% on another, where one earlier run gave 84%.
-At twice the rate the generators take their cores from the servers, which may be why; that needs generators on machines of their own.
+At twice the rate the generators take their cores from the servers. Three more attempts followed.
+
+| Attempt | Result |
+|---|---|
+| [Tickets](tickets.md) | 59% against 50% in order, on two cores of a busy machine, once. In five regions the highest rate rose too, and the share stayed at 65 to 69%. |
+| A shed read keeps its place in the batch, so that the hits around it are still fetched together | 85% and 90%, against 86% and 96% before: lost in the noise. Kept, since it does less work. |
+| Servers on a quarter of the cores, and generators on the rest | 76%, 91% and 111%. |
+
+The last suggests that the generators are much of the trouble: on twelve shared cores, theirs were 88% busy and the followers' 55%, and 2% were on time. But it is no
+proof. An independent check found that trial to be easier, because on few cores the search for the highest rate stops far below what the servers can carry. So the aim
+of 80% stands as missed. **Not tried:** telling clients where the bar is, so that they refuse pages themselves.
 
 ## Writes
 

@@ -66,7 +66,7 @@ throughout.
 
 **Alone on 32 cores, it was no better:** 99.68%, at two thirds more load. So blaming the builds was a wrong guess. A dozen spells hold most of the late renders.
 In most, several leaders logged reads of the store that took 50 to 200 ms, at the same instant, while the disk was busy. We guessed at the file system's journal,
-and then sampled the stacks of blocked threads in a second, short run. Nearly all, 692 of 701, were waiting for a page of a file, though the machine had
+and then sampled the stacks of blocked threads in a second run, of three minutes, which had slow reads but was on time. Nearly all, 692 of 701, were waiting for a page of a file, though the machine had
 memory to spare; we do not know why it had let them go. Six were readers that had closed a deleted file, and waited while its blocks were freed. So a
 miss can queue behind five regions' compactions on one disk. In other spells a generator's thread was full. **Not tried:** a disk for each
 leader, as a real cluster has, and a limit on compaction's rate.

@@ -27,6 +27,14 @@ offer() {
     "$liana" bench run "${load[@]}" --threads "$threads" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
 }
 
+# flood offers twice the highest rate, and then the usual share of it.
+flood() {
+    offer 200 15 --warm-up 0 >/dev/null
+    echo "twice the highest rate: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
+    offer 70 15 --warm-up 0 >/dev/null
+    echo "straight after that: $(scripts/measure/summary.py recovery "$scratch/run.json")"
+}
+
 fault() {
     "$liana" fault --dir "$scratch/dev" "$@" >/dev/null
 }

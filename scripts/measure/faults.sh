@@ -16,22 +16,14 @@ strike() {
     echo "$1: $(scripts/measure/summary.py on-time "$scratch/run.json")"
 }
 
-flood() {
-    # The usual generators could not offer twice as much.
-    local threads=$((2 * threads))
-    offer 200 15 --warm-up 0 >/dev/null
-    echo "twice the highest rate: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
-    offer 70 15 --warm-up 0 >/dev/null
-    echo "straight after that: $(scripts/measure/summary.py recovery "$scratch/run.json")"
-}
-
 for _ in $(seq "${RUNS:-3}"); do
     for trial in ${TRIALS:-follower leader region overload}; do
         case $trial in
         follower) strike "a follower dies, and comes back cold" "kill oregon-follower-2" "start oregon-follower-2" ;;
         leader) strike "a leader dies, and comes back" "kill frankfurt-leader-1" "start frankfurt-leader-1" ;;
         region) strike "a region is cut off, and healed" "isolate virginia" heal ;;
-        overload) flood ;;
+        # The usual generators could not offer twice as much.
+        overload) threads=$((2 * threads)) flood ;;
         *) echo "error: there is no trial called $trial" >&2 && exit 2 ;;
         esac
     done

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# What twice the highest rate does. The servers get a quarter of the cores, and the generators the rest: sharing
-# them, the generators run out of CPU first, and then it is they that are measured.
+# What twice the highest rate does. The servers get a quarter of the cores, and the generators the rest.
+# It is an easier trial than that of faults.sh, since its search can stop well short of what the servers can carry.
 . "$(dirname "$0")/common.sh"
 
 start_and_load
@@ -13,8 +13,5 @@ threads=$((2 * threads))
 find_peak
 
 for _ in $(seq "${RUNS:-3}"); do
-    offer 200 15 --warm-up 0 >/dev/null
-    echo "twice the highest rate: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
-    offer 70 15 --warm-up 0 >/dev/null
-    echo "straight after that: $(scripts/measure/summary.py recovery "$scratch/run.json")"
+    flood
 done

@@ -3,11 +3,15 @@
 //!
 //! A rest pays only if work piles up meanwhile, and not if a lone client is waiting to send its next
 //! request. So after a rest that gathered little, the loop runs freely for a while.
+//!
+//! The longer turns take, the further apart they are, up to a limit. So a machine that is slow, or whose packets are
+//! dear, gives up a little latency before it runs out of time, and one with time to spare gives up nothing.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 pub struct Pacer {
-    period: Duration,
+    periods: RangeInclusive<Duration>,
     /// How much work a turn must find for the rest before it to have paid.
     worthwhile: usize,
     turn_began: Instant,
@@ -19,17 +23,19 @@ pub struct Pacer {
 impl Pacer {
     const CREDIT: u32 = 4;
     const TRIAL_EVERY: Duration = Duration::from_millis(100);
+    /// A period is this many times as long as its turn.
+    const STRETCH: u32 = 5;
 
-    pub fn new(period: Duration, worthwhile: usize) -> Pacer {
-        Pacer { period, worthwhile, turn_began: Instant::now(), credit: 0, next_trial: Instant::now() }
+    pub fn new(periods: RangeInclusive<Duration>, worthwhile: usize) -> Pacer {
+        Pacer { periods, worthwhile, turn_began: Instant::now(), credit: 0, next_trial: Instant::now() }
     }
 
     pub fn is_resting(&self) -> bool {
         self.credit > 0
     }
 
-    /// To be called between turns, with the amount of work that the last one found.
-    pub fn rest(&mut self, work: usize) {
+    /// To be called between turns, with the amount of work that the last one found, and when it found it.
+    pub fn rest(&mut self, work: usize, woke: Instant) {
         let now = Instant::now();
         if work >= self.worthwhile {
             self.credit = Pacer::CREDIT;
@@ -40,7 +46,8 @@ impl Pacer {
             self.credit = 1;
         }
         if self.is_resting() {
-            std::thread::sleep((self.turn_began + self.period).saturating_duration_since(now));
+            let period = ((now - woke) * Pacer::STRETCH).clamp(*self.periods.start(), *self.periods.end());
+            std::thread::sleep((self.turn_began + period).saturating_duration_since(now));
         }
         self.turn_began = Instant::now();
     }

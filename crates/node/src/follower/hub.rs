@@ -1,7 +1,7 @@
 //! The worker that also accepts clients, keeps the links, and does every session's jobs.
 
 use std::io::{self, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crossbeam_utils::sync::ShardedLock;
 use liana_follower::{Answer, Follower, Interest, View};
@@ -61,7 +61,7 @@ impl<'a> Hub<'a> {
             mailboxes,
             listener,
             accepted: 0,
-            pacer: Pacer::new(BUSY_TURN, BUSY_JOBS),
+            pacer: Pacer::new(BUSY_TURN..=BUSY_TURN, BUSY_JOBS),
             mesh,
             follower,
             posting: Ticker::new(POST_EVERY),
@@ -71,11 +71,11 @@ impl<'a> Hub<'a> {
 
     pub fn take_turn(&mut self) -> io::Result<()> {
         let mut knocking = false;
-        let ticking = self.worker.wait(self.mesh.is_busy(), |event, now| {
+        let ticking = self.worker.wait(self.mesh.patience(), |event, now| {
             knocking |= event.token() == CLIENTS;
             self.mesh.note(event, now)
         })?;
-        let (now, _watch) = (self.worker.desk.now, Watch::for_reads("a turn"));
+        let (now, woke, _watch) = (self.worker.desk.now, Instant::now(), Watch::for_reads("a turn"));
         // On ticks too, since an accept that failed for want of files raises no second event.
         if knocking || ticking {
             self.accept();
@@ -87,7 +87,7 @@ impl<'a> Hub<'a> {
         self.mesh.send(self.follower.links(), now);
         self.worker.write();
         if !self.worker.is_busy() && !self.mesh.is_busy() {
-            self.pacer.rest(jobs);
+            self.pacer.rest(jobs, woke);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod worker;
 
 use std::net::TcpListener;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::Result;
 use crossbeam_utils::sync::ShardedLock;
@@ -55,7 +56,7 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
 
 fn run_spoke(plan: &Plan, mut worker: Worker, hub: &Mailbox) -> std::io::Result<()> {
     while !plan.is_stopping() {
-        worker.wait(false, |_, _| false)?;
+        worker.wait(Duration::MAX, |_, _| false)?;
         worker.read();
         worker.write();
         if !worker.desk.jobs.is_empty() {

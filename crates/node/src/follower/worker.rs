@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossbeam_channel::Receiver;
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
@@ -103,8 +104,12 @@ impl<'a> Worker<'a> {
     }
 
     /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
-    pub fn wait(&mut self, busy: bool, mut claims: impl FnMut(&Event, Now) -> bool) -> io::Result<bool> {
-        let timeout = self.ticker.timeout(busy || self.is_busy());
+    pub fn wait(
+        &mut self,
+        at_most: Duration,
+        mut claims: impl FnMut(&Event, Now) -> bool,
+    ) -> io::Result<bool> {
+        let timeout = self.ticker.timeout(self.is_busy()).min(at_most);
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(false),
             other => other?,

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::TcpListener;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -31,7 +32,7 @@ const REPLAY_BYTES: usize = 32 << 20;
 const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 3;
-const BUSY_TURN: Duration = Duration::from_millis(2);
+const BUSY_TURNS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(6);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
 const TRY_DISK_EVERY: Millis = 3000;
@@ -91,7 +92,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     std::thread::scope(|scope| {
         let crew = Crew::start(scope, (&rocks, &scribe), &waker, plan.options.threads.max(LEAST_READERS));
         let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
-        let (pacer, sync_pace) = (Pacer::new(BUSY_TURN, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
+        let (pacer, sync_pace) = (Pacer::new(BUSY_TURNS, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
         let mut turns = Turns {
             plan,
             leader,
@@ -122,14 +123,15 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
-        let timeout = self.ticker.timeout(self.is_busy() || self.may_sync(clock::now()));
-        let is_pausing = self.leader.is_pausing() || self.mesh.is_gathering() || self.owes_sync();
+        let timeout =
+            self.ticker.timeout(self.is_busy() || self.may_sync(clock::now())).min(self.mesh.patience());
+        let is_pausing = self.leader.is_pausing() || self.owes_sync();
         let timeout = if is_pausing { timeout.min(PAUSED_TURN) } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,
         }
-        let (now, _watch) = (clock::now(), Watch::for_reads("a turn"));
+        let (now, woke, _watch) = (clock::now(), Instant::now(), Watch::for_reads("a turn"));
         self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
         self.mesh.receive(now);
         let ticking = self.ticker.fires(now);
@@ -161,7 +163,7 @@ impl Turns<'_> {
         self.mesh.follow(self.leader.topology());
         self.mesh.send(self.leader.links(), now);
         if !self.is_busy() {
-            self.pacer.rest(work);
+            self.pacer.rest(work, woke);
         }
         Ok(now)
     }

@@ -9,6 +9,7 @@ mod opening;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now};
@@ -28,6 +29,8 @@ use crate::plan::Plan;
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
 const IDLE: Millis = 5000;
+/// Bytes that are held back are looked at again this soon.
+const GATHERING_TURN: Duration = Duration::from_millis(5);
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -98,9 +101,13 @@ impl Mesh {
         !self.events.is_empty() || !self.stirred.is_empty()
     }
 
-    /// Whether the next turn should come within a few milliseconds.
-    pub fn is_gathering(&self) -> bool {
-        !self.gathering.is_empty()
+    /// How long the next turn may wait for an event.
+    pub fn patience(&self) -> Duration {
+        match (self.is_busy(), self.gathering.is_empty()) {
+            (true, _) => Duration::ZERO,
+            (false, false) => GATHERING_TURN,
+            (false, true) => Duration::MAX,
+        }
     }
 
     /// Returns false if the event is not the mesh's.
@@ -189,6 +196,7 @@ impl Mesh {
         connection.input.extend_from_slice(bytes);
         if connection.linked && !bytes.is_empty() {
             connection.heard_at = now.steady;
+            connection.spacing.note_reply();
         } else if !connection.linked {
             self.greet(key, now)?;
         }

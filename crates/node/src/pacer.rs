@@ -4,8 +4,8 @@
 //! A rest pays only if work piles up meanwhile, and not if a lone client is waiting to send its next
 //! request. So after a rest that gathered little, the loop runs freely for a while.
 //!
-//! The longer turns take, the further apart they are, up to a limit. So a machine that is slow, or whose packets are
-//! dear, gives up a little latency before it runs out of time, and one with time to spare gives up nothing.
+//! On a machine of few cores, turns compete with the packets and the reads that they cause. There, the longer turns take,
+//! the further apart they are, up to a limit. So a small, slow machine gives up a little latency before it runs out of time.
 
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ pub struct Pacer {
     periods: RangeInclusive<Duration>,
     /// How much work a turn must find for the rest before it to have paid.
     worthwhile: usize,
+    cores: u32,
     turn_began: Instant,
     /// Falls with each turn that finds too little, and the loop rests while it is above zero.
     credit: u32,
@@ -23,11 +24,19 @@ pub struct Pacer {
 impl Pacer {
     const CREDIT: u32 = 4;
     const TRIAL_EVERY: Duration = Duration::from_millis(100);
-    /// A period is this many times as long as its turn.
-    const STRETCH: u32 = 5;
+    /// Turns should take one part in this many of the machine's time.
+    const SHARE: u32 = 5;
 
     pub fn new(periods: RangeInclusive<Duration>, worthwhile: usize) -> Pacer {
-        Pacer { periods, worthwhile, turn_began: Instant::now(), credit: 0, next_trial: Instant::now() }
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        Pacer {
+            periods,
+            worthwhile,
+            cores,
+            turn_began: Instant::now(),
+            credit: 0,
+            next_trial: Instant::now(),
+        }
     }
 
     pub fn is_resting(&self) -> bool {
@@ -46,9 +55,29 @@ impl Pacer {
             self.credit = 1;
         }
         if self.is_resting() {
-            let period = ((now - woke) * Pacer::STRETCH).clamp(*self.periods.start(), *self.periods.end());
-            std::thread::sleep((self.turn_began + period).saturating_duration_since(now));
+            std::thread::sleep(
+                (self.turn_began + self.period_after(now - woke)).saturating_duration_since(now),
+            );
         }
         self.turn_began = Instant::now();
+    }
+
+    fn period_after(&self, turn: Duration) -> Duration {
+        (turn * Pacer::SHARE / self.cores).clamp(*self.periods.start(), *self.periods.end())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dear_turns_are_further_apart_only_on_a_small_machine_and_only_up_to_the_limit() {
+        let period = |cores, turn_us| {
+            let periods = Duration::from_millis(2)..=Duration::from_millis(6);
+            Pacer { cores, ..Pacer::new(periods, 1) }.period_after(Duration::from_micros(turn_us)).as_millis()
+        };
+        assert_eq!([period(1, 200), period(1, 800), period(1, 50_000)], [2, 4, 6]);
+        assert_eq!([period(8, 200), period(8, 800), period(8, 2000)], [2, 2, 2]);
     }
 }

@@ -33,6 +33,8 @@ const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 3;
 const BUSY_TURNS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(6);
+/// A turn waits for the store until it is this old.
+const AWAIT_READS: Duration = Duration::from_millis(3);
 const BUSY_SYNC: Millis = 3;
 const PAUSED_TURN: Duration = Duration::from_millis(5);
 const TRY_DISK_EVERY: Millis = 3000;
@@ -143,18 +145,19 @@ impl Turns<'_> {
         for (peer, event) in self.mesh.events.drain(..) {
             self.leader.handle(peer, event, now)?;
         }
-        for finished in self.crew.finished.try_iter() {
-            match finished? {
-                Finished::Sync(sync) => self.leader.synced(sync),
-                Finished::Read(results) => self.leader.read_done(results),
-            }
+        while let Ok(finished) = self.crew.finished.try_recv() {
+            self.hand_in(finished?);
         }
         if ticking {
             self.attend_to_life();
             self.leader.tick(now);
             self.report(now);
         }
-        self.flush(now)?;
+        let reads = self.flush(now)?;
+        if reads > 0 && self.pacer.is_resting() && !self.is_busy() {
+            self.await_reads(reads, woke + AWAIT_READS)?;
+            self.flush(now)?;
+        }
         if self.may_sync(now) && (!self.pacer.is_resting() || self.sync_pace.fires(now)) {
             self.sync_spacing.note(now.steady);
             self.crew.sync(self.leader.store().sync_wanted());
@@ -168,14 +171,37 @@ impl Turns<'_> {
         Ok(now)
     }
 
-    fn flush(&mut self, now: Now) -> Result<(), Stop> {
-        let until = self.arrears.time_to_apply(Instant::now());
+    fn hand_in(&mut self, finished: Finished) {
+        match finished {
+            Finished::Sync(sync) => self.leader.synced(sync),
+            Finished::Read(results) => self.leader.read_done(results),
+        }
+    }
+
+    /// The thread is about to rest anyway, and so their answers go in this turn and not the next.
+    fn await_reads(&mut self, mut reads: usize, until: Instant) -> Result<(), Stop> {
+        while reads > 0
+            && let Ok(finished) = self.crew.finished.recv_deadline(until)
+        {
+            let finished = finished?;
+            reads -= usize::from(matches!(finished, Finished::Read(_)));
+            self.hand_in(finished);
+        }
+        Ok(())
+    }
+
+    /// Returns how many batches of reads it began.
+    fn flush(&mut self, now: Now) -> Result<usize, Stop> {
+        let (until, mut reads) = (self.arrears.time_to_apply(Instant::now()), 0);
         loop {
-            self.leader.flush(now)?.into_iter().for_each(|batch| self.crew.read(batch));
+            for batch in self.leader.flush(now)? {
+                self.crew.read(batch);
+                reads += 1;
+            }
             let ended = self.leader.store().has_arrears().then(Instant::now);
             self.arrears.note(ended);
             if ended.is_none_or(|ended| ended >= until) {
-                return Ok(());
+                return Ok(reads);
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::check::{Checker, OwnWrite, Round};
 use crate::graph::{Id, Kind, mix};
 use crate::op::Write;
 use crate::report::Tally;
-use crate::targets::{Client, Failure, ReadReply, Replies, Ticket, WriteReply, WriteSession};
+use crate::targets::{Client, Failure, Flight, ReadReply, Replies, WriteReply, WriteSession};
 use crate::workload::{Planner, READS_PER_RENDER, Render, Writer};
 
 /// Beyond this many renders in flight, or writes, new ones are not sent and count as failed.
@@ -54,7 +54,7 @@ pub struct Lane<'a> {
     renders: Slab<Rendering>,
     writes: Slab<Writing>,
     /// Renders with a round to send.
-    ready: Vec<Ticket>,
+    ready: Vec<Flight>,
     tally: Tally,
     rng: SmallRng,
 }
@@ -100,8 +100,8 @@ impl<'a> Lane<'a> {
                 self.tally.generator_cpu_seconds += (thread_cpu() - cpu).as_secs_f64();
             }
         }
-        for ticket in self.renders.iter().map(|(ticket, _)| ticket).collect::<Vec<_>>() {
-            self.end_render(ticket, Err(Failure::Refused(b"no answer came")));
+        for flight in self.renders.iter().map(|(flight, _)| flight).collect::<Vec<_>>() {
+            self.end_render(flight, Err(Failure::Refused(b"no answer came")));
         }
         self.tally.busiest_thread_cpu_seconds = self.tally.generator_cpu_seconds;
         Ok(self.tally)
@@ -114,14 +114,14 @@ impl<'a> Lane<'a> {
         let witness = session.own().filter(|_| reloads).map(|own| own.write.witness());
         let render = self.planner.begin(session.viewer, witness, self.shared_post(), unix_ms);
         let route = self.rng.random::<u32>() as usize;
-        let ticket = self.renders.insert(Rendering { render, session, route, due, round_sent: now });
+        let flight = self.renders.insert(Rendering { render, session, route, due, round_sent: now });
         if self.window.contains(&due) {
             self.tally.record_start(due - self.window.start, now - due);
         }
         if self.renders.len() > MOST_IN_FLIGHT {
-            self.end_render(ticket, Err(Failure::Refused(b"too many renders were in flight")));
+            self.end_render(flight, Err(Failure::Refused(b"too many renders were in flight")));
         } else {
-            self.ready.push(ticket);
+            self.ready.push(flight);
         }
         let reads_per_write = self.shared.workload.reads_per_write;
         if reads_per_write > 0 && self.rng.random_ratio(READS_PER_RENDER, reads_per_write) {
@@ -149,26 +149,26 @@ impl<'a> Lane<'a> {
     fn send_rounds(&mut self, client: &mut impl Client) {
         let now = self.shared.now();
         for place in 0..self.ready.len() {
-            let ticket = self.ready[place];
-            let rendering = &mut self.renders[ticket];
+            let flight = self.ready[place];
+            let rendering = &mut self.renders[flight];
             rendering.round_sent = now;
-            if !client.read(ticket, rendering.route, &rendering.render.reads, rendering.session.token()) {
-                self.end_render(ticket, Err(Failure::Refused(b"no follower of the region was up")));
+            if !client.read(flight, rendering.route, &rendering.render.reads, rendering.session.token()) {
+                self.end_render(flight, Err(Failure::Refused(b"no follower of the region was up")));
             }
         }
         self.ready.clear();
         client.send();
     }
 
-    fn end_render(&mut self, ticket: Ticket, ended: Result<Duration, Failure>) {
-        let due = self.renders.remove(ticket).due;
+    fn end_render(&mut self, flight: Flight, ended: Result<Duration, Failure>) {
+        let due = self.renders.remove(flight).due;
         if self.window.contains(&due) {
             self.tally.record_render(due - self.window.start, ended.map(|now| now - due));
         }
     }
 
-    fn check_and_advance(&mut self, ticket: Ticket, reply: ReadReply, now: Duration) {
-        let Rendering { render, session, due, round_sent, .. } = &mut self.renders[ticket];
+    fn check_and_advance(&mut self, flight: Flight, reply: ReadReply, now: Duration) {
+        let Rendering { render, session, due, round_sent, .. } = &mut self.renders[flight];
         let promised = self.shared.consistent;
         let round = Round {
             reads: &render.reads,
@@ -185,32 +185,32 @@ impl<'a> Lane<'a> {
             Err((place, wrong)) => {
                 let (read, answer) = (render.reads[place], reply.answers.items.get(place));
                 self.tally.record_wrong(|| format!("{wrong}: {read:?} was answered with {answer:?}"));
-                return self.end_render(ticket, Err(Failure::Refused(b"an answer was wrong")));
+                return self.end_render(flight, Err(Failure::Refused(b"an answer was wrong")));
             }
         }
         if self.planner.advance(render, reply.answers) {
-            self.ready.push(ticket);
+            self.ready.push(flight);
         } else {
-            self.end_render(ticket, Ok(now));
+            self.end_render(flight, Ok(now));
         }
     }
 }
 
 impl Replies for Lane<'_> {
-    fn read(&mut self, ticket: Ticket, reply: Result<ReadReply, Failure>) {
+    fn read(&mut self, flight: Flight, reply: Result<ReadReply, Failure>) {
         let now = self.shared.now();
         match reply {
-            Ok(reply) => self.check_and_advance(ticket, reply, now),
-            Err(Failure::Lost) if now < self.renders[ticket].due + RETRY_FOR => {
+            Ok(reply) => self.check_and_advance(flight, reply, now),
+            Err(Failure::Lost) if now < self.renders[flight].due + RETRY_FOR => {
                 self.tally.retried_rounds += 1;
-                self.ready.push(ticket);
+                self.ready.push(flight);
             }
-            Err(failure) => self.end_render(ticket, Err(failure)),
+            Err(failure) => self.end_render(flight, Err(failure)),
         }
     }
 
-    fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>) {
-        let Writing { write, session, seat, due } = self.writes.remove(ticket);
+    fn written(&mut self, flight: Flight, reply: Result<WriteReply, Failure>) {
+        let Writing { write, session, seat, due } = self.writes.remove(flight);
         let (now, measured) = (self.shared.now(), self.window.contains(&due));
         let WriteReply { version, token } = match reply {
             Ok(reply) => reply,

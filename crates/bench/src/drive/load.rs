@@ -12,7 +12,7 @@ use slab::Slab;
 use super::{Bench, join, progress_bar};
 use crate::graph::Piece;
 use crate::op::Write;
-use crate::targets::{Client, Failure, ReadReply, Replies, Target, Ticket, WriteReply};
+use crate::targets::{Client, Failure, Flight, ReadReply, Replies, Target, WriteReply};
 
 const SLICES: u64 = 256;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
@@ -108,10 +108,10 @@ pub fn write_all(
 }
 
 impl Replies for Loading {
-    fn read(&mut self, _: Ticket, _: Result<ReadReply, Failure>) {}
+    fn read(&mut self, _: Flight, _: Result<ReadReply, Failure>) {}
 
-    fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>) {
-        let (write, sent_at) = self.in_flight.remove(ticket);
+    fn written(&mut self, flight: Flight, reply: Result<WriteReply, Failure>) {
+        let (write, sent_at) = self.in_flight.remove(flight);
         if let Err(failure) = reply {
             self.again.push(write);
             self.retries += 1;

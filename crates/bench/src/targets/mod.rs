@@ -15,7 +15,7 @@ use crate::graph::Payloads;
 use crate::op::{Answers, MOST_READS, Read, Write};
 
 /// Names a round or a write while it is in flight.
-pub type Ticket = usize;
+pub type Flight = usize;
 
 /// A running system.
 pub trait Target: Sync {
@@ -43,10 +43,10 @@ pub trait Target: Sync {
 /// One thread's connections to one region. Requests are queued, and leave together.
 pub trait Client {
     /// Queues a round at the server that `route` picks. Returns false if none is up.
-    fn read(&mut self, ticket: Ticket, route: usize, reads: &[Read], token: &[u8]) -> bool;
+    fn read(&mut self, flight: Flight, route: usize, reads: &[Read], token: &[u8]) -> bool;
 
     /// Queues a write. Returns false if no server is up.
-    fn write(&mut self, ticket: Ticket, write: Write, session: Option<WriteSession>) -> bool;
+    fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool;
 
     fn send(&mut self);
 
@@ -61,8 +61,8 @@ pub struct WriteSession<'a> {
 }
 
 pub trait Replies {
-    fn read(&mut self, ticket: Ticket, reply: Result<ReadReply, Failure>);
-    fn written(&mut self, ticket: Ticket, reply: Result<WriteReply, Failure>);
+    fn read(&mut self, flight: Flight, reply: Result<ReadReply, Failure>);
+    fn written(&mut self, flight: Flight, reply: Result<WriteReply, Failure>);
 }
 
 pub struct ReadReply<'a> {

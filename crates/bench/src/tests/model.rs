@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::graph::{Id, List, Payloads, Position};
 use crate::op::{Answer, Answers, Link, Query, Read, Span, Write};
 use crate::targets::{
-    Client, Failure, Process, ReadReply, Replies, Target, Ticket, WriteReply, WriteSession,
+    Client, Failure, Flight, Process, ReadReply, Replies, Target, WriteReply, WriteSession,
 };
 
 #[derive(Clone, Default)]
@@ -149,18 +149,18 @@ impl Target for Model {
 pub struct ModelClient<'a> {
     state: Arc<Mutex<State>>,
     payloads: &'a Payloads,
-    rounds: Vec<(Ticket, Vec<Read>, bool)>,
-    writes: Vec<(Ticket, Write)>,
+    rounds: Vec<(Flight, Vec<Read>, bool)>,
+    writes: Vec<(Flight, Write)>,
 }
 
 impl Client for ModelClient<'_> {
-    fn read(&mut self, ticket: Ticket, _: usize, reads: &[Read], token: &[u8]) -> bool {
-        self.rounds.push((ticket, reads.to_vec(), !token.is_empty()));
+    fn read(&mut self, flight: Flight, _: usize, reads: &[Read], token: &[u8]) -> bool {
+        self.rounds.push((flight, reads.to_vec(), !token.is_empty()));
         true
     }
 
-    fn write(&mut self, ticket: Ticket, write: Write, _: Option<WriteSession>) -> bool {
-        self.writes.push((ticket, write));
+    fn write(&mut self, flight: Flight, write: Write, _: Option<WriteSession>) -> bool {
+        self.writes.push((flight, write));
         true
     }
 
@@ -173,10 +173,10 @@ impl Client for ModelClient<'_> {
 
     fn receive(&mut self, _: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {
         let state = &mut *self.state.lock().unwrap();
-        for (ticket, write) in self.writes.drain(..) {
-            replies.written(ticket, Ok(WriteReply { version: state.store.write(write), token: b"token" }));
+        for (flight, write) in self.writes.drain(..) {
+            replies.written(flight, Ok(WriteReply { version: state.store.write(write), token: b"token" }));
         }
-        for (ticket, reads, has_token) in self.rounds.drain(..) {
+        for (flight, reads, has_token) in self.rounds.drain(..) {
             let reply = state.answer(&reads, has_token, self.payloads);
             let outcome = match state.fault {
                 Fault::Fail(failure) if rand::random_ratio(1, 100) => Err(failure),
@@ -186,7 +186,7 @@ impl Client for ModelClient<'_> {
                     connections: Default::default(),
                 }),
             };
-            replies.read(ticket, outcome);
+            replies.read(flight, outcome);
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use crate::graph::{Id, LinkType};
 use crate::net::Pipes;
 use crate::net::resp::{Reader, Unreadable};
 use crate::op::{Answer, Answers, Query, Read};
-use crate::targets::liana::protocol::{encode_reads, parse_reads};
+use crate::targets::liana::protocol::{encode_reads, parse_push, parse_reads};
 
 #[test]
 fn a_round_is_one_read_command() {
@@ -37,6 +37,14 @@ fn a_reply_is_incomplete_until_its_last_byte() {
         [Absent, Object { version: 5, .. }, List { count: 9, .. }, List { .. }]
     ));
     assert_eq!(answers.links[0].position.time, 2);
+}
+
+#[test]
+fn a_ticket_where_none_can_come_is_malformed() {
+    let answers = &mut Answers::default();
+    assert_eq!(parse_reads(&mut Reader::new(b"*1\r\n:1\r\n"), answers).err(), Some(Unreadable::Malformed));
+    let push = b">3\r\n+ticket\r\n:1\r\n:2\r\n";
+    assert_eq!(parse_push(&mut Reader::new(push), answers).err(), Some(Unreadable::Malformed));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::graph::{Id, Payloads};
 use crate::net::resp::{Parsed, Reader, Unreadable};
 use crate::net::{Pipe, Pipes};
 use crate::op::{MOST_READS, Read, Write};
-use crate::targets::{Client, Failure, Replies, Ticket, WriteSession};
+use crate::targets::{Client, Failure, Flight, Replies, WriteSession};
 
 /// Replies come in order, so a write that crosses the world holds up those behind it. Writes
 /// therefore have connections of their own, about this many in all, but within these bounds for each follower.
@@ -42,7 +42,8 @@ impl<'a> LianaClient<'a> {
         in_order: bool,
         payloads: &'a Payloads,
     ) -> anyhow::Result<Self> {
-        let greeting = if routes.is_some() && !in_order { protocol::TAKE_TICKETS } else { b"" };
+        let takes_tickets = routes.is_some() && !in_order;
+        let greeting = if takes_tickets { protocol::TAKE_TICKETS } else { b"" };
         let (fewest, most) = WRITE_CONNECTIONS_EACH;
         let writers = (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most);
         let addresses = followers.iter().copied().cycle().take(followers.len() * (each + writers));
@@ -54,7 +55,7 @@ impl<'a> LianaClient<'a> {
             followers: followers.len(),
             routes,
             next_send: Instant::now(),
-            inbox: Inbox::default(),
+            inbox: Inbox::new(takes_tickets),
             payloads,
         })
     }
@@ -93,23 +94,23 @@ impl<'a> LianaClient<'a> {
 }
 
 impl Client for LianaClient<'_> {
-    fn read(&mut self, ticket: Ticket, route: usize, reads: &[Read], token: &[u8]) -> bool {
+    fn read(&mut self, flight: Flight, route: usize, reads: &[Read], token: &[u8]) -> bool {
         let Some(parts) = self.split(reads, route) else { return false };
         let priority = self.priority(route as u64 >> 16);
         if let [(pipe, _)] = parts[..] {
             protocol::encode_reads(
-                self.pipes.all[pipe].request(Part { ticket, places: Places::new() }),
+                self.pipes.all[pipe].request(Part { flight, places: Places::new() }),
                 reads,
                 token,
                 priority,
             );
             return true;
         }
-        self.inbox.gatherings.begin(ticket, reads.len());
+        self.inbox.gatherings.begin(flight, reads.len());
         for (pipe, places) in parts {
             let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
             protocol::encode_reads(
-                self.pipes.all[pipe].request(Part { ticket, places }),
+                self.pipes.all[pipe].request(Part { flight, places }),
                 &part,
                 token,
                 priority,
@@ -118,13 +119,13 @@ impl Client for LianaClient<'_> {
         true
     }
 
-    fn write(&mut self, ticket: Ticket, write: Write, session: Option<WriteSession>) -> bool {
+    fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool {
         let owner = self.routes.as_ref().map(|routes| routes.owner(write.witness().subject().0));
         let priority = session.and_then(|session| self.priority(session.once));
         let writers = self.pipes.all[self.readers..].iter_mut().enumerate().filter(|(_, pipe)| pipe.is_up());
         let elsewhere = |index| owner.is_some_and(|owner| index % self.followers != owner);
         let pipe = writers.min_by_key(|(index, pipe)| (elsewhere(*index), pipe.in_flight()));
-        let out = pipe.map(|(_, pipe)| pipe.request(Part { ticket, places: Places::new() }));
+        let out = pipe.map(|(_, pipe)| pipe.request(Part { flight, places: Places::new() }));
         out.map(|out| protocol::encode_write(out, write, session, priority, self.payloads)).is_some()
     }
 
@@ -151,7 +152,7 @@ impl Client for LianaClient<'_> {
         for pipe in writers {
             take_all(pipe, |pipe| take_written(pipe, replies))?;
             while let Some(write) = pipe.lost() {
-                replies.written(write.ticket, Err(Failure::Lost));
+                replies.written(write.flight, Err(Failure::Lost));
             }
         }
         Ok(())
@@ -174,7 +175,7 @@ fn take_all(
 fn take_written(pipe: &mut Pipe<Part>, replies: &mut impl Replies) -> Parsed<()> {
     let (write, bytes) = pipe.reply().ok_or(Unreadable::Incomplete)?;
     let mut reader = Reader::new(bytes);
-    replies.written(write.ticket, protocol::parse_write(&mut reader)?);
+    replies.written(write.flight, protocol::parse_write(&mut reader)?);
     pipe.consume(reader.at);
     Ok(())
 }

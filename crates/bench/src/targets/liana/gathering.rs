@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 
 use crate::op::{Answer, Answers, Link, MOST_READS, Span};
-use crate::targets::{Failure, ReadReply, Replies, Ticket};
+use crate::targets::{Failure, Flight, ReadReply, Replies};
 
 /// The places in a round of the reads that go to one follower.
 pub type Places = ArrayVec<u8, MOST_READS>;
@@ -11,27 +11,27 @@ pub type Places = ArrayVec<u8, MOST_READS>;
 /// Some of a round's reads, or a write.
 #[derive(Clone)]
 pub struct Part {
-    pub ticket: Ticket,
+    pub flight: Flight,
     /// None, if it is the whole.
     pub places: Places,
 }
 
-/// By ticket.
+/// By flight.
 #[derive(Default)]
 pub struct Gatherings(Vec<Gathering>);
 
 impl Gatherings {
-    pub fn begin(&mut self, ticket: Ticket, reads: usize) {
-        self.0.resize_with(self.0.len().max(ticket + 1), Gathering::default);
-        self.0[ticket].begin(reads);
+    pub fn begin(&mut self, flight: Flight, reads: usize) {
+        self.0.resize_with(self.0.len().max(flight + 1), Gathering::default);
+        self.0[flight].begin(reads);
     }
 
     /// Takes a part's reply, and hands the round over if that completes it.
     pub fn add(&mut self, part: &Part, reply: Result<ReadReply, Failure>, replies: &mut impl Replies) {
         if part.places.is_empty() {
-            replies.read(part.ticket, reply);
-        } else if let Some(whole) = self.0[part.ticket].add(&part.places, reply) {
-            replies.read(part.ticket, whole);
+            replies.read(part.flight, reply);
+        } else if let Some(whole) = self.0[part.flight].add(&part.places, reply) {
+            replies.read(part.flight, whole);
         }
     }
 
@@ -43,13 +43,13 @@ impl Gatherings {
     ) -> impl Iterator<Item = (u64, Part)> + use<'a> {
         let Answers { items, tickets, .. } = reply.answers;
         if part.places.is_empty() {
-            self.begin(part.ticket, items.len());
+            self.begin(part.flight, items.len());
             part.places = (0..).take(items.len()).collect();
         }
-        self.0[part.ticket].missing += tickets.len();
-        self.0[part.ticket].add(&part.places, Ok(reply));
+        self.0[part.flight].missing += tickets.len();
+        self.0[part.flight].add(&part.places, Ok(reply));
         let only =
-            move |at: usize| Part { ticket: part.ticket, places: Places::from_iter([part.places[at]]) };
+            move |at: usize| Part { flight: part.flight, places: Places::from_iter([part.places[at]]) };
         tickets.iter().map(move |&(at, ticket)| (ticket, only(at)))
     }
 }

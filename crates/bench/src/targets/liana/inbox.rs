@@ -9,17 +9,21 @@ use crate::net::resp::{Parsed, Reader, Unreadable};
 use crate::op::{Answers, MOST_READS};
 use crate::targets::{ReadReply, Replies};
 
-#[derive(Default)]
 pub struct Inbox {
+    takes_tickets: bool,
     pub gatherings: Gatherings,
     answers: Answers,
 }
 
 impl Inbox {
+    pub fn new(takes_tickets: bool) -> Inbox {
+        Inbox { takes_tickets, gatherings: Gatherings::default(), answers: Answers::default() }
+    }
+
     /// Takes one reply or push.
     pub fn take(&mut self, pipe: &mut Pipe<Part>, connection: u64, replies: &mut impl Replies) -> Parsed<()> {
         let (mut reader, connections) = (Reader::new(pipe.unread()), [connection; MOST_READS]);
-        if reader.is_next(b'>')? {
+        if self.takes_tickets && reader.is_next(b'>')? {
             let (ticket, outcome) = protocol::parse_push(&mut reader, &mut self.answers)?;
             let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
             if let Some(part) = pipe.tickets.get(&ticket) {
@@ -30,7 +34,10 @@ impl Inbox {
             pipe.skip(length);
             return Ok(());
         }
-        let outcome = protocol::parse_reads(&mut reader, &mut self.answers)?;
+        let outcome = match self.takes_tickets {
+            true => protocol::parse_reads_or_tickets(&mut reader, &mut self.answers)?,
+            false => protocol::parse_reads(&mut reader, &mut self.answers)?,
+        };
         let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
         let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
         match (pipe.reply().ok_or(Unreadable::Malformed)?.0, reply) {

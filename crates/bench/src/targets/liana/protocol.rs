@@ -92,6 +92,16 @@ fn on_list<'c, 'o>(command: &'c mut Command<'o>, word: &str, list: List) -> &'c 
 
 /// Reads the reply to `READ` into `answers`. An error in any item fails the round.
 pub fn parse_reads<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
+    answers.clear();
+    let outcome = parse_reads_or_tickets(reply, answers)?;
+    if answers.tickets.is_empty() { Ok(outcome) } else { Err(Unreadable::Malformed) }
+}
+
+/// The same, on a connection that takes tickets.
+pub fn parse_reads_or_tickets<'a>(
+    reply: &mut Reader<'a>,
+    answers: &mut Answers,
+) -> Parsed<Result<(), Failure<'a>>> {
     if let Some(message) = reply.error()? {
         return Ok(Err(Failure::Refused(message)));
     }
@@ -106,7 +116,7 @@ pub fn parse_push<'a>(
 ) -> Parsed<(u64, Result<(), Failure<'a>>)> {
     answers.clear();
     let (_length, _kind, ticket) = (push.line()?, push.line()?, push.integer()?);
-    Ok((ticket, parse_item(push, answers)?))
+    if push.is_next(b':')? { Err(Unreadable::Malformed) } else { Ok((ticket, parse_item(push, answers)?)) }
 }
 
 #[inline]

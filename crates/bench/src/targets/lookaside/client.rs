@@ -16,14 +16,14 @@ use crate::graph::{Payloads, mix};
 use crate::net::resp::{Command, Parsed, Reader, Unreadable};
 use crate::net::{Pipes, postgres};
 use crate::op::{Query, Read, Write};
-use crate::targets::{Client, ReadReply, Replies, Ticket, WriteReply, WriteSession};
+use crate::targets::{Client, Flight, ReadReply, Replies, WriteReply, WriteSession};
 
 /// Connections to PostgreSQL. Each is a process, which waits out one commit at a time.
 const READERS: usize = 4;
 const WRITERS: usize = 4;
 
-/// A round's ticket, and the place of a read in it.
-type Slot = (Ticket, usize);
+/// A round's flight, and the place of a read in it.
+type Slot = (Flight, usize);
 
 enum Awaited {
     Get(Vec<Slot>),
@@ -32,12 +32,12 @@ enum Awaited {
     Delete(usize),
     Start,
     Fetch(Fetch, Vec<Slot>),
-    Write(Ticket, Vec<u64>),
+    Write(Flight, Vec<u64>),
 }
 
 /// A committed write, which is acknowledged when its keys have been deleted.
 struct Invalidating {
-    ticket: Ticket,
+    flight: Flight,
     version: u64,
     keys_left: usize,
 }
@@ -103,18 +103,18 @@ impl<'a> LookAsideClient<'a> {
 }
 
 impl Client for LookAsideClient<'_> {
-    fn read(&mut self, ticket: Ticket, _: usize, reads: &[Read], _: &[u8]) -> bool {
+    fn read(&mut self, flight: Flight, _: usize, reads: &[Read], _: &[u8]) -> bool {
         let rounds = &mut self.work.rounds;
-        rounds.resize_with(rounds.len().max(ticket + 1), Round::default);
-        rounds[ticket].begin(reads);
-        self.work.gets.extend(reads.iter().enumerate().map(|(place, read)| (read.key(), (ticket, place))));
+        rounds.resize_with(rounds.len().max(flight + 1), Round::default);
+        rounds[flight].begin(reads);
+        self.work.gets.extend(reads.iter().enumerate().map(|(place, read)| (read.key(), (flight, place))));
         true
     }
 
-    fn write(&mut self, ticket: Ticket, write: Write, _: Option<WriteSession>) -> bool {
+    fn write(&mut self, flight: Flight, write: Write, _: Option<WriteSession>) -> bool {
         let (writer, mut request) = (self.idlest(self.caches + READERS, WRITERS), Vec::new());
         let stale = sql::encode_write(&mut request, write, self.payloads);
-        self.pipes.all[writer].request(Awaited::Write(ticket, stale)).append(&mut request);
+        self.pipes.all[writer].request(Awaited::Write(flight, stale)).append(&mut request);
         true
     }
 
@@ -161,8 +161,8 @@ impl Client for LookAsideClient<'_> {
 }
 
 impl Work {
-    fn read_at(&self, (ticket, place): Slot) -> Read {
-        self.rounds[ticket].reads[place]
+    fn read_at(&self, (flight, place): Slot) -> Read {
+        self.rounds[flight].reads[place]
     }
 
     /// Returns the reply's length.
@@ -190,8 +190,8 @@ impl Work {
                 reader.integer()?;
                 self.invalidating[write].keys_left -= 1;
                 if self.invalidating[write].keys_left == 0 {
-                    let Invalidating { ticket, version, .. } = self.invalidating.remove(write);
-                    replies.written(ticket, Ok(WriteReply { version, token: b"" }));
+                    let Invalidating { flight, version, .. } = self.invalidating.remove(write);
+                    replies.written(flight, Ok(WriteReply { version, token: b"" }));
                 }
             }
             _ => drop(reader.line()?),
@@ -218,11 +218,11 @@ impl Work {
                     self.answer(slot, blob, fetch.is_cached(), replies);
                 }
             }
-            Awaited::Write(ticket, keys) => {
+            Awaited::Write(flight, keys) => {
                 let version =
                     reply.rows.first().and_then(|row| row.first_chunk()).context("a write found nothing")?;
-                let (ticket, version) = (*ticket, u64::from_be_bytes(*version));
-                let write = self.invalidating.insert(Invalidating { ticket, version, keys_left: keys.len() });
+                let (flight, version) = (*flight, u64::from_be_bytes(*version));
+                let write = self.invalidating.insert(Invalidating { flight, version, keys_left: keys.len() });
                 self.deletes.extend(keys.iter().map(|&key| (key, write)));
             }
             _ => {}
@@ -232,18 +232,18 @@ impl Work {
 
     fn answer(
         &mut self,
-        slot @ (ticket, place): Slot,
+        slot @ (flight, place): Slot,
         blob: &[u8],
         is_head: bool,
         replies: &mut impl Replies,
     ) {
-        let round = &mut self.rounds[ticket];
+        let round = &mut self.rounds[flight];
         if !round.answer(place, blob, is_head) {
             let one_link = matches!(round.reads[place], Read::List(_, Query::Link(_)));
             self.fetches[if one_link { Fetch::Link } else { Fetch::Stretch } as usize].push(slot);
         } else if round.unanswered == 0 {
             replies.read(
-                ticket,
+                flight,
                 Ok(ReadReply {
                     answers: &round.answers,
                     bytes: &round.bytes,

@@ -10,23 +10,29 @@ const CLUSTER: &str = "--followers 2 --threads 1 --follower-memory 256KiB --lead
 const LOAD: &str = "--seconds 65 --seed 1 --clients 1 --probed-shards 6";
 const SCENARIOS: &str = "kill-leader,isolate-region,kill-all,amnesia";
 
-fn keeps_every_promise(regions: &[&str], survive: &str) {
+fn keeps_every_promise(regions: &[&str], survive: &str, flags: &str) {
     let site = Site::new();
     let _dev = Dev::start(&site, regions, 40, &format!("--survive {survive} {CLUSTER}"));
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
-    let mut verify = site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all"));
+    let mut verify =
+        site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all {flags}"));
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     println!("{}", verify.output());
 }
 
 #[test]
 fn a_cluster_that_survives_a_region_keeps_every_promise() {
-    keeps_every_promise(&["a", "b", "c"], "region");
+    keeps_every_promise(&["a", "b", "c"], "region", "");
 }
 
 #[test]
 fn a_cluster_that_survives_a_node_keeps_every_promise() {
-    keeps_every_promise(&["a", "b"], "node");
+    keeps_every_promise(&["a", "b"], "node", "");
+}
+
+#[test]
+fn clients_that_take_tickets_get_every_promise_too() {
+    keeps_every_promise(&["a", "b", "c"], "region", "--tickets");
 }
 
 /// A fill races with a change only if items are written and missed all the time, which the load above is too light for.

@@ -122,6 +122,10 @@ impl Connection {
             return self.socket.take();
         }
         let address = self.recorder.followers[self.follower].client_address.as_ref()?;
-        Some((self.recorder.unique(), Socket::open(address).await.ok()?))
+        let (number, mut socket) = (self.recorder.unique(), Socket::open(address).await.ok()?);
+        if self.recorder.takes_tickets && number % 2 == 0 {
+            socket.take_tickets().await;
+        }
+        Some((number, socket))
     }
 }

@@ -15,6 +15,7 @@ mod removals;
 mod replies;
 mod resp;
 mod socket;
+mod tickets;
 mod writer;
 
 use std::path::PathBuf;
@@ -64,6 +65,9 @@ pub struct Options {
     /// For each follower: this many plain readers, as many with options, and twice as many writers.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub clients: u64,
+    /// Take tickets on half of the connections, as the Rust client does.
+    #[arg(long)]
+    pub tickets: bool,
     /// A client's mean wait between two steps.
     #[arg(long, default_value_t = 20)]
     pub pause_ms: u64,
@@ -84,7 +88,8 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let clock = Clock::start();
     let keys = Keys::new(clock.unix);
-    let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
+    let recorder =
+        Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock, options.tickets));
     let mut rng = StdRng::seed_from_u64(options.seed);
     seed(&recorder, keys, &mut rng).await;
 

@@ -1,4 +1,4 @@
-//! As much RESP2 as a client needs. A stock client would hide what a history depends on: the order
+//! As much RESP as a client needs. A stock client would hide what a history depends on: the order
 //! of sending, the moment of each pipelined reply, and whether anything was sent again.
 
 use std::io::{self, Write};
@@ -15,6 +15,7 @@ pub enum Value {
     Text(String),
     Error(String),
     Array(Vec<Value>),
+    Push(Vec<Value>),
 }
 
 pub fn encode(words: &[String], into: &mut Vec<u8>) {
@@ -28,17 +29,24 @@ pub fn encode(words: &[String], into: &mut Vec<u8>) {
 pub async fn decode(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Value> {
     // The arrays that are still being filled, each with its length.
     let mut open: Vec<(Vec<Value>, usize)> = Vec::new();
+    let mut is_push = false;
     loop {
         let line = line(from).await?;
         let mut value = match line.split_at_checked(1).ok_or_else(|| garbled(&line))? {
-            ("$" | "*", "-1") => Value::Nil,
+            ("$" | "*", "-1") | ("_", "") => Value::Nil,
             ("+", text) => Value::Text(text.into()),
             ("-", text) => Value::Error(text.into()),
             (":", number) => Value::Number(number.parse().map_err(|_| garbled(&line))?),
             ("$", length) => bulk(from, size(length)?).await?,
             ("*", "0") => Value::Array(Vec::new()),
-            ("*", length) if open.len() < DEEPEST => {
-                open.push((Vec::new(), size(length)?));
+            (">", "3") if open.is_empty() => {
+                is_push = true;
+                open.push((Vec::new(), 3));
+                continue;
+            }
+            // A map is taken as an array of its keys and values.
+            (kind @ ("*" | "%"), length) if open.len() < DEEPEST => {
+                open.push((Vec::new(), size(length)? * if kind == "%" { 2 } else { 1 }));
                 continue;
             }
             _ => return Err(garbled(&line)),
@@ -50,7 +58,7 @@ pub async fn decode(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Value>
                 open.push((items, length));
                 break;
             }
-            value = Value::Array(items);
+            value = if is_push && open.is_empty() { Value::Push(items) } else { Value::Array(items) };
         }
     }
 }

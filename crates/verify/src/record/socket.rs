@@ -7,7 +7,9 @@ use liana_keys::{AsyncStream, Pass};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::commands::words;
 use super::resp::{self, Value};
+use super::tickets::Tickets;
 use crate::history::{Code, Failure};
 
 /// Long enough to see by how much an answer misses its five seconds.
@@ -19,12 +21,24 @@ pub struct Socket {
     deadline: Instant,
     /// Once set, it is the reply to everything.
     failure: Option<Failure>,
+    tickets: Option<Tickets>,
 }
 
 impl Socket {
     pub async fn open(address: &str) -> io::Result<Self> {
         let stream = timeout(CONNECT_PATIENCE, Pass::from_environment()?.connect(address)).await??;
-        Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None })
+        Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None, tickets: None })
+    }
+
+    /// If the follower will not, the socket has failed.
+    pub async fn take_tickets(&mut self) {
+        self.send(&[words!["HELLO", 3], words!["CLIENT", "TICKETS"]]).await;
+        if let (Ok(_), Ok(reply)) = (self.receive().await, self.receive().await)
+            && reply != Value::Text("OK".into())
+        {
+            self.failure = Some(Failure { code: Code::Garbled, text: format!("no tickets: {reply:?}") });
+        }
+        self.tickets = Some(Tickets::default());
     }
 
     pub fn has_failed(&self) -> bool {
@@ -34,6 +48,9 @@ impl Socket {
     pub async fn send(&mut self, commands: &[Vec<String>]) {
         let mut bytes = Vec::new();
         commands.iter().for_each(|words| resp::encode(words, &mut bytes));
+        if let Some(tickets) = &mut self.tickets {
+            commands.iter().for_each(|words| tickets.note(words));
+        }
         self.deadline = Instant::now() + PATIENCE;
         let send = async {
             self.stream.write_all(&bytes).await?;
@@ -47,9 +64,19 @@ impl Socket {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
-        let reply = settle(timeout_at(self.deadline, resp::decode(&mut self.stream)).await);
+        let reply = settle(timeout_at(self.deadline, self.next_reply()).await);
         self.failure = reply.as_ref().err().cloned();
         reply
+    }
+
+    async fn next_reply(&mut self) -> io::Result<Value> {
+        let Some(tickets) = &mut self.tickets else { return resp::decode(&mut self.stream).await };
+        loop {
+            match tickets.next_whole() {
+                Some(reply) => return Ok(reply),
+                None => tickets.take(resp::decode(&mut self.stream).await?)?,
+            }
+        }
     }
 }
 

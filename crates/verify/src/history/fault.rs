@@ -87,7 +87,7 @@ impl Fault {
         let targets: Vec<String> = targets.split(',').map(String::from).collect();
         for target in &targets {
             let known = setup.is_region(target) || setup.nodes.iter().any(|node| node.name == *target);
-            ensure!(known, "`{target}` is neither a node nor a region");
+            ensure!(known, "`{target}` is not a region, a leader, or a follower that was watched");
         }
         Ok(Self {
             kind: FaultKind::from_str(kind, true).map_err(|error| anyhow!(error))?,

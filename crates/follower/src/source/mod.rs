@@ -72,6 +72,8 @@ pub struct Source {
     /// When the stream last changed state, or advanced.
     moved_at: Millis,
     health: Health,
+    /// When the stream opened, or its replica last stopped being current.
+    unwell_at: Millis,
     lead: Option<Lead>,
     /// The highest term heard of, and when it first was.
     elected: (u64, Millis),
@@ -97,6 +99,7 @@ impl Source {
             awaited: 0,
             moved_at: now.steady,
             health: Health::Behind,
+            unwell_at: now.steady,
             lead: None,
             elected: (0, 0),
             routed_at: now.steady,
@@ -141,6 +144,11 @@ impl Source {
         }
     }
 
+    /// Whether it is between two streams, and the next can still be expected.
+    pub fn is_changing(&self, now: Now) -> bool {
+        self.peer().is_none() && !self.is_long_lost(now)
+    }
+
     /// Whether the stream comes from the follower's own region.
     pub fn is_near(&self) -> bool {
         self.cost() <= LEAVING
@@ -167,13 +175,16 @@ impl Source {
         let awaited = self.stream == Stream::Opening { from, number };
         if awaited {
             (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, None);
-            self.let_down = false;
+            (self.let_down, self.unwell_at) = (false, now.steady);
             self.advanced(health, now);
         }
         awaited
     }
 
     pub fn advanced(&mut self, health: Health, now: Now) {
+        if self.health == Health::Current {
+            self.unwell_at = now.steady;
+        }
         (self.health, self.moved_at) = (health, now.steady);
     }
 

@@ -56,28 +56,32 @@ impl Source {
     pub(super) fn probe(&mut self, links: &mut Links, now: Now) {
         let nearer_than = if self.is_flowing(now) { self.cost() } else { u64::MAX };
         let turn = self.far_turn(links, now);
-        let is_due =
-            |&&Replica { node, cost }: &&Replica| !self.sparing || cost <= LEAVING || Some(node) == turn;
-        for &Replica { node, .. } in
-            self.replicas.iter().filter(|replica| replica.cost < nearer_than).filter(is_due)
-        {
-            links.send(node, &Message::Probe { shard: self.shard });
-            self.probed_at = Some(now.steady);
+        for &Replica { node, cost } in self.replicas.iter().filter(|replica| replica.cost < nearer_than) {
+            // Turns are there to spare dials, so a replica that is linked need not wait for its own.
+            let is_due = turn.is_some_and(|turn| turn == node || links.is_up(node));
+            if !self.sparing || cost <= LEAVING || is_due {
+                links.send(node, &Message::Probe { shard: self.shard });
+                self.probed_at = Some(now.steady);
+            }
         }
     }
 
-    /// The one far replica that a sparing follower may probe now. They take turns, nearest first.
+    /// The one far replica that a sparing follower may dial now. They take turns, nearest first.
     fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
         let (near, far) = (self.near(), self.far());
         let quiet = now.since(self.moved_at);
-        let is_unwell = |replica: &Replica| {
-            self.offers.get(&replica.node).is_some_and(|offer| offer.health != Health::Current)
+        let unwell = || {
+            let offers = near.iter().filter_map(|replica| self.offers.get(&replica.node));
+            offers.filter(|offer| offer.health != Health::Current)
         };
         let waited = match self.stream {
             Stream::Opening { .. } => return None,
-            Stream::Open { .. } if self.health != Health::Current || self.cost() > LEAVING => now.steady,
+            Stream::Open { .. } if self.cost() > LEAVING => now.steady,
+            Stream::Open { .. } if self.health != Health::Current => now.since(self.unwell_at),
             Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION)?,
-            Stream::Absent if self.waking.is_some() && near.iter().any(is_unwell) => quiet,
+            Stream::Absent if self.waking.is_some() && unwell().next().is_some() => quiet,
+            // A replica that restarted with the follower would soon be taken as a last resort, however old it is.
+            Stream::Absent if self.streams_opened == 0 && unwell().any(|offer| offer.watermark > 0) => quiet,
             Stream::Absent
                 if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) =>
             {
@@ -87,5 +91,55 @@ impl Source {
         };
         let turn = ((waited / FAR_TURN) as usize).checked_rem(far.len())?;
         Some(far[turn].node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+    use liana_graph::holdings::Holdings;
+
+    use super::*;
+
+    const NEAR: NodeId = 0;
+
+    /// A follower of a large cluster, linked to its leader, which has answered its first probe.
+    fn started(watermark: u64, health: Health) -> (Source, Links) {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let (mut source, mut links) = (Source::new(&topology, 0, 1, true, at(0)), Links::new(6));
+        links.set_up(NEAR, true);
+        source.offered(NEAR, watermark, health, 0, at(100));
+        (source, links)
+    }
+
+    fn at(steady: Millis) -> Now {
+        Now { steady, ..Now::default() }
+    }
+
+    #[test]
+    fn a_new_cluster_waits_for_its_near_replicas_but_a_restarted_follower_looks_beyond_an_old_one() {
+        let (source, links) = started(0, Health::InDoubt);
+        assert_eq!(source.far_turn(&links, at(200)), None);
+        let (source, links) = started(50, Health::InDoubt);
+        assert_eq!(source.far_turn(&links, at(200)), Some(source.far()[0].node));
+    }
+
+    #[test]
+    fn a_far_replica_that_is_linked_is_probed_out_of_turn() {
+        let (mut source, mut links) = started(50, Health::InDoubt);
+        let farthest = source.far()[1].node;
+        links.set_up(farthest, true);
+        source.probe(&mut links, at(200));
+        assert!(!links.pending(farthest).is_empty());
+    }
+
+    #[test]
+    fn the_nearest_far_replica_gets_a_whole_turn_whenever_a_stale_stream_opens() {
+        let (mut source, mut links) = started(50, Health::Behind);
+        source.choose(0, &Holdings::new(1), &mut links, at(100));
+        assert!(source.opened(NEAR, 1, Health::Behind, at(1500)));
+        source.advanced(Health::Behind, at(3000));
+        assert_eq!(source.far_turn(&links, at(3400)), Some(source.far()[0].node));
+        assert_eq!(source.far_turn(&links, at(3600)), Some(source.far()[1].node));
     }
 }

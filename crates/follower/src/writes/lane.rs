@@ -11,7 +11,7 @@ use liana_wire::client::{Code, Error};
 
 use super::order::Order;
 use super::pending::Pending;
-use crate::source::Route;
+use crate::source::{Route, Source};
 use crate::uplink::Uplink;
 use crate::view::View;
 
@@ -79,7 +79,7 @@ impl Lane {
             let Some(mut write) = self.queue.pop_front() else { break };
             // Half a write could only end in `UNKNOWN`, so it is not begun.
             match write.far.filter(|&far| uplink.source(far).route(now).is_none()) {
-                Some(far) if uplink.source(far).outage(now) > FAR_OUTAGE => {
+                Some(far) if is_leaderless(uplink.source(far), now) => {
                     write.fail(&no_leader(far, view, uplink), uplink)
                 }
                 None if self.order.depart(&write, route) => {
@@ -162,6 +162,11 @@ impl Lane {
             self.decided(request, Outcome::Unknown, uplink);
         }
     }
+}
+
+/// A change of source alone can take longer than a write may wait for a mirror's shard, where regions are far apart.
+fn is_leaderless(far: &Source, now: Now) -> bool {
+    far.outage(now) > FAR_OUTAGE && !far.is_changing(now)
 }
 
 fn overtaken() -> Error {

@@ -13,5 +13,7 @@ fn a_seed_replays_exactly() -> Checked {
 /// The journal tells of each. A change to the simulator's traffic gives them other stories.
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {
-    [1_659_415, 1_689_798, 1_794_327].into_iter().try_for_each(|seed| simulate(seed, false).map(drop))
+    [1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531]
+        .into_iter()
+        .try_for_each(|seed| simulate(seed, false).map(drop))
 }

@@ -41,6 +41,7 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 
 - [The Python and TypeScript clients](app-clients.md): connections, retries, and followers that are cut off.
 - [The Rust client](rust-client.md): two connections to each follower.
+- [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.
 - [Importing through the front door](import.md): ordinary writes, and no bulk path.

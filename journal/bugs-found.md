@@ -351,3 +351,16 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Cause.** Its region's replica was stuck behind retransmissions, and the shard took 3 s to elect a leader. The follower then gave the near replica
   the long patience that is meant for the first seconds after a heal, counted from when the far replicas became current. Those seconds were gone.
 - **Fix.** It counts from when the far replica was first heard again, in whatever health.
+
+## A write did not outlast its mirror's change of source
+
+- **Symptom.** Seed 1924598: with no fault, a link with an inverse was refused while a region's only leader was being removed.
+- **Cause.** A write waits at most a second for the shard of its mirror to have a route. In a large cluster, with regions 200 ms apart, finding a far stream takes 1.2 s.
+- **Fix.** It goes on waiting while the next stream can still be expected.
+
+## A follower waited for its turn to ask a replica that it was linked to
+
+- **Symptom.** Seed 2010531, against promise 4: one write was still missing 5.04 s after the last heal. It showed up with the change above.
+- **Cause.** One voter had been deposed without knowing it, and another came back with an old disk, so the election took 4.6 s. The third had the write all along. But a follower of a large
+  cluster asked one far replica at a time, and reached that one last.
+- **Fix.** Turns exist to spare dials, so a replica that is already linked is asked at once.

@@ -99,6 +99,11 @@ owner, so the node rebuilt itself without ever meeting a bad checksum; now it mo
 disk at a time cannot expose a voter that votes with what it has forgotten, because the other two agree. The `amnesia`
 scenario leaves it alone with a voter that lags.
 
+## Tickets
+
+With `--tickets`, half of its connections take them. It puts each reply together again, and counts it as given once those before it are whole. That is later than the truth, which
+can hide a fault between two commands of one pipeline, but never invents one. A push that no reply was waiting for is a violation. It is a flag so that the runs without it stay as they were.
+
 ## What it does not check
 
 Clock faults and lost unsynced writes, which `liana fault` cannot cause; that a `LINK.RETYPE` is one step, since no read

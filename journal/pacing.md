@@ -36,7 +36,7 @@ the setting changed between trials on one running cluster. Two trials of each, i
 | 4 ms, 2 ms | 0.62, 0.62 | 0.39, 0.39 | 7, 30 |
 
 On machines of one core, 3 ms took a leader's machine from 68% busy to 61%, and 6 ms to 57%. We took 2 ms for leaders. Longer, or any
-more for followers, is paid for by clients that take their replies in order, on every round.
+more for followers, is paid for by clients that take their replies in order, on every round. Later, small machines were let go [up to 6 ms](leaders-pace.md).
 
 **Also tried, on the leader.**
 

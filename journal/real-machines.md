@@ -60,6 +60,39 @@ The second time, no more than 36 machines could be had, in eight requests over 8
 So these machines cannot tell 99.9% from 99%: one rate gave 100% and 40% within minutes. They can show that the cost of a render stays level. At
 the same load for each node, it was 65, 70 and 70 µs at 25, 100 and 250 nodes.
 
+## The third time
+
+100 machines, and then 150, with generators beside them. [Fewer packets for leaders](leaders-pace.md) came of the first. With that and tickets, the rates
+that passed went from 51,900 to 82,100 at 25 nodes, and from 130,000 to 259,900 at 100. At 250 none passed. The first series had passed 165,000 once, and this
+time nothing under 208,000 was tried. The highest rate with 99% went from 260,000 to 410,000. The machines were others, so these are not ratios from one run.
+
+- **The generators caused much of the lateness.** Each read its replies and sent its next rounds once in 4 ms. On a machine that lost time to its host, replies missed the
+  next turn, and every round took two. One generator was 73% on time while two beside it, on the same followers, were 99.9%.
+- With 40 followers, on eight machines of 2, 3 and 4 cores, the median render took 15 to 40 ms with turns of 4 ms (three machines), 13 to 36 with 1 ms, 16 to 59 with 2 ms, 28 to 82 with 8, and 13 to 48
+  when the generator never slept. We took 1 and 2 ms, and left the gathering to the client.
+- **A wrong guess:** that large machines lose more time than small ones. Those of two cores lost as much, and it came and went within a minute. So choosing
+  the best machines helps only for a while.
+- **One follower's machine** lost half of its time, in stalls of up to 65 ms. Its region was the one that failed in six of the seven failed trials at 100 nodes.
+  Stopping it at 250 did not make a trial pass; generators and other machines took its place. This is the case that [asking another follower](tickets.md) was built for and never met, and
+  we had no machines left to try it again.
+- Two series at 250 were thrown away. One began while a region was still loading the graph, and rightly reported 78,000 missing items and links; three trials on the same cluster, once it was loaded, reported none.
+  Those three began late and out of step, and were used only to choose machines.
+
+**What blocks 99.9% at 250 nodes.** Even in the best trials p99 was about 70 ms, probably for cold pages that miss in every round. That leaves room for
+about one stall. Some machine of the region stalled for about 20 ms or more in 66 of 70 cases (14 trials in five regions), and typically 4 did. Five designs made the room larger (pairing, spacing, tickets, the leader's pace, and same-turn reads),
+and two did nothing. Not tried: steadier machines, a second copy in each region to ask when the first is slow, and sending a page's next round's fills before they are asked for.
+
+## A follower and its leader came back together
+
+**How we knew.** `liana verify` kept every promise through the power cut of a tenth, but three generators had seen reads that were 18 s old, in a region that was never cut off. The history showed
+where: followers that had lost power with their leader. One served old copies until 4 s after the last restart, and promise 4 allows 5.
+
+- A new follower of a large cluster gave its near replica 2.3 s before it dialled a far one, so that a new cluster does not dial the world. But it took a doubtful replica as a last resort after 1.5 s.
+  Now it looks further at once if that replica holds anything.
+- Far replicas then took turns of 2 s by the follower's own clock, so the first turn could be too short to be of use. They now count from when the stream went wrong.
+
+On one machine, with 55 nodes and a leader and a follower killed together for 20 s in three regions, stale reads ended after 1.6 to 1.7 s before, and after 0.1 s since.
+
 ## A slow return from a power cut
 
 With the disks slowed to 10 operations a second, and the power cut to everything, one follower served stale copies for 5.7 s after the
@@ -87,4 +120,5 @@ told, and not the check of promise 1.
 ## Not mended
 
 - `liana bench` takes 6 s to give up on a follower whose machine has vanished, and starts late while one is away. That spoiled four trials.
+- `liana verify` cannot be told of a fault in a follower that it does not watch.
 - `liana verify` times a failover only for the loss of one node or region, so not for a tenth of the machines.

@@ -21,12 +21,18 @@ def figures(path):
     def most(counter, tier):
         return max(server[counter] for server in tier)
 
+    def on_time(tally):
+        return sum(it["on_time"] for it in tally["seconds"]) / sum(it["renders"] for it in tally["seconds"])
+
+    shares = sorted(map(on_time, report["regions"].values()))
     reads = rate("hits") + rate("misses")
     return {
         "trial": Path(path).stem,
         "nodes": len(report["servers"]),
         "renders_per_s": round(renders),
         "on_time_worst_region": round(summary["on_time_worst_region"], 5),
+        "on_time_median_region": round(shares[len(shares) // 2], 5),
+        "regions_passed": sum(share >= 0.999 for share in shares),
         "passed": summary["passed"],
         "wrong_answers": summary["wrong_answers"],
         "cores_used": round(summary["server_cores"], 2),

@@ -26,6 +26,12 @@ def scale(scale_path, trials_path):
     nodes, rates = column(best, "nodes"), column(best, "renders_per_s", 1e-3)
     cores = column(best, "server_cores")
     left.plot(nodes, rates, marker="o", label="highest with 99.9% on time in every region")
+    for size, rate, share in zip(nodes, rates, column(best, "on_time_worst_region"), strict=True):
+        if share < 0.999:
+            left.annotate(f"only {share:.2%}", (size, rate), (0, -14), textcoords="offset points", ha="right")
+    nearly = [row for row in trials if float(row["on_time_worst_region"]) >= 0.99]
+    of_size = [[row for row in nearly if float(row["nodes"]) == size] for size in nodes]
+    left.plot(nodes, [max(column(rows, "renders_per_s", 1e-3)) for rows in of_size], marker="s", label="with 99%")
     in_step = [rates[0] * count / cores[0] for count in cores]
     left.plot(nodes, in_step, color="grey", linestyle="--", label="in step with the cores")
     left.set(xlabel="nodes", ylabel="thousands of renders a second", xlim=0, ylim=0)

@@ -123,9 +123,7 @@ impl Connection {
         }
         let address = self.recorder.followers[self.follower].client_address.as_ref()?;
         let (number, mut socket) = (self.recorder.unique(), Socket::open(address).await.ok()?);
-        if self.recorder.takes_tickets && number % 2 == 0 {
-            socket.take_tickets().await;
-        }
-        Some((number, socket))
+        let takes_tickets = self.recorder.takes_tickets && number % 2 == 0;
+        (!takes_tickets || socket.take_tickets().await).then_some((number, socket))
     }
 }

@@ -26,13 +26,14 @@ pub fn encode(words: &[String], into: &mut Vec<u8>) {
     }
 }
 
-pub async fn decode(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<Value> {
+pub async fn decode(from: &mut (impl AsyncBufRead + Unpin), resp3: bool) -> io::Result<Value> {
     // The arrays that are still being filled, each with its length.
     let mut open: Vec<(Vec<Value>, usize)> = Vec::new();
     let mut is_push = false;
     loop {
         let line = line(from).await?;
         let mut value = match line.split_at_checked(1).ok_or_else(|| garbled(&line))? {
+            ("_" | ">" | "%", _) if !resp3 => return Err(garbled(&line)),
             ("$" | "*", "-1") | ("_", "") => Value::Nil,
             ("+", text) => Value::Text(text.into()),
             ("-", text) => Value::Error(text.into()),

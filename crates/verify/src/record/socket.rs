@@ -30,15 +30,16 @@ impl Socket {
         Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None, tickets: None })
     }
 
-    /// If the follower will not, the socket has failed.
-    pub async fn take_tickets(&mut self) {
+    /// Returns false if the follower could not be reached. If it answers amiss, the next command is taken as garbled.
+    pub async fn take_tickets(&mut self) -> bool {
+        self.tickets = Some(Tickets::default());
         self.send(&[words!["HELLO", 3], words!["CLIENT", "TICKETS"]]).await;
         if let (Ok(_), Ok(reply)) = (self.receive().await, self.receive().await)
             && reply != Value::Text("OK".into())
         {
             self.failure = Some(Failure { code: Code::Garbled, text: format!("no tickets: {reply:?}") });
         }
-        self.tickets = Some(Tickets::default());
+        self.failure.as_ref().is_none_or(|failure| failure.code == Code::Garbled)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -70,11 +71,11 @@ impl Socket {
     }
 
     async fn next_reply(&mut self) -> io::Result<Value> {
-        let Some(tickets) = &mut self.tickets else { return resp::decode(&mut self.stream).await };
+        let Some(tickets) = &mut self.tickets else { return resp::decode(&mut self.stream, false).await };
         loop {
             match tickets.next_whole() {
                 Some(reply) => return Ok(reply),
-                None => tickets.take(resp::decode(&mut self.stream).await?)?,
+                None => tickets.take(resp::decode(&mut self.stream, true).await?)?,
             }
         }
     }

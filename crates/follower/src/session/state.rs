@@ -21,7 +21,7 @@ pub(super) const PAUSE_HOLES: usize = 32_768;
 /// Nor with this many bytes of unanswered writes, which is what one far shard can commit before they expire.
 pub(super) const PAUSE_WRITES: usize = 8 << 20;
 /// How much is taken from the socket of a session that waits for the catalog.
-const READ_AHEAD: usize = 1 << 20;
+const READ_AHEAD: usize = PAUSE_WRITES;
 /// Less input than this can wait for the client to read, and then only this much is kept ready for it.
 pub(super) const FEW_COMMANDS: usize = 64 << 10;
 const KEPT_READY: usize = 1 << 20;

@@ -11,8 +11,10 @@ use super::{LEAVING, Replica, STALLED, Source, Stream};
 /// are given this long to offer a stream, and this long to get over an election.
 const NEAR_OFFER: Millis = 350;
 const NEAR_ELECTION: Millis = STALLED + 800;
-/// Then each far one is tried for this long: time to dial it, and to see it well for long enough to take its offer.
-const FAR_TURN: Millis = 2000;
+/// Then one more far one is dialled this often, since the nearest may have failed along with the near ones.
+const WIDEN_EVERY: Millis = 400;
+/// The search stops at one that is current for this long, which is enough to take its offer if it is any good.
+const CURRENT_SUFFICES: Millis = 2000;
 
 impl Source {
     /// Starts to look for a stream, after a time in which none was wanted. Near replicas that are known to be
@@ -46,58 +48,66 @@ impl Source {
 
     /// A probe that waited for the link need not wait for the next round.
     pub fn meet(&mut self, peer: NodeId, links: &mut Links, now: Now) {
-        if self.stream == Stream::Absent
-            && (self.replicas[0].node == peer || self.far_turn(links, now) == Some(peer))
-        {
+        let is_sought = || self.far_sought(links, now).iter().any(|replica| replica.node == peer);
+        if self.stream == Stream::Absent && (self.replicas[0].node == peer || is_sought()) {
             links.send(peer, &Message::Probe { shard: self.shard });
         }
     }
 
     pub(super) fn probe(&mut self, links: &mut Links, now: Now) {
         let nearer_than = if self.is_flowing(now) { self.cost() } else { u64::MAX };
-        let turn = self.far_turn(links, now);
-        for &Replica { node, cost } in self.replicas.iter().filter(|replica| replica.cost < nearer_than) {
-            // Turns are there to spare dials, so a replica that is linked need not wait for its own.
-            let is_due = turn.is_some_and(|turn| turn == node || links.is_up(node));
-            if !self.sparing || cost <= LEAVING || is_due {
+        let far = if self.sparing { self.far_sought(links, now).len() } else { self.far().len() };
+        let sought = self.near().len() + far;
+        for (place, &Replica { node, cost }) in self.replicas.iter().enumerate() {
+            // It is dials that are spared, so once any far replica is sought, all that are linked are.
+            if cost < nearer_than && (place < sought || (far > 0 && links.is_up(node))) {
                 links.send(node, &Message::Probe { shard: self.shard });
                 self.probed_at = Some(now.steady);
             }
         }
     }
 
-    /// The one far replica that a sparing follower may dial now. They take turns, nearest first.
-    fn far_turn(&self, links: &Links, now: Now) -> Option<NodeId> {
-        let (near, far) = (self.near(), self.far());
-        let quiet = now.since(self.moved_at);
+    /// The far replicas that a sparing follower may dial by now. Its search widens, nearest first.
+    fn far_sought(&self, links: &Links, now: Now) -> &[Replica] {
+        let Some(searched) = self.searched_for(links, now) else { return &[] };
+        let reached = &self.far()[..self.far().len().min(1 + (searched / WIDEN_EVERY) as usize)];
+        let is_current = |replica: &Replica| {
+            self.offers.get(&replica.node).is_some_and(|offer| offer.health == Health::Current)
+        };
+        let enough = reached.iter().position(is_current).filter(|_| searched < CURRENT_SUFFICES);
+        enough.map_or(reached, |last| &reached[..=last])
+    }
+
+    /// How long ago the near replicas had had their chance.
+    fn searched_for(&self, links: &Links, now: Now) -> Option<Millis> {
+        let (near, quiet) = (self.near(), now.since(self.moved_at));
         let unwell = || {
             let offers = near.iter().filter_map(|replica| self.offers.get(&replica.node));
             offers.filter(|offer| offer.health != Health::Current)
         };
-        let waited = match self.stream {
-            Stream::Opening { .. } => return None,
-            Stream::Open { .. } if self.cost() > LEAVING => now.steady,
-            Stream::Open { .. } if self.health != Health::Current => now.since(self.unwell_at),
-            Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION)?,
-            Stream::Absent if self.waking.is_some() && unwell().next().is_some() => quiet,
+        match self.stream {
+            Stream::Opening { .. } => None,
+            Stream::Open { .. } if self.cost() > LEAVING => Some(Millis::MAX),
+            Stream::Open { .. } if self.health != Health::Current => Some(now.since(self.unwell_at)),
+            Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION),
+            Stream::Absent if self.waking.is_some() && unwell().next().is_some() => Some(quiet),
             // A replica that restarted with the follower would soon be taken as a last resort, however old it is.
-            Stream::Absent if self.streams_opened == 0 && unwell().any(|offer| offer.watermark > 0) => quiet,
+            Stream::Absent if self.streams_opened == 0 && unwell().any(|offer| offer.watermark > 0) => {
+                Some(quiet)
+            }
             Stream::Absent
                 if self.streams_opened == 0 && near.iter().any(|replica| links.is_up(replica.node)) =>
             {
-                quiet.checked_sub(NEAR_ELECTION)?
+                quiet.checked_sub(NEAR_ELECTION)
             }
-            Stream::Absent => quiet.checked_sub(NEAR_OFFER)?,
-        };
-        let turn = ((waited / FAR_TURN) as usize).checked_rem(far.len())?;
-        Some(far[turn].node)
+            Stream::Absent => quiet.checked_sub(NEAR_OFFER),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use liana_graph::cluster::{ClusterSpec, Survive, Topology};
-    use liana_graph::holdings::Holdings;
 
     use super::*;
 
@@ -105,8 +115,8 @@ mod tests {
 
     /// A follower of a large cluster, linked to its leader, which has answered its first probe.
     fn started(watermark: u64, health: Health) -> (Source, Links) {
-        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
-        let (mut source, mut links) = (Source::new(&topology, 0, 1, true, at(0)), Links::new(6));
+        let topology = Topology::new(ClusterSpec::uniform(5, 1, 1, Survive::Region)).unwrap();
+        let (mut source, mut links) = (Source::new(&topology, 0, 1, true, at(0)), Links::new(10));
         links.set_up(NEAR, true);
         source.offered(NEAR, watermark, health, 0, at(100));
         (source, links)
@@ -119,27 +129,28 @@ mod tests {
     #[test]
     fn a_new_cluster_waits_for_its_near_replicas_but_a_restarted_follower_looks_beyond_an_old_one() {
         let (source, links) = started(0, Health::InDoubt);
-        assert_eq!(source.far_turn(&links, at(200)), None);
+        assert!(source.far_sought(&links, at(200)).is_empty());
         let (source, links) = started(50, Health::InDoubt);
-        assert_eq!(source.far_turn(&links, at(200)), Some(source.far()[0].node));
+        assert_eq!(source.far_sought(&links, at(200)).len(), 1);
     }
 
     #[test]
-    fn a_far_replica_that_is_linked_is_probed_out_of_turn() {
+    fn the_search_soon_passes_a_far_replica_that_is_old_too_and_rests_at_one_that_is_current() {
+        let (mut source, links) = started(50, Health::InDoubt);
+        let (nearest, next) = (source.far()[0].node, source.far()[1].node);
+        source.offered(nearest, 50, Health::InDoubt, 0, at(300));
+        assert_eq!(source.far_sought(&links, at(500)).len(), 2);
+        source.offered(next, 90, Health::Current, 0, at(700));
+        assert_eq!(source.far_sought(&links, at(1400)).len(), 2);
+        assert_eq!(source.far_sought(&links, at(2000)).len(), 4, "it may only think that it is current");
+    }
+
+    #[test]
+    fn a_far_replica_that_is_linked_is_probed_before_the_search_reaches_it() {
         let (mut source, mut links) = started(50, Health::InDoubt);
-        let farthest = source.far()[1].node;
+        let farthest = source.far()[3].node;
         links.set_up(farthest, true);
         source.probe(&mut links, at(200));
         assert!(!links.pending(farthest).is_empty());
-    }
-
-    #[test]
-    fn the_nearest_far_replica_gets_a_whole_turn_whenever_a_stale_stream_opens() {
-        let (mut source, mut links) = started(50, Health::Behind);
-        source.choose(0, &Holdings::new(1), &mut links, at(100));
-        assert!(source.opened(NEAR, 1, Health::Behind, at(1500)));
-        source.advanced(Health::Behind, at(3000));
-        assert_eq!(source.far_turn(&links, at(3400)), Some(source.far()[0].node));
-        assert_eq!(source.far_turn(&links, at(3600)), Some(source.far()[1].node));
     }
 }

@@ -363,4 +363,19 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Symptom.** Seed 2010531, against promise 4: one write was still missing 5.04 s after the last heal. It showed up with the change above.
 - **Cause.** One voter had been deposed without knowing it, and another came back with an old disk, so the election took 4.6 s. The third had the write all along. But a follower of a large
   cluster asked one far replica at a time, and reached that one last.
-- **Fix.** Turns exist to spare dials, so a replica that is already linked is asked at once.
+- **Fix.** Turns exist to spare dials, so a replica that is already linked is asked at once. [The turns later went too](real-machines.md#a-follower-and-its-leader-came-back-together).
+
+## Two regions that restarted together were stale for 9 s
+
+An independent check found this, against promise 4, in clusters of over 50 nodes. [Real machines](real-machines.md#a-follower-and-its-leader-came-back-together) tells of it, and of the fix that made it worse.
+Some 300,000 seeds had not: the simulator's clusters have little to catch up with.
+
+## A pipeline waited uncounted at a follower that had just started
+
+- **Symptom.** In the same check, 1,109 commands took up to 6.2 s.
+- **Cause.** While a connection waited for the catalog, only 1 MiB more was taken from its socket, though the documents allow 8 MiB of writes.
+- **Fix.** It takes as much as that.
+
+## `liana verify --tickets` blamed a command that it had never sent
+
+Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. A handshake that gets no reply is now a failure to connect.

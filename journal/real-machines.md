@@ -89,9 +89,16 @@ where: followers that had lost power with their leader. One served old copies un
 
 - A new follower of a large cluster gave its near replica 2.3 s before it dialled a far one, so that a new cluster does not dial the world. But it took a doubtful replica as a last resort after 1.5 s.
   Now it looks further at once if that replica holds anything.
-- Far replicas then took turns of 2 s by the follower's own clock, so the first turn could be too short to be of use. They now count from when the stream went wrong.
+- Far replicas then took turns of 2 s by the follower's own clock, so the first turn could be too short to be of use. We made them count from when the stream went wrong.
 
-On one machine, with 55 nodes and a leader and a follower killed together for 20 s in three regions, stale reads ended after 1.6 to 1.7 s before, and after 0.1 s since.
+On one machine, with 55 nodes and a leader and a follower killed together for 20 s in three regions, stale reads ended after 1.6 to 1.7 s before, and after 0.1 s with that (c906314).
+
+**That fix was wrong for two regions.** An independent check restarted a region together with its nearest neighbour, after 35 s of heavy writes, and got stale reads for **6.2 to 9.0 s**, four times in four. The
+older build gave 4.9 s in one run. The nearest far replica was now old too, and had two whole turns: one before the last resort, and one after.
+
+The turns were the fault. They were 2 s long so that one replica could be dialled, watched and taken before the next, but nothing needs the first to be dropped when the second is tried. Now the
+search *widens*, by one replica every 0.4 s, and pauses at one that is current ([probes.rs](../crates/follower/src/source/probes.rs)). Two of those runs then gave 1.2 s and 0.6 s. It costs more dials when the nearest is
+of no use: a region that is cut off tries all four others.
 
 ## A slow return from a power cut
 

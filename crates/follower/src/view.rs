@@ -25,6 +25,8 @@ pub struct View {
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
     watermarks: Vec<Watermark>,
+    /// For each shard, whether it has long been known to be behind, so that its reads are refused.
+    outdated: Vec<bool>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
     holdings: Vec<Holdings>,
     pub(crate) thrift: Thrift,
@@ -44,6 +46,7 @@ impl View {
             cache,
             catalog,
             watermarks: vec![Watermark::default(); shards],
+            outdated: vec![false; shards],
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
             leads: vec![None; shards],
@@ -85,6 +88,15 @@ impl View {
     #[inline]
     pub fn watermark(&self, shard: ShardId) -> Watermark {
         self.watermarks[usize::from(shard)]
+    }
+
+    #[inline]
+    pub(crate) fn is_outdated(&self, shard: ShardId) -> bool {
+        self.outdated[usize::from(shard)]
+    }
+
+    pub(crate) fn set_outdated(&mut self, shard: ShardId, is_outdated: bool) {
+        self.outdated[usize::from(shard)] = is_outdated;
     }
 
     /// `changes` are all those since the last watermark.

@@ -6,6 +6,7 @@ use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::{Message, StreamEvent, gossip};
 
 use super::Follower;
+use crate::source::Source;
 use crate::view::View;
 
 impl Follower {
@@ -24,6 +25,7 @@ impl Follower {
         self.uplink.each_source(|shard, source, links| {
             source.lose(peer, links, now);
             view.leads[usize::from(shard)] = source.lead();
+            judge_lag(shard, source, view, now);
         });
         self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
@@ -32,13 +34,18 @@ impl Follower {
         let shards = view.topology.shards();
         match message {
             Message::Stream { shard, event } if shards.contains(&shard) => {
-                self.hear(shard, from, event, view, now)
+                let may_move = !matches!(event, StreamEvent::Fill { .. } | StreamEvent::Answer { .. });
+                self.hear(shard, from, event, view, now);
+                if may_move {
+                    judge_lag(shard, &mut self.uplink.sources[usize::from(shard)], view, now);
+                }
             }
             Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
                 let (source, own) =
                     (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
                 source.offered(from, watermark, health, own, now);
                 source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
+                judge_lag(shard, source, view, now);
             }
             Message::Outcome { shard, request, outcome, .. }
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
@@ -176,4 +183,9 @@ impl Follower {
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
     }
+}
+
+/// To be called whenever a shard's watermark, or what its replicas offer, may have changed.
+fn judge_lag(shard: ShardId, source: &mut Source, view: &mut View, now: Now) {
+    view.set_outdated(shard, source.is_outdated(view.watermark(shard).version, now));
 }

@@ -171,6 +171,10 @@ impl Follower {
     }
 
     fn read(&mut self, read: Read, view: &View) {
+        if view.is_outdated(read.shard) {
+            let reason = format!("this follower is catching up with shard {}; try again later", read.shard);
+            return read.fail(&Code::Overloaded.because(reason), &mut self.uplink);
+        }
         match self.misses.len() < MAX_MISSES {
             true => self.misses.read(read, view, &mut self.uplink),
             false => self.shed(&read),

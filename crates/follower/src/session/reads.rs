@@ -96,6 +96,7 @@ impl Session {
         let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
         need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
+            && !view.is_outdated(shard)
             && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state))
     }
 

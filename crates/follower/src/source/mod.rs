@@ -4,6 +4,7 @@
 //! probes the replicas that might be better, and moves when one proves to be. With nothing better, it
 //! keeps what it has, which is how a region that is cut off goes on serving.
 
+mod lag;
 mod offers;
 mod probes;
 
@@ -12,6 +13,8 @@ use std::collections::BTreeMap;
 use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
+
+use self::lag::Lag;
 
 /// Watermarks come several times a second, so a stream that is quiet for this long has stalled.
 const STALLED: Millis = 1500;
@@ -80,6 +83,7 @@ pub struct Source {
     /// When writes last had a route.
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
+    lag: Lag,
     probed_at: Option<Millis>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
@@ -104,6 +108,7 @@ impl Source {
             elected: (0, 0),
             routed_at: now.steady,
             offers: BTreeMap::new(),
+            lag: Lag::default(),
             probed_at: None,
             sparing,
             waking: None,
@@ -206,11 +211,13 @@ impl Source {
     pub fn sleep(&mut self, links: &mut Links, now: Now) {
         self.close(links, now);
         self.offers.clear();
+        self.lag = Lag::default();
     }
 
     /// Leaves the stream, if it comes from that peer, and looks for another at once.
     pub fn lose(&mut self, peer: NodeId, links: &mut Links, now: Now) {
         self.offers.remove(&peer);
+        self.lag.forget(peer);
         if matches!(self.stream, Stream::Open { from } | Stream::Opening { from, .. } if from == peer) {
             self.close(links, now);
             self.probe(links, now);

@@ -30,6 +30,15 @@ impl Source {
         let healed_at = earlier.map_or(ends_cut.then_some(now.steady), |offer| offer.healed_at);
         let heard_at = now.steady;
         self.offers.insert(from, Offer { watermark, health, heard_at, since, healed_at, own, keeps_up });
+        if watermark > own && health != Health::InDoubt {
+            self.lag.note_offer(from, watermark, now);
+        }
+    }
+
+    /// Whether the follower, now at `own`, has been behind for so long that it must not answer.
+    pub fn is_outdated(&mut self, own: Version, now: Now) -> bool {
+        self.lag.note_reached(own);
+        self.lag.is_too_long(now)
     }
 
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
@@ -53,6 +62,7 @@ impl Source {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
+            _ if offer.health != Health::InDoubt && self.lag.calls_for(offer.watermark, now) => true,
             Stream::Absent if self.let_down && !level => false,
             Stream::Absent if self.waking.is_some() => {
                 current

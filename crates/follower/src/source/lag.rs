@@ -1,0 +1,76 @@
+//! For how long a follower has known that it is behind.
+//!
+//! The patience in [`offers`](super::offers) wants a far replica to be well without a break, which one that is short of CPU
+//! may never be. So this is the limit behind it, which nothing restarts: a version that some replica has offered must be
+//! reached in time, by any stream that will do, or else the shard's old copies are not served.
+
+use std::collections::BTreeMap;
+
+use liana_graph::{Millis, NodeId, Now, Version};
+
+/// Healing may take five seconds, and up to 1.3 of them pass before the first offer.
+const MOVE_AFTER: Millis = 2700;
+const REFUSE_AFTER: Millis = 3300;
+
+/// For each replica, the first version that it offered which the follower has yet to reach, and when.
+#[derive(Default)]
+pub struct Lag(BTreeMap<NodeId, (Version, Millis)>);
+
+impl Lag {
+    pub fn note_offer(&mut self, from: NodeId, watermark: Version, now: Now) {
+        self.0.entry(from).or_insert((watermark, now.steady));
+    }
+
+    pub fn note_reached(&mut self, own: Version) {
+        self.0.retain(|_, &mut (offered, _)| offered > own);
+    }
+
+    /// Only a replica that can be reached counts, so a region that is cut off goes on serving.
+    pub fn forget(&mut self, replica: NodeId) {
+        self.0.remove(&replica);
+    }
+
+    /// Whether a stream at that watermark should be taken, whatever its health or distance.
+    pub fn calls_for(&self, watermark: Version, now: Now) -> bool {
+        let overdue = self.0.values().filter(|&&(_, at)| now.since(at) >= MOVE_AFTER);
+        overdue.map(|&(offered, _)| offered).max().is_some_and(|offered| watermark >= offered)
+    }
+
+    pub fn is_too_long(&self, now: Now) -> bool {
+        self.0.values().any(|&(_, at)| now.since(at) >= REFUSE_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(steady: Millis) -> Now {
+        Now { steady, ..Now::default() }
+    }
+
+    fn behind_since_zero() -> Lag {
+        let mut lag = Lag::default();
+        lag.note_offer(7, 100, at(0));
+        lag.note_offer(7, 120, at(2000));
+        lag.note_reached(99);
+        lag
+    }
+
+    #[test]
+    fn a_follower_that_stays_behind_first_moves_and_then_refuses_until_it_has_caught_up() {
+        let mut lag = behind_since_zero();
+        assert!(!lag.calls_for(120, at(2600)));
+        assert!(lag.calls_for(120, at(2700)) && !lag.calls_for(99, at(2700)) && !lag.is_too_long(at(2700)));
+        assert!(lag.is_too_long(at(3300)));
+        lag.note_reached(100);
+        assert!(!lag.is_too_long(at(3300)));
+    }
+
+    #[test]
+    fn it_serves_again_once_nothing_newer_can_be_reached() {
+        let mut lag = behind_since_zero();
+        lag.forget(7);
+        assert!(!lag.is_too_long(at(9000)));
+    }
+}

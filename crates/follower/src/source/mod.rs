@@ -108,7 +108,7 @@ impl Source {
             elected: (0, 0),
             routed_at: now.steady,
             offers: BTreeMap::new(),
-            lag: Lag::default(),
+            lag: Lag::new(now),
             probed_at: None,
             sparing,
             waking: None,
@@ -211,7 +211,7 @@ impl Source {
     pub fn sleep(&mut self, links: &mut Links, now: Now) {
         self.close(links, now);
         self.offers.clear();
-        self.lag = Lag::default();
+        self.lag.clear();
     }
 
     /// Leaves the stream, if it comes from that peer, and looks for another at once.

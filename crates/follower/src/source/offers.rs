@@ -31,7 +31,7 @@ impl Source {
         let heard_at = now.steady;
         self.offers.insert(from, Offer { watermark, health, heard_at, since, healed_at, own, keeps_up });
         if watermark > own && health != Health::InDoubt {
-            self.lag.note_offer(from, watermark, now);
+            self.lag.note_offer(from, watermark, own, now);
         }
     }
 

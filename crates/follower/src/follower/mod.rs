@@ -15,7 +15,7 @@ use crate::auditor::Auditor;
 use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
 use crate::job::{Answer, Job, READ_TIME, Read, Tally, Work};
-use crate::reads::{Gate, Misses};
+use crate::reads::{Gate, Misses, catching_up};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
@@ -172,8 +172,7 @@ impl Follower {
 
     fn read(&mut self, read: Read, view: &View) {
         if view.is_outdated(read.shard) {
-            let reason = format!("this follower is catching up with shard {}; try again later", read.shard);
-            return read.fail(&Code::Overloaded.because(reason), &mut self.uplink);
+            return read.fail(&catching_up(read.shard), &mut self.uplink);
         }
         match self.misses.len() < MAX_MISSES {
             true => self.misses.read(read, view, &mut self.uplink),

@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use bytes::Bytes;
 use liana_graph::list::List;
 use liana_graph::{Key, Map, Millis, Now, ShardId, Version};
-use liana_wire::client::Code;
+use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
@@ -190,12 +190,18 @@ fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
 }
 
 /// Fails the read if its time is up.
+pub fn catching_up(shard: ShardId) -> Error {
+    Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
+}
+
 fn expire(read: &Read, progress: Progress, uplink: &mut Uplink, now: Now) -> bool {
     if now.steady < read.deadline {
         return false;
     }
     let error = if progress != Progress::Unsent && uplink.source(read.shard).peer().is_some() {
         Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
+    } else if uplink.source(read.shard).reaches_far(&uplink.links) {
+        catching_up(read.shard)
     } else {
         Code::Unavailable.because(format!("no copy of shard {} can be reached; try again", read.shard))
     };

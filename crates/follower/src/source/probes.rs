@@ -29,8 +29,11 @@ impl Source {
 
     /// Whether the near replica's stream has stalled, and no far one can be reached.
     pub fn is_cut_off(&self, links: &Links, now: Now) -> bool {
-        let is_reachable = |replica: &Replica| links.is_up(replica.node);
-        self.is_near() && now.since(self.moved_at) >= STALLED && !self.far().iter().any(is_reachable)
+        self.is_near() && now.since(self.moved_at) >= STALLED && !self.reaches_far(links)
+    }
+
+    pub fn reaches_far(&self, links: &Links) -> bool {
+        self.far().iter().any(|replica| links.is_up(replica.node))
     }
 
     /// From the loss of a stream. It takes two round trips to dial a replica, and one to probe it.
@@ -108,6 +111,7 @@ impl Source {
 #[cfg(test)]
 mod tests {
     use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+    use liana_graph::holdings::Holdings;
 
     use super::*;
 
@@ -143,6 +147,15 @@ mod tests {
         source.offered(next, 90, Health::Current, 0, at(700));
         assert_eq!(source.far_sought(&links, at(1400)).len(), 2);
         assert_eq!(source.far_sought(&links, at(2000)).len(), 4, "it may only think that it is current");
+    }
+
+    #[test]
+    fn a_stale_stream_that_keeps_advancing_does_not_hold_the_search_back() {
+        let (mut source, mut links) = started(50, Health::Behind);
+        source.choose(0, &Holdings::new(1), &mut links, at(100));
+        assert!(source.opened(NEAR, 1, Health::Behind, at(1500)));
+        source.advanced(Health::Behind, at(2600));
+        assert_eq!(source.far_sought(&links, at(2700)).len(), 4);
     }
 
     #[test]

@@ -105,6 +105,9 @@ one probably never was. We had kept tuning how soon a follower moves, and never 
 its own. After 2.7 s it takes any stream that has it, and after 3.3 s it answers `OVERLOADED` until it has it too ([lag.rs](../crates/follower/src/source/lag.rs)). That gave 5.0 s, probably because the first offer was late too. So a follower that has just started,
 and is far behind, counts from its start. Making those reads wait was the other choice, but they would fill the room for misses that other shards need.
 
+The next check found another way to the same fault, **12.3 s** late. A follower lost a far stream while changing its source, took itself for cut off, and let its old near replica answer misses. It now does
+that only when no link to a far replica is up.
+
 ## A slow return from a power cut
 
 With the disks slowed to 10 operations a second, and the power cut to everything, one follower served stale copies for 5.7 s after the

@@ -50,9 +50,11 @@ impl Uplink {
         }
     }
 
-    /// Whether the shard's stream came from another region, and is lost.
+    /// Whether the shard's stream came from another region, and is lost along with every link to one. While such a link is
+    /// up, a new stream can be expected, and the near replica's answers may be older than promise 4 allows.
     pub fn is_stranded(&self, shard: ShardId) -> bool {
-        self.detours.has(shard) && self.source(shard).is_long_lost(self.now)
+        let source = self.source(shard);
+        self.detours.has(shard) && source.is_long_lost(self.now) && !source.reaches_far(&self.links)
     }
 
     /// A near replica that may answer the read, while its shard is stranded.

@@ -189,11 +189,11 @@ fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
     if uplink.send(shard, message) { Progress::Sent } else { Progress::Unsent }
 }
 
-/// Fails the read if its time is up.
 pub fn catching_up(shard: ShardId) -> Error {
     Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
 }
 
+/// Fails the read if its time is up.
 fn expire(read: &Read, progress: Progress, uplink: &mut Uplink, now: Now) -> bool {
     if now.steady < read.deadline {
         return false;

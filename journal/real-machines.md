@@ -106,7 +106,10 @@ its own. After 2.7 s it takes any stream that has it, and after 3.3 s it answers
 and is far behind, counts from its start. Making those reads wait was the other choice, but they would fill the room for misses that other shards need.
 
 The next check found another way to the same fault, **12.3 s** late. A follower lost a far stream while changing its source, took itself for cut off, and let its old near replica answer misses. It now does
-that only when no link to a far replica is up.
+that only when no link to a far replica is up. That run, made once more, was stale for 1.9, 1.0 and 4.8 s after its three heals.
+
+Left open: 4.8 s is little slack; only each replica's first offer is remembered, so a follower that catches up in steps might serve copies twice 3.3 s old; and a region that is cut off while it waits for
+a snapshot cannot answer for that shard.
 
 ## A slow return from a power cut
 

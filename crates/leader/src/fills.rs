@@ -4,7 +4,6 @@
 //! down the streams, so the fill is brought up to date with them before it follows. That is why an old
 //! version can never arrive after a newer change, even at a follower that ignored the change.
 
-use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
@@ -12,28 +11,21 @@ use liana_cache::{Cache, Stay};
 use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
-use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
-use liana_store::Store;
+use liana_graph::{Key, Map, NodeId, ShardId};
 use liana_wire::peer::{Links, Message};
 use smallvec::SmallVec;
 
-use crate::reads::{ItemReads, ItemsFound, Job, Task};
+use crate::queue::ReadQueue;
+use crate::reads::{ItemsFound, Job, Task};
 use crate::replies::Replies;
 use crate::rosters::{Rosters, Stretch};
 use crate::streams::Streams;
 
-/// With this many reads of the store unfinished, further misses are shed.
-const MAX_READS: usize = 16_384;
-const MAX_SLOW_READS: usize = 256;
-/// Slow answers are begun this many at a time, and dropped once their follower must have given up on them.
-const SLOW_AT_ONCE: usize = 4;
-const STILL_WANTED: Millis = 4600;
 /// A fill that falls this many changes behind is given up.
 const MAX_MISSED: usize = 8192;
 /// The follower keeps a fill for longer than the leader could, so a leader that kept them all would hold only
 /// what nobody will ask for. It keeps a few for long, and the rest just long enough for other followers.
 const KEEP_ONE_IN: u64 = 4;
-const BATCH: usize = 128;
 
 /// A fill that is being read from the store.
 struct Pending {
@@ -49,28 +41,19 @@ struct Pending {
 pub struct Fills {
     pub cache: Cache,
     pub rosters: Rosters,
+    pub reads: ReadQueue,
     pending: Map<Key, Pending>,
-    queued: Vec<Job>,
-    /// Slow answers that wait their turn, and since when.
-    held_back: VecDeque<(Millis, Job)>,
-    /// How many quick and slow reads are unfinished.
-    reading: [usize; 2],
     pub asked: u64,
-    pub store_reads: u64,
 }
 
 impl Fills {
     pub fn new(cache_bytes: usize, shards: usize, heat: u64, seed: u64) -> Fills {
-        let cache = Cache::new(cache_bytes, shards, seed);
         Fills {
-            cache,
+            cache: Cache::new(cache_bytes, shards, seed),
             rosters: Rosters::new(heat),
+            reads: ReadQueue::default(),
             pending: Map::default(),
-            queued: Vec::new(),
-            held_back: VecDeque::new(),
-            reading: [0; 2],
             asked: 0,
-            store_reads: 0,
         }
     }
 
@@ -101,7 +84,7 @@ impl Fills {
         if self.rosters.deserves(key, &queries) || (list.is_none() && self.rosters.has(key)) {
             self.begin_roster(shard, key);
         }
-        if !self.enqueue(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
+        if !self.reads.push(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
             replies.shed(follower, key, Some(request));
         }
     }
@@ -114,7 +97,7 @@ impl Fills {
         queries: Vec<Query>,
     ) {
         self.asked += 1;
-        self.enqueue(Job { shard, key, task: Task::Consult { follower, request, queries, watermark: 0 } });
+        self.reads.push(Job { shard, key, task: Task::Consult { follower, request, queries, watermark: 0 } });
     }
 
     /// A long list that is both read and much written will soon be asked about, and its roster is slow to make.
@@ -145,33 +128,9 @@ impl Fills {
         self.pending.retain(|_, pending| pending.shard != shard);
     }
 
-    /// Must come straight after the store's flush: the reads see the store as it is then.
-    pub fn start_reads(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
-        self.ration_slow_answers(now);
-        let mut batches: Vec<ItemReads> = Vec::new();
-        let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
-        self.queued.sort_by_key(Job::is_slow);
-        for mut job in self.queued.drain(..) {
-            let Some(replica) = store.replica(job.shard) else {
-                // It has moved away since, and its stream has closed.
-                self.reading[usize::from(job.is_slow())] -= 1;
-                continue;
-            };
-            if let Task::Consult { watermark, .. } = &mut job.task {
-                *watermark = replica.watermark().version;
-            }
-            let area = replica.area();
-            match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
-                Some(batch) => batch.jobs.push((area, job)),
-                None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),
-            }
-        }
-        batches
-    }
-
     pub fn finish(&mut self, results: ItemsFound, streams: &mut Streams, links: &mut Links) {
         for ((_, job), states) in results.jobs.into_iter().zip(results.found) {
-            self.reading[usize::from(job.is_slow())] -= 1;
+            self.reads.finish(&job);
             let Job { shard, key, task } = job;
             let replies = &mut Replies { shard, streams, links };
             match task {
@@ -204,19 +163,6 @@ impl Fills {
         }
     }
 
-    fn ration_slow_answers(&mut self, now: Now) {
-        let slow = self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster(_)));
-        self.held_back.extend(slow.map(|job| (now.steady, job)));
-        let [_, unfinished] = &mut self.reading;
-        while *unfinished - self.held_back.len() < SLOW_AT_ONCE {
-            match self.held_back.pop_front() {
-                Some((since, job)) if now.since(since) < STILL_WANTED => self.queued.push(job),
-                Some(_) => *unfinished -= 1,
-                None => break,
-            }
-        }
-    }
-
     fn await_store(&mut self, follower: NodeId, key: Key, depth: u64, replies: &mut Replies) {
         let pending = match self.pending.get_mut(&key) {
             Some(pending) => Some(pending),
@@ -228,35 +174,25 @@ impl Fills {
     }
 
     fn begin_fill(&mut self, shard: ShardId, key: Key, depth: u64) -> Option<&mut Pending> {
-        let number = self.store_reads;
+        let number = self.reads.taken;
         let pending = Pending { shard, number, depth, waiters: SmallVec::new(), missed: Vec::new() };
-        self.enqueue(Job { shard, key, task: Task::Fill { number, depth } })
+        self.reads
+            .push(Job { shard, key, task: Task::Fill { number, depth } })
             .then(|| self.pending.entry(key).or_insert(pending))
     }
 
     fn begin_roster(&mut self, shard: ShardId, key: Key) {
         let Some(state) = self.cache.peek(shard, key) else { return self.keep_cached(shard, key) };
-        let first = self.rosters.begin(shard, key, &List::decode(state), self.store_reads);
+        let first = self.rosters.begin(shard, key, &List::decode(state), self.reads.taken);
         self.walk(shard, key, first);
     }
 
     fn walk(&mut self, shard: ShardId, key: Key, stretch: Option<Stretch>) {
         if let Some(stretch) = stretch
-            && !self.enqueue(Job { shard, key, task: Task::Roster(stretch) })
+            && !self.reads.push(Job { shard, key, task: Task::Roster(stretch) })
         {
             self.rosters.walked(key, stretch, None);
         }
-    }
-
-    fn enqueue(&mut self, job: Job) -> bool {
-        let reading = &mut self.reading[usize::from(job.is_slow())];
-        if *reading >= if job.is_slow() { MAX_SLOW_READS } else { MAX_READS } {
-            return false;
-        }
-        *reading += 1;
-        self.store_reads += 1;
-        self.queued.push(job);
-        true
     }
 
     fn finish_fill(&mut self, key: Key, number: u64, state: Option<Bytes>, replies: &mut Replies) {

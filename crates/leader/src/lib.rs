@@ -2,6 +2,7 @@
 //!
 //! - `streams`: tells each follower of watermarks, and of the changes to what it holds, in order.
 //! - `fills`: answers misses from the leader cache or the store, on those same streams.
+//! - `queue` and `reads`: ration the reads of the store, and run them on other threads.
 //! - `rosters`: spares the store when a hot list is asked for links that it does not have.
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
 //! - `mirrors`: delivers the other half of each write that has an inverse.
@@ -14,6 +15,7 @@ mod fills;
 mod leader;
 mod mirrors;
 mod parting;
+mod queue;
 mod reads;
 mod replies;
 mod report;

@@ -5,6 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use liana_graph::{Millis, Now};
 
+/// A loop that holds something back, such as bytes, changes or a sync, sleeps no longer than this.
+pub const LOOK_AGAIN: Duration = Duration::from_millis(5);
+
 pub fn now() -> Now {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();

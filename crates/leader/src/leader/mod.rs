@@ -147,7 +147,7 @@ impl Leader {
         streams.flush(&mut out, now);
         self.router.store.committed_shape()?.map_or(Ok(()), |next| self.adopt(next))?;
         self.mirrors.deliver(&mut self.router, now)?;
-        let items = self.fills.start_reads(&self.router.store, now).into_iter().map(ReadBatch::Items);
+        let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
         Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
     }
 
@@ -155,7 +155,7 @@ impl Leader {
         let replicas = || self.store().replicas();
         Stats {
             fills: self.fills.asked,
-            store_reads: self.fills.store_reads,
+            store_reads: self.fills.reads.taken,
             cache_bytes: self.fills.cache.bytes(),
             cache_entries: self.fills.cache.entries(),
             replicas: replicas().count(),

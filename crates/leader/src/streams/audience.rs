@@ -143,7 +143,7 @@ impl Audience {
 }
 
 impl Subscriber {
-    pub fn is_waiting(&self) -> bool {
+    fn is_waiting(&self) -> bool {
         self.awaits > self.told
     }
 

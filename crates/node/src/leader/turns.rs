@@ -16,7 +16,7 @@ use mio::{Events, Poll, Token, Waker};
 
 use super::arrears::Arrears;
 use super::crew::{Crew, Finished, Upkeep};
-use crate::clock::{self, Ticker};
+use crate::clock::{self, LOOK_AGAIN, Ticker};
 use crate::disk::{DataFolder, Rocks, Scribe};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
@@ -33,10 +33,9 @@ const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 3;
 const BUSY_TURNS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(6);
+const BUSY_SYNC: Millis = 3;
 /// A turn waits for the store until it is this old.
 const AWAIT_READS: Duration = Duration::from_millis(3);
-const BUSY_SYNC: Millis = 3;
-const PAUSED_TURN: Duration = Duration::from_millis(5);
 const TRY_DISK_EVERY: Millis = 3000;
 
 pub enum Stop {
@@ -79,33 +78,30 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     if plan.topology.spec().survive == Survive::Nothing && !read_only {
         rocks.inspect()?;
     }
-    let store = liana_store::Settings { start, ..Default::default() };
+    let scribe = Arc::new(Scribe::start(rocks.clone()));
     let settings = Settings {
         cache_bytes: plan.options.memory - block_cache,
         replay_bytes: REPLAY_BYTES,
         heat: Settings::HEAT,
-        store,
+        store: liana_store::Settings { start, ..Default::default() },
     };
-    let scribe = Arc::new(Scribe::start(rocks.clone()));
     let leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     std::thread::scope(|scope| {
         let crew = Crew::start(scope, (&rocks, &scribe), &waker, plan.options.threads.max(LEAST_READERS));
-        let (events, ticker) = (Events::with_capacity(1024), Ticker::new(TICK));
-        let (pacer, sync_pace) = (Pacer::new(BUSY_TURNS, BUSY_MESSAGES), Ticker::new(BUSY_SYNC));
         let mut turns = Turns {
             plan,
             leader,
             poll,
-            events,
+            events: Events::with_capacity(1024),
             mesh,
             crew,
-            ticker,
+            ticker: Ticker::new(TICK),
             posting: Ticker::new(POST_EVERY),
-            pacer,
-            sync_pace,
+            pacer: Pacer::new(BUSY_TURNS, BUSY_MESSAGES),
+            sync_pace: Ticker::new(BUSY_SYNC),
             sync_spacing: Spacing::of_syncs(&plan.topology, plan.me),
             arrears: Arrears::default(),
             reported: Stats::default(),
@@ -125,26 +121,14 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 
 impl Turns<'_> {
     fn take(&mut self) -> Result<Now, Stop> {
-        let timeout =
-            self.ticker.timeout(self.is_busy() || self.may_sync(clock::now())).min(self.mesh.patience());
-        let is_pausing = self.leader.is_pausing() || self.owes_sync();
-        let timeout = if is_pausing { timeout.min(PAUSED_TURN) } else { timeout };
+        let timeout = self.timeout();
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(clock::now()),
             other => other?,
         }
         let (now, woke, _watch) = (clock::now(), Instant::now(), Watch::for_reads("a turn"));
-        self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
-        self.mesh.receive(now);
         let ticking = self.ticker.fires(now);
-        if ticking {
-            self.mesh.tick(self.leader.links(), now);
-        }
-        let work = self.mesh.events.len();
-        self.mesh.events.iter().for_each(|(_, event)| self.leader.anticipate(event));
-        for (peer, event) in self.mesh.events.drain(..) {
-            self.leader.handle(peer, event, now)?;
-        }
+        let work = self.hear_peers(ticking, now)?;
         while let Ok(finished) = self.crew.finished.try_recv() {
             self.hand_in(finished?);
         }
@@ -169,6 +153,29 @@ impl Turns<'_> {
             self.pacer.rest(work, woke);
         }
         Ok(now)
+    }
+
+    /// How long the next turn may wait for an event.
+    fn timeout(&self) -> Duration {
+        let has_work = self.leader.store().is_busy() || self.may_sync(clock::now());
+        let holds_back = self.leader.is_pausing() || self.owes_sync();
+        let timeout = self.ticker.timeout(has_work).min(self.mesh.patience());
+        if holds_back { timeout.min(LOOK_AGAIN) } else { timeout }
+    }
+
+    /// Returns how many events the links brought.
+    fn hear_peers(&mut self, ticking: bool, now: Now) -> Result<usize, Stop> {
+        self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
+        self.mesh.receive(now);
+        if ticking {
+            self.mesh.tick(self.leader.links(), now);
+        }
+        let count = self.mesh.events.len();
+        self.mesh.events.iter().for_each(|(_, event)| self.leader.anticipate(event));
+        for (peer, event) in self.mesh.events.drain(..) {
+            self.leader.handle(peer, event, now)?;
+        }
+        Ok(count)
     }
 
     fn hand_in(&mut self, finished: Finished) {

@@ -1,4 +1,4 @@
-//! Counters from `/metrics`. A node counts after it answers, so each is read until it stands still.
+//! Counters from `/metrics`. A node may count after it answers, so each is read until it stands still.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -24,13 +24,12 @@ use slab::Slab;
 use self::connection::Connection;
 use super::addresses::Resolver;
 use super::socket::SCRATCH;
+use crate::clock::LOOK_AGAIN;
 use crate::plan::Plan;
 
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
 const IDLE: Millis = 5000;
-/// Bytes that are held back are looked at again this soon.
-const GATHERING_TURN: Duration = Duration::from_millis(5);
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -105,7 +104,7 @@ impl Mesh {
     pub fn patience(&self) -> Duration {
         match (self.is_busy(), self.gathering.is_empty()) {
             (true, _) => Duration::ZERO,
-            (false, false) => GATHERING_TURN,
+            (false, false) => LOOK_AGAIN,
             (false, true) => Duration::MAX,
         }
     }

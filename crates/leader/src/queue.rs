@@ -1,0 +1,83 @@
+//! The reads of the store that a leader has taken on: how many it takes, and when each is begun.
+
+use std::collections::VecDeque;
+
+use liana_graph::{Millis, Now};
+use liana_store::Store;
+
+use crate::reads::{ItemReads, Job, Task};
+
+/// With this many reads of the store unfinished, further misses are shed.
+const MAX_READS: usize = 16_384;
+const MAX_SLOW_READS: usize = 256;
+/// Slow answers are begun this many at a time, and dropped once their follower must have given up on them.
+const SLOW_AT_ONCE: usize = 4;
+const STILL_WANTED: Millis = 4600;
+const BATCH: usize = 128;
+
+#[derive(Default)]
+pub struct ReadQueue {
+    queued: Vec<Job>,
+    /// Slow answers that wait their turn, and since when.
+    held_back: VecDeque<(Millis, Job)>,
+    /// How many quick and slow reads are unfinished.
+    reading: [usize; 2],
+    /// How many it has ever taken.
+    pub taken: u64,
+}
+
+impl ReadQueue {
+    /// Returns false if the job is shed.
+    pub fn push(&mut self, job: Job) -> bool {
+        let reading = &mut self.reading[usize::from(job.is_slow())];
+        if *reading >= if job.is_slow() { MAX_SLOW_READS } else { MAX_READS } {
+            return false;
+        }
+        *reading += 1;
+        self.taken += 1;
+        self.queued.push(job);
+        true
+    }
+
+    /// Must come straight after the store's flush: the reads see the store as it is then.
+    pub fn start(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
+        self.ration_slow_answers(now);
+        let mut batches: Vec<ItemReads> = Vec::new();
+        let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
+        self.queued.sort_by_key(Job::is_slow);
+        for mut job in self.queued.drain(..) {
+            let Some(replica) = store.replica(job.shard) else {
+                // It has moved away since, and its stream has closed.
+                self.reading[usize::from(job.is_slow())] -= 1;
+                continue;
+            };
+            if let Task::Consult { watermark, .. } = &mut job.task {
+                *watermark = replica.watermark().version;
+            }
+            let area = replica.area();
+            match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
+                Some(batch) => batch.jobs.push((area, job)),
+                None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),
+            }
+        }
+        batches
+    }
+
+    /// To be called once for each job that was begun.
+    pub fn finish(&mut self, job: &Job) {
+        self.reading[usize::from(job.is_slow())] -= 1;
+    }
+
+    fn ration_slow_answers(&mut self, now: Now) {
+        let slow = self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster(_)));
+        self.held_back.extend(slow.map(|job| (now.steady, job)));
+        let [_, unfinished] = &mut self.reading;
+        while *unfinished - self.held_back.len() < SLOW_AT_ONCE {
+            match self.held_back.pop_front() {
+                Some((since, job)) if now.since(since) < STILL_WANTED => self.queued.push(job),
+                Some(_) => *unfinished -= 1,
+                None => break,
+            }
+        }
+    }
+}

@@ -378,4 +378,5 @@ Some 300,000 seeds had not: the simulator's clusters have little to catch up wit
 
 ## `liana verify --tickets` blamed a command that it had never sent
 
-Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. A handshake that gets no reply is now a failure to connect.
+Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. The first mend took a handshake with no reply
+for a failure to connect, which would have hidden a follower that hung only there. It is now recorded as a call of its own, and judged like any other.

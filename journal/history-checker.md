@@ -104,6 +104,9 @@ scenario leaves it alone with a voter that lags.
 With `--tickets`, half of its connections take them. It puts each reply together again, and counts it as given once those before it are whole. That is later than the truth, which
 can hide a fault between two commands of one pipeline, but never invents one. A push that no reply was waiting for is a violation. It is a flag so that the runs without it stay as they were.
 
+At first such a run would have passed if no ticket had ever been given. Now each call records how many it got, and a verdict of their own is untested without them.
+Reading that check showed that a pause of a follower excused any later silence on the connections that had lived through it. Only a death does that now.
+
 ## What it does not check
 
 Clock faults and lost unsynced writes, which `liana fault` cannot cause; that a `LINK.RETYPE` is one step, since no read

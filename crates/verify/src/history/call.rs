@@ -20,6 +20,9 @@ pub struct Call {
     pub answered: Micros,
     /// The writes whose tokens were joined and passed as `SESSION`, if that option was given.
     pub session: Option<Vec<CallId>>,
+    /// How many tickets stood in its reply, whether or not they were then answered.
+    #[serde(default)]
+    pub tickets: usize,
     pub exchange: Exchange,
 }
 
@@ -38,6 +41,8 @@ pub enum Exchange {
     /// One answer for each ask; a failure of the whole command is repeated.
     Read(Read, Vec<Answer>),
     Write(Write, Result<Ack, Failure>),
+    /// `HELLO 3` and `CLIENT TICKETS`, with which a connection that takes tickets begins.
+    Handshake(Result<(), Failure>),
 }
 
 /// `Ok(None)` is an absent object.
@@ -157,7 +162,7 @@ impl Call {
     pub fn ack(&self) -> Option<&Ack> {
         match &self.exchange {
             Exchange::Write(_, outcome) => outcome.as_ref().ok(),
-            Exchange::Read(..) => None,
+            Exchange::Read(..) | Exchange::Handshake(_) => None,
         }
     }
 
@@ -168,15 +173,21 @@ impl Call {
 
     /// A read has one for each item that failed.
     pub fn failures(&self) -> impl Iterator<Item = &Failure> {
-        let (of_write, answers) = match &self.exchange {
+        let (of_whole, answers) = match &self.exchange {
             Exchange::Write(_, outcome) => (outcome.as_ref().err(), &[][..]),
+            Exchange::Handshake(outcome) => (outcome.as_ref().err(), &[][..]),
             Exchange::Read(_, answers) => (None, &answers[..]),
         };
-        of_write.into_iter().chain(answers.iter().filter_map(|answer| answer.as_ref().err()))
+        of_whole.into_iter().chain(answers.iter().filter_map(|answer| answer.as_ref().err()))
     }
 
     pub fn was_refused(&self) -> bool {
         self.failure().is_some_and(|failure| failure.code.is_refusal())
+    }
+
+    /// Why no whole reply came, if none did.
+    pub fn unanswered(&self) -> Option<&Failure> {
+        self.failure().filter(|failure| matches!(failure.code, Code::Broken | Code::Silent))
     }
 }
 
@@ -190,8 +201,10 @@ impl fmt::Display for Call {
             seconds(self.sent),
             seconds(self.answered)
         )?;
-        if let Exchange::Write(write, _) = &self.exchange {
-            write!(f, ", mark {}, {:?}", write.mark, write.change)?;
+        match &self.exchange {
+            Exchange::Write(write, _) => write!(f, ", mark {}, {:?}", write.mark, write.change)?,
+            Exchange::Handshake(_) => write!(f, ", CLIENT TICKETS")?,
+            Exchange::Read(..) => {}
         }
         write!(f, ")")
     }

@@ -40,6 +40,9 @@ pub struct Setup {
     pub began: u64,
     pub seed: u64,
     pub survive: Survive,
+    /// Whether about half of the connections take tickets.
+    #[serde(default)]
+    pub takes_tickets: bool,
     pub nodes: Vec<Node>,
     pub lanes: Vec<Lane>,
 }

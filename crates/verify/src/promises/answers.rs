@@ -8,30 +8,41 @@ const TRAVEL: Micros = 500 * MILLISECOND;
 const LONGEST_TOKEN: usize = 1024;
 
 pub fn on_time(history: &History) -> Verdict {
-    let mut verdict = Verdict::new("every command answered in 5 s");
-    let mut slowest = 0;
-    for call in history.calls.iter().filter(|call| follower_ran(history, call)) {
-        let wait = call.answered.saturating_sub(call.sent);
-        slowest = slowest.max(wait);
-        verdict.case(match call.failure() {
-            Some(failure) if matches!(failure.code, Code::Broken | Code::Silent) => {
-                Some(format!("{call} got no answer: {}", failure.text))
-            }
-            _ => (wait > FIVE_SECONDS + TRAVEL).then(|| format!("{call} took {}", seconds(wait))),
-        });
-    }
+    let mut verdict = timed(history, Verdict::new("every command answered in 5 s"), history.calls.iter());
     let crashes = history.faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
     verdict.extend(crashes.map(|crash| format!("{crash}: nobody struck it; see its log")));
+    verdict
+}
+
+/// The same of the commands that got tickets, so that a run in which none did is seen to be untested.
+pub fn tickets(history: &History) -> Verdict {
+    let calls = history.calls.iter().filter(|call| call.tickets > 0);
+    let mut verdict = timed(history, Verdict::new("every ticket answered in 5 s"), calls.clone());
+    verdict.figures.push(format!("tickets given: {}", calls.map(|call| call.tickets).sum::<usize>()));
+    verdict
+}
+
+fn timed<'h>(history: &History, mut verdict: Verdict, calls: impl Iterator<Item = &'h Call>) -> Verdict {
+    let mut slowest = 0;
+    for call in calls.filter(|call| follower_ran(history, call)) {
+        let wait = call.answered.saturating_sub(call.sent);
+        slowest = slowest.max(wait);
+        verdict.case(match call.unanswered() {
+            Some(failure) => Some(format!("{call} got no answer: {}", failure.text)),
+            None => (wait > FIVE_SECONDS + TRAVEL).then(|| format!("{call} took {}", seconds(wait))),
+        });
+    }
     verdict.figures.push(format!("slowest: {}", seconds(slowest)));
     verdict
 }
 
-/// A kill breaks a connection at once, but its client finds out only with the next command.
+/// A kill breaks a connection at once, but its client finds out only with the next command. A pause breaks none.
 fn follower_ran(history: &History, call: &Call) -> bool {
-    let broke = call.failure().is_some_and(|failure| matches!(failure.code, Code::Broken | Code::Silent));
-    let from = if broke { opened(history, call) } else { call.sent };
-    let mut stops =
-        history.faults.iter().filter(|fault| fault.kind.stops() && fault.touches(from, call.answered));
+    let broken_since = if call.unanswered().is_some() { opened(history, call) } else { call.sent };
+    let mut stops = history.faults.iter().filter(|fault| {
+        let from = if fault.kind == FaultKind::Pause { call.sent } else { broken_since };
+        fault.kind.stops() && fault.touches(from, call.answered)
+    });
     !stops.any(|fault| history.setup.struck(fault, &call.follower))
 }
 
@@ -49,7 +60,7 @@ pub fn well_formed(history: &History) -> Verdict {
     for call in &history.calls {
         let write = match &call.exchange {
             Exchange::Write(write, _) => Some(write),
-            Exchange::Read(..) => None,
+            Exchange::Read(..) | Exchange::Handshake(_) => None,
         };
         let wrong_failure = call.failures().find(|failure| match failure.code {
             Code::Err | Code::Garbled => true,

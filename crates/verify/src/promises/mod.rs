@@ -37,7 +37,7 @@ pub struct Allowances {
 
 pub fn check(history: &History, allowances: Allowances) -> Report {
     let evidence = &Evidence::gather(history);
-    let verdicts = vec![
+    let mut verdicts = vec![
         saved::kept(evidence),
         saved::refusals(evidence),
         own_writes::by_token(evidence),
@@ -62,6 +62,7 @@ pub fn check(history: &History, allowances: Allowances) -> Report {
         answers::on_time(history),
         answers::well_formed(history),
     ];
+    verdicts.extend(history.setup.takes_tickets.then(|| answers::tickets(history)));
     Report { summary: summary(evidence), verdicts }
 }
 

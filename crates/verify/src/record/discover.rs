@@ -35,7 +35,8 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
         let inverse = kind.inverse().map(|inverse| words!["INVERSE", inverse.name()]);
         ask(&mut socket, [words!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat()).await?;
     }
-    let mut setup = Setup { began: clock.unix, seed: options.seed, survive, nodes, lanes: Vec::new() };
+    let (seed, takes_tickets) = (options.seed, options.tickets);
+    let mut setup = Setup { began: clock.unix, seed, survive, takes_tickets, nodes, lanes: Vec::new() };
     ensure!(setup.followers().next().is_some(), "TOPOLOGY names no follower");
     setup.lanes = lanes(&mut socket, &setup, keys, options.probed_shards).await?;
     Ok(setup)

@@ -88,8 +88,7 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let clock = Clock::start();
     let keys = Keys::new(clock.unix);
-    let recorder =
-        Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock, options.tickets));
+    let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
     seed(&recorder, keys, &mut rng).await;
 

@@ -9,25 +9,15 @@ pub struct Recorder {
     pub setup: Setup,
     pub followers: Vec<Node>,
     pub clock: Clock,
-    /// On about half of the connections.
-    pub takes_tickets: bool,
     counter: AtomicU64,
     is_over: AtomicBool,
     calls: Mutex<Vec<Call>>,
 }
 
 impl Recorder {
-    pub fn new(setup: Setup, clock: Clock, takes_tickets: bool) -> Self {
+    pub fn new(setup: Setup, clock: Clock) -> Self {
         let followers = setup.followers().cloned().collect();
-        Self {
-            setup,
-            followers,
-            clock,
-            takes_tickets,
-            counter: 1.into(),
-            is_over: false.into(),
-            calls: Mutex::default(),
-        }
+        Self { setup, followers, clock, counter: 1.into(), is_over: false.into(), calls: Mutex::default() }
     }
 
     /// A rising number that nobody else gets: for a call, a connection or a mark.

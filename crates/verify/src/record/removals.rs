@@ -3,7 +3,7 @@
 use super::discover;
 use super::recorder::Recorder;
 use super::socket::Socket;
-use crate::history::{Code, Fault, FaultKind, Micros, SECOND};
+use crate::history::{Fault, FaultKind, Micros, SECOND};
 
 /// A node stops within this time, and closes its connections one by one meanwhile.
 const STOPPING: Micros = 5 * SECOND;
@@ -34,10 +34,7 @@ pub async fn faults(recorder: &Recorder) -> Vec<Fault> {
 /// It is dated by the follower's last answer.
 fn removal(recorder: &Recorder, follower: &str) -> Fault {
     let calls = recorder.calls();
-    let answered = calls.iter().filter(|call| {
-        call.follower == follower
-            && call.failure().is_none_or(|failure| !matches!(failure.code, Code::Broken | Code::Silent))
-    });
+    let answered = calls.iter().filter(|call| call.follower == follower && call.unanswered().is_none());
     let last = answered.map(|call| call.answered).max().unwrap_or(0);
     Fault {
         kind: FaultKind::Removal,

@@ -30,16 +30,13 @@ impl Socket {
         Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None, tickets: None })
     }
 
-    /// Returns false if the follower could not be reached. If it answers amiss, the next command is taken as garbled.
-    pub async fn take_tickets(&mut self) -> bool {
+    pub async fn take_tickets(&mut self) -> Result<(), Failure> {
         self.tickets = Some(Tickets::default());
         self.send(&[words!["HELLO", 3], words!["CLIENT", "TICKETS"]]).await;
-        if let (Ok(_), Ok(reply)) = (self.receive().await, self.receive().await)
-            && reply != Value::Text("OK".into())
-        {
-            self.failure = Some(Failure { code: Code::Garbled, text: format!("no tickets: {reply:?}") });
+        match (self.receive().await?, self.receive().await?) {
+            (Value::Array(_), Value::Text(reply)) if reply == "OK" => Ok(()),
+            replies => Err(Failure { code: Code::Garbled, text: format!("no tickets: {replies:?}") }),
         }
-        self.failure.as_ref().is_none_or(|failure| failure.code == Code::Garbled)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -62,12 +59,17 @@ impl Socket {
     }
 
     pub async fn receive(&mut self) -> Result<Value, Failure> {
-        if let Some(failure) = &self.failure {
-            return Err(failure.clone());
-        }
-        let reply = settle(timeout_at(self.deadline, self.next_reply()).await);
+        self.receive_counted().await.0
+    }
+
+    /// The next command's reply, and how many tickets stood in it.
+    pub async fn receive_counted(&mut self) -> (Result<Value, Failure>, usize) {
+        let reply = match self.failure.take() {
+            Some(failure) => Err(failure),
+            None => settle(timeout_at(self.deadline, self.next_reply()).await),
+        };
         self.failure = reply.as_ref().err().cloned();
-        reply
+        (reply, self.tickets.as_mut().map_or(0, Tickets::next_count))
     }
 
     async fn next_reply(&mut self) -> io::Result<Value> {

@@ -13,6 +13,8 @@ pub struct Tickets {
     /// For each command that has had no reply at all, whether it is a `READ`.
     sent: VecDeque<bool>,
     replies: VecDeque<(Value, bool)>,
+    /// How many tickets stood in each reply when it came.
+    counts: VecDeque<usize>,
 }
 
 impl Tickets {
@@ -23,7 +25,9 @@ impl Tickets {
     pub fn take(&mut self, value: Value) -> io::Result<()> {
         let Push(push) = value else {
             let is_read = self.sent.pop_front().ok_or_else(|| unasked(&value))?;
-            self.replies.push_back((value, is_read));
+            let mut reply = (value, is_read);
+            self.counts.push_back(places(&mut reply).iter().filter(|place| is_ticket(place)).count());
+            self.replies.push_back(reply);
             return Ok(());
         };
         let [Text(kind), ticket @ Number(_), reply] = &push[..] else { return Err(unasked(&push)) };
@@ -36,6 +40,11 @@ impl Tickets {
     pub fn next_whole(&mut self) -> Option<Value> {
         let is_whole = !places(self.replies.front_mut()?).iter().any(is_ticket);
         is_whole.then(|| self.replies.pop_front()).flatten().map(|(reply, _)| reply)
+    }
+
+    /// To be taken once for each command, whether or not its reply became whole.
+    pub fn next_count(&mut self) -> usize {
+        self.counts.pop_front().unwrap_or(0)
     }
 }
 
@@ -79,6 +88,7 @@ mod tests {
         tickets.take(push(7, count.clone())).unwrap();
         assert_eq!(tickets.next_whole(), Some(Array(vec![Value::Nil, count.clone()])));
         assert_eq!(tickets.next_whole(), Some(count));
+        assert_eq!([tickets.next_count(), tickets.next_count()], [1, 0]);
     }
 
     #[test]

@@ -134,3 +134,29 @@ fn only_a_follower_that_is_itself_stopped_may_keep_a_client_waiting() {
     slow_answer_with("west").is_allowed();
     slow_answer_with("west-leader").breaks("answered in 5 s");
 }
+
+#[test]
+fn only_a_follower_that_is_itself_stopped_may_hang_on_a_handshake() {
+    let hang_with = |paused| {
+        let mut story = Story::new();
+        story.fault(FaultKind::Pause, paused, 8 * SECOND);
+        story.handshake(fail(Code::Silent)).taking(7 * SECOND);
+        story
+    };
+    hang_with("west-follower").is_allowed();
+    hang_with("west-leader").breaks("answered in 5 s");
+}
+
+#[test]
+fn a_kill_excuses_a_connection_that_is_later_found_dead_and_a_pause_does_not() {
+    let silence_after = |kind| {
+        let mut story = Story::new();
+        story.read(PROFILE, Ok(None)).on(1);
+        story.fault(kind, "west-follower", SECOND);
+        story.now += 10 * SECOND;
+        story.read(PROFILE, fail(Code::Silent)).on(1).taking(7 * SECOND);
+        story
+    };
+    silence_after(FaultKind::Kill).is_allowed();
+    silence_after(FaultKind::Pause).breaks("answered in 5 s");
+}

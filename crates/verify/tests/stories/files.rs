@@ -11,6 +11,7 @@ fn a_saved_history_loads_as_it_was() {
     story.read(LIKES, list(1, 1, &[[1, 1, 1]])).session(&[0]);
     story.read(PROFILE, Ok(None));
     story.read(PROFILE, fail(Code::Broken));
+    story.handshake(Ok(()));
     let file = tempfile::NamedTempFile::new().unwrap();
     story.history.save(file.path()).unwrap();
     assert_eq!(History::load(file.path()).unwrap(), story.history);

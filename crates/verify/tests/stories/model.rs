@@ -155,7 +155,7 @@ fn one_miscount_in_such_a_history_is_mostly_caught() {
         let mut story = Model::play(seed);
         let mut views = story.history.calls.iter_mut().filter_map(|call| match &mut call.exchange {
             Exchange::Read(_, answers) => answers[0].as_mut().ok()?.as_mut(),
-            Exchange::Write(..) => None,
+            _ => None,
         });
         views.nth(100).unwrap().count += 1;
         !story.report().violated().is_empty()

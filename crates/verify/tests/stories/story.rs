@@ -55,7 +55,14 @@ impl Story {
             ["east", "west"].into_iter().flat_map(|at| [node(at, "leader"), node(at, "follower")]).collect();
         let lanes =
             vec![Lane { object: ALICE, shard: 0, home: "east".into(), follower: "west-follower".into() }];
-        let setup = Setup { began: 1_000 * SECOND, seed: 0, survive: Survive::Region, nodes, lanes };
+        let setup = Setup {
+            began: 1_000 * SECOND,
+            seed: 0,
+            survive: Survive::Region,
+            takes_tickets: false,
+            nodes,
+            lanes,
+        };
         Self { history: History { setup, faults: Vec::new(), calls: Vec::new() }, now: 10 * SECOND }
     }
 
@@ -70,6 +77,10 @@ impl Story {
     pub fn read_parts(&mut self, item: Item, parts: Vec<(Part, Answer)>) -> Told<'_> {
         let (asks, answers) = parts.into_iter().map(|(part, answer)| (Ask { item, part }, answer)).unzip();
         self.tell(Exchange::Read(Read { asks, freshness: Freshness::Any }, answers))
+    }
+
+    pub fn handshake(&mut self, outcome: Result<(), Failure>) -> Told<'_> {
+        self.tell(Exchange::Handshake(outcome))
     }
 
     /// Begins now, and lasts for so long, while the story goes on.
@@ -115,6 +126,7 @@ impl Story {
             sent,
             answered,
             session: None,
+            tickets: 0,
             exchange,
         });
         Told(&mut self.history.calls[id as usize])

@@ -1,13 +1,15 @@
 //! A client's line to one follower, which records every call and never sends one twice.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::commands::{self, words};
 use super::recorder::Recorder;
 use super::replies;
+use super::resp::Value;
 use super::socket::Socket;
-use crate::history::{Ask, Call, CallId, Exchange, Freshness, Purpose, Read, Write};
+use crate::history::{Ask, Call, CallId, Exchange, Failure, Freshness, Micros, Purpose, Read, Write};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -54,6 +56,16 @@ impl Request {
         words.extend(self.token().into_iter().flat_map(|token| words!["SESSION", token.text]));
         words
     }
+
+    fn exchange(self, reply: Result<Value, Failure>) -> Exchange {
+        match self {
+            Self::Read(read, _) => {
+                let answers = replies::answers(&read, reply);
+                Exchange::Read(read, answers)
+            }
+            Self::Write(write, _) => Exchange::Write(write, replies::ack(reply)),
+        }
+    }
 }
 
 pub struct Connection {
@@ -90,26 +102,13 @@ impl Connection {
         socket.send(&commands).await;
         let mut calls = Vec::new();
         for (id, request) in ids.into_iter().zip(requests) {
-            let reply = socket.receive().await;
-            let answered = recorder.clock.now();
+            let (reply, tickets) = socket.receive_counted().await;
+            let during = sent..recorder.clock.now();
             let session = request.token().map(|token| token.writes.clone());
-            let exchange = match request {
-                Request::Read(read, _) => {
-                    let answers = replies::answers(&read, reply);
-                    Exchange::Read(read, answers)
-                }
-                Request::Write(write, _) => Exchange::Write(write, replies::ack(reply)),
-            };
-            let follower = recorder.followers[self.follower].name.clone();
             calls.push(Call {
-                id,
-                connection,
-                follower,
-                purpose: self.purpose,
-                sent,
-                answered,
                 session,
-                exchange,
+                tickets,
+                ..self.new_call(id, connection, during, request.exchange(reply))
             });
         }
         recorder.calls().extend(calls.iter().cloned());
@@ -123,7 +122,33 @@ impl Connection {
         }
         let address = self.recorder.followers[self.follower].client_address.as_ref()?;
         let (number, mut socket) = (self.recorder.unique(), Socket::open(address).await.ok()?);
-        let takes_tickets = self.recorder.takes_tickets && number % 2 == 0;
-        (!takes_tickets || socket.take_tickets().await).then_some((number, socket))
+        let takes_tickets = self.recorder.setup.takes_tickets && number % 2 == 0;
+        (!takes_tickets || self.shake_hands(number, &mut socket).await).then_some((number, socket))
+    }
+
+    /// Records the handshake as a call, so that it is owed an answer like any other. Says whether it worked.
+    async fn shake_hands(&self, connection: u64, socket: &mut Socket) -> bool {
+        let (id, sent) = (self.recorder.unique(), self.recorder.clock.now());
+        let outcome = socket.take_tickets().await;
+        let (worked, during) = (outcome.is_ok(), sent..self.recorder.clock.now());
+        self.recorder.calls().push(self.new_call(id, connection, during, Exchange::Handshake(outcome)));
+        worked
+    }
+
+    fn new_call(&self, id: CallId, connection: u64, during: Range<Micros>, exchange: Exchange) -> Call {
+        Call {
+            id,
+            connection,
+            follower: self.recorder.followers[self.follower].name.clone(),
+            purpose: self.purpose,
+            sent: during.start,
+            answered: during.end,
+            session: None,
+            tickets: 0,
+            exchange,
+        }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -6,7 +6,7 @@ use liana_graph::command::Operation;
 use liana_graph::{Id, NodeId, ShardId};
 use liana_wire::peer::Health;
 
-use crate::clients::{Clients, Read, Reply, Ticket, User, definitions};
+use crate::clients::{Clients, Read, Receipt, Reply, User, definitions};
 use crate::history::{Model, Witness, WriteId};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, demand};
@@ -113,29 +113,29 @@ impl Cluster {
         self.clients.connect(follower, &self.world)
     }
 
-    pub fn send_read(&mut self, client: ClientId, read: Read) -> Ticket {
+    pub fn send_read(&mut self, client: ClientId, read: Read) -> Receipt {
         self.clients.read(client, read, &mut self.world, &self.model)
     }
 
     /// Sends a write that is in the ledger, for the first time or again.
-    pub fn send_write(&mut self, client: ClientId, write: WriteId, user: Option<User>) -> Ticket {
+    pub fn send_write(&mut self, client: ClientId, write: WriteId, user: Option<User>) -> Receipt {
         self.clients.write(client, write, user, &mut self.world, &mut self.model)
     }
 
     /// Keeps the command's reply for [`Cluster::reply`].
-    pub fn keep(&mut self, ticket: Ticket) -> Ticket {
-        self.clients.kept.insert(ticket, None);
-        ticket
+    pub fn keep(&mut self, receipt: Receipt) -> Receipt {
+        self.clients.kept.insert(receipt, None);
+        receipt
     }
 
     /// Runs until the command is answered.
-    pub fn reply(&mut self, ticket: Ticket) -> Checked<Reply> {
-        self.clients.kept.entry(ticket).or_default();
-        self.run_until(6 * SECOND, |cluster| cluster.clients.kept[&ticket].is_some())?;
+    pub fn reply(&mut self, receipt: Receipt) -> Checked<Reply> {
+        self.clients.kept.entry(receipt).or_default();
+        self.run_until(6 * SECOND, |cluster| cluster.clients.kept[&receipt].is_some())?;
         Ok(self
             .clients
             .kept
-            .remove(&ticket)
+            .remove(&receipt)
             .flatten()
             .expect("its follower is running, so it has a deadline"))
     }
@@ -154,11 +154,11 @@ impl Cluster {
     pub fn call(
         &mut self,
         follower: NodeId,
-        send: impl FnOnce(&mut Cluster, ClientId) -> Ticket,
+        send: impl FnOnce(&mut Cluster, ClientId) -> Receipt,
     ) -> Checked<Reply> {
         let client = self.connect(follower);
-        let ticket = send(self, client);
-        self.reply(ticket).inspect(|_| self.clients.hang_up(client, &mut self.world))
+        let receipt = send(self, client);
+        self.reply(receipt).inspect(|_| self.clients.hang_up(client, &mut self.world))
     }
 
     /// The first sign that the cluster is not yet as a healthy one should be.

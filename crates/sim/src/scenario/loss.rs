@@ -5,7 +5,7 @@ use liana_graph::{NodeId, RegionId, ShardId};
 
 use super::faults::Fault;
 use super::stage::Stage;
-use crate::clients::{Expectations, Reply, Ticket};
+use crate::clients::{Expectations, Receipt, Reply};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, demand};
 
@@ -86,9 +86,9 @@ fn await_writes(lost: &[NodeId], writable: &[ShardId], stage: &mut Stage) -> Che
     for time in ATTEMPTS.into_iter().chain([RESUME_WITHIN]) {
         stage.run_for(lost_at + time - stage.cluster.world.now())?;
         let cluster = &mut stage.cluster;
-        let acknowledged = |ticket: &Ticket| matches!(cluster.clients.kept[ticket], Some(Reply::Array(_)));
-        wanted.retain(|(_, _, tickets)| !tickets.iter().any(acknowledged));
-        for (follower, shard, tickets) in &mut wanted {
+        let acknowledged = |receipt: &Receipt| matches!(cluster.clients.kept[receipt], Some(Reply::Array(_)));
+        wanted.retain(|(_, _, receipts)| !receipts.iter().any(acknowledged));
+        for (follower, shard, receipts) in &mut wanted {
             demand!(
                 time < RESUME_WITHIN,
                 Promise::WritesResume,
@@ -98,8 +98,8 @@ fn await_writes(lost: &[NodeId], writable: &[ShardId], stage: &mut Stage) -> Che
                 stage.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not run out"));
             let write = cluster.model.ledger.enter(operation, false).expect("its data is new");
             let client = cluster.connect(*follower);
-            let ticket = cluster.send_write(client, write, None);
-            tickets.push(cluster.keep(ticket));
+            let receipt = cluster.send_write(client, write, None);
+            receipts.push(cluster.keep(receipt));
         }
     }
     Ok(())

@@ -8,7 +8,7 @@ use liana_follower::ClientId;
 use liana_graph::cluster::{Edit, LogPosition, NodeSpec, Role, Topology};
 use liana_graph::{NodeId, RegionId, ShardId};
 
-use crate::clients::{Reply, Ticket};
+use crate::clients::{Receipt, Reply};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
 use crate::time::{MS, Micros, SECOND};
@@ -30,7 +30,7 @@ pub struct Operator {
 struct Inquiry {
     client: ClientId,
     shape: Arc<Topology>,
-    tickets: Vec<(ShardId, Ticket)>,
+    receipts: Vec<(ShardId, Receipt)>,
 }
 
 impl Operator {
@@ -70,17 +70,17 @@ impl Operator {
         let ask = |shard: ShardId| {
             let number = shard.to_string();
             let words = [b"SHARD.ARRIVED", number.as_bytes(), epoch.as_bytes()];
-            let ticket = cluster.clients.chore(client, &words, &mut cluster.world);
-            (shard, cluster.keep(ticket))
+            let receipt = cluster.clients.chore(client, &words, &mut cluster.world);
+            (shard, cluster.keep(receipt))
         };
-        let tickets = shape.moving().map(ask).collect();
-        self.inquiry = Some(Inquiry { client, shape, tickets });
+        let receipts = shape.moving().map(ask).collect();
+        self.inquiry = Some(Inquiry { client, shape, receipts });
     }
 
     fn conclude(&mut self, inquiry: Inquiry, cluster: &mut Cluster) {
         let mut arrivals = BTreeMap::new();
-        for (shard, ticket) in &inquiry.tickets {
-            match cluster.clients.kept[ticket].as_ref().map(Reply::parts) {
+        for (shard, receipt) in &inquiry.receipts {
+            match cluster.clients.kept[receipt].as_ref().map(Reply::parts) {
                 None => return self.inquiry = Some(inquiry),
                 Some(&[Reply::Integer(index @ 1..), Reply::Integer(term), _]) => {
                     _ = arrivals.insert(*shard, LogPosition { term, index })

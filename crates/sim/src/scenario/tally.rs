@@ -16,6 +16,7 @@ pub struct Tally {
     pub items_read: u64,
     pub writes: u64,
     pub failed: u64,
+    pub tickets: u64,
     pub elections: u64,
     pub shapes: u64,
     pub faults: BTreeMap<String, u64>,
@@ -33,6 +34,7 @@ impl Tally {
             items_read: counts.items_read,
             writes: counts.writes,
             failed: counts.failed,
+            tickets: counts.tickets,
             elections: cluster.witness.elections() as u64,
             fingerprint: world.fingerprint,
             ..self
@@ -51,6 +53,7 @@ impl Tally {
         self.items_read += other.items_read;
         self.writes += other.writes;
         self.failed += other.failed;
+        self.tickets += other.tickets;
         self.elections += other.elections;
         self.shapes += other.shapes;
         self.fingerprint ^= other.fingerprint;
@@ -60,7 +63,7 @@ impl Tally {
 
 impl fmt::Display for Tally {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Tally { turns, items_read, writes, failed, elections, shapes, fingerprint, .. } = self;
+        let Tally { turns, items_read, writes, failed, tickets, elections, shapes, fingerprint, .. } = self;
         let hours = |time: Micros| time as f64 / (3600 * SECOND) as f64;
         let (running, frozen) = (hours(self.time - self.frozen), hours(self.frozen));
         let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("{fault} {count}")).collect();
@@ -70,6 +73,7 @@ impl fmt::Display for Tally {
             "checked      {items_read} items read and {writes} writes; {failed} commands got an error"
         )?;
         writeln!(out, "faults       {}: {}", self.faults.values().sum::<u64>(), faults.join(", "))?;
+        writeln!(out, "tickets      {tickets}")?;
         writeln!(out, "elections    {elections}")?;
         writeln!(out, "new shapes   {shapes}")?;
         write!(out, "fingerprint  {fingerprint:016x}")

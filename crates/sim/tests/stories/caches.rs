@@ -114,8 +114,8 @@ fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Ch
 
     let client = cluster.connect(FAR.follower);
     let list_types = |cluster: &mut Cluster| {
-        let ticket = cluster.clients.chore(client, &[b"LINK.TYPES"], &mut cluster.world);
-        cluster.reply(ticket)
+        let receipt = cluster.clients.chore(client, &[b"LINK.TYPES"], &mut cluster.world);
+        cluster.reply(receipt)
     };
     assert_eq!(gist(list_types(&mut cluster)?), "UNAVAILABLE");
     cluster.world.heal()?;

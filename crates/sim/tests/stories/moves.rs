@@ -27,20 +27,20 @@ impl Readers {
     }
 
     fn miss_once(&mut self, cluster: &mut Cluster) -> Checked {
-        let (followers, mut tickets) = (cluster.world.tier(Role::Follower), Vec::new());
+        let (followers, mut receipts) = (cluster.world.tier(Role::Follower), Vec::new());
         for (shard, id) in self.ids.iter_mut().flat_map(Iterator::next).enumerate() {
             for &follower in &followers {
                 let client = cluster.connect(follower);
-                let ticket = cluster.send_read(client, get(id));
-                tickets.push((cluster.keep(ticket), client, follower, shard));
+                let receipt = cluster.send_read(client, get(id));
+                receipts.push((cluster.keep(receipt), client, follower, shard));
             }
             let write = cluster.model.ledger.enter(put(id, id), false).expect("the id is new");
             let client = cluster.connect(followers[shard]);
             cluster.send_write(client, write, None);
         }
         cluster.run_for(LOCAL)?;
-        for (ticket, client, follower, shard) in tickets {
-            let (reply, now) = (cluster.clients.kept.remove(&ticket).flatten(), cluster.world.now());
+        for (receipt, client, follower, shard) in receipts {
+            let (reply, now) = (cluster.clients.kept.remove(&receipt).flatten(), cluster.world.now());
             let answered = reply.is_some_and(|reply| reply.code().is_none());
             assert!(answered, "at {now} us, a miss of node {follower} on shard {shard} is late");
             cluster.clients.hang_up(client, &mut cluster.world);

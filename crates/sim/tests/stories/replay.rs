@@ -10,6 +10,13 @@ fn a_seed_replays_exactly() -> Checked {
     Ok(())
 }
 
+#[test]
+fn seeds_have_tickets_given_and_answered() -> Checked {
+    let tickets = (0..10).map(|seed| Ok(simulate(seed, false)?.tickets)).sum::<Checked<u64>>()?;
+    assert!(tickets > 0);
+    Ok(())
+}
+
 /// The journal tells of each. A change to the simulator's traffic gives them other stories.
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {

@@ -1,5 +1,5 @@
 use liana_graph::command::{LinkEdit, Operation};
-use liana_sim::clients::{FRIEND, Ticket};
+use liana_sim::clients::{FRIEND, Receipt};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::cast::*;
@@ -28,8 +28,8 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     let client = cluster.connect(FAR.follower);
     let send = |cluster: &mut Cluster, data: &str| {
         let write = cluster.model.ledger.enter(put(id, data), false).expect("it is new");
-        let ticket = cluster.send_write(client, write, None);
-        cluster.keep(ticket)
+        let receipt = cluster.send_write(client, write, None);
+        cluster.keep(receipt)
     };
 
     // The first write fills the link to home, so the second is refused. The third leaves before that is known.
@@ -52,7 +52,7 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
 }
 
 /// Sends a write that [`SHARD`] orders, and that the shard homed in [`FAR`] must mirror.
-fn unfriend(cluster: &mut Cluster) -> Ticket {
+fn unfriend(cluster: &mut Cluster) -> Receipt {
     let id1 = cluster.ids_on(SHARD).next().unwrap();
     let link = |id2| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
     let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
@@ -60,10 +60,10 @@ fn unfriend(cluster: &mut Cluster) -> Ticket {
     send(cluster, link)
 }
 
-fn send(cluster: &mut Cluster, operation: Operation) -> Ticket {
+fn send(cluster: &mut Cluster, operation: Operation) -> Receipt {
     let (client, write) = (cluster.connect(NEAR.follower), cluster.model.ledger.enter(operation, false));
-    let ticket = cluster.send_write(client, write.expect("it is new"), None);
-    cluster.keep(ticket)
+    let receipt = cluster.send_write(client, write.expect("it is new"), None);
+    cluster.keep(receipt)
 }
 
 #[test]

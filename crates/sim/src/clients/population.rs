@@ -1,25 +1,19 @@
-//! Connections to followers, and the commands that wait on them.
+//! All of the clients: what they send, and what they expect of each reply.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use liana_follower::ClientId;
 use liana_graph::{NodeId, ShardId};
 
 use super::command::{Options, Read, words_of_write};
+use super::connection::{Command, Connection, Receipt, Sent};
 use super::knowledge::{Knowledge, User};
-use super::reads::{Memory, Moment, SentRead};
+use super::reads::{Moment, SentRead};
 use super::resp::{Reply, Words};
-use super::tickets::Unredeemed;
-use super::writes::{Pipeline, SentWrite};
+use super::writes::SentWrite;
 use crate::history::{Model, WriteId};
-use crate::time::{Micros, SECOND};
 use crate::violation::{Checked, Promise, broken, demand};
 use crate::world::World;
-
-const ANSWER_WITHIN: Micros = 5 * SECOND;
-
-/// Names a command that was sent.
-pub type Ticket = u64;
 
 /// What the faults of the moment leave no excuse for. By default, any command may fail.
 #[derive(Clone, Default)]
@@ -39,34 +33,8 @@ pub struct Counts {
     pub items_read: u64,
     pub writes: u64,
     pub failed: u64,
-}
-
-enum Command {
-    Read(SentRead),
-    Write(SentWrite),
-    /// An operator's. It names no item, so there is nothing to check.
-    Chore,
-}
-
-struct Sent {
-    ticket: Ticket,
-    command: Command,
-    /// When it was sent, or its follower was last seen to be hindered.
-    since: Micros,
-    /// The promise that a failure would break.
-    must_succeed: Option<Promise>,
-}
-
-struct Connection {
-    follower: NodeId,
-    life: u32,
-    waiting: VecDeque<Sent>,
-    /// Those that have a reply, but not yet the answers to its tickets.
-    heard: Vec<(Sent, Unredeemed)>,
-    /// The start of a reply, whose end is still to come.
-    input: Vec<u8>,
-    memory: Memory,
-    pipeline: Pipeline,
+    /// Those that were answered.
+    pub tickets: u64,
 }
 
 #[derive(Default)]
@@ -74,7 +42,7 @@ pub struct Clients {
     pub knowledge: Knowledge,
     pub counts: Counts,
     /// The replies that somebody has asked to have kept.
-    pub kept: BTreeMap<Ticket, Option<Reply>>,
+    pub kept: BTreeMap<Receipt, Option<Reply>>,
     connections: BTreeMap<ClientId, Connection>,
     expectations: Expectations,
     numbers: u64,
@@ -82,17 +50,16 @@ pub struct Clients {
 
 impl Clients {
     pub fn connect(&mut self, follower: NodeId, world: &World) -> ClientId {
-        let (life, (waiting, heard, input, memory, pipeline)) = (world.life(follower), Default::default());
         self.numbers += 1;
-        self.connections
-            .insert(self.numbers, Connection { follower, life, waiting, heard, input, memory, pipeline });
+        self.connections.insert(self.numbers, Connection::new(follower, world));
         self.numbers
     }
 
     /// From now on, its replies may come in any order.
     pub fn take_tickets(&mut self, client: ClientId, world: &mut World) {
-        self.chore(client, &[b"HELLO", b"3"], world);
-        self.chore(client, &[b"CLIENT", b"TICKETS"], world);
+        for [command, argument] in [["HELLO", "3"], ["CLIENT", "TICKETS"]] {
+            self.send(client, Words::default().data(command).data(argument), Command::Handshake, None, world);
+        }
     }
 
     pub fn is_open(&self, client: ClientId, world: &World) -> bool {
@@ -114,9 +81,7 @@ impl Clients {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.connections
-            .values()
-            .all(|connection| connection.waiting.is_empty() && connection.heard.is_empty())
+        self.connections.values().all(Connection::is_idle)
     }
 
     /// These hold for the commands sent from now on.
@@ -131,7 +96,7 @@ impl Clients {
         waiting.for_each(|sent| sent.must_succeed = None);
     }
 
-    pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> Ticket {
+    pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> Receipt {
         let words =
             read.words(read.options.session.map(|user| self.knowledge.sessions[user].token().0).as_deref());
         let shards = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id));
@@ -151,7 +116,7 @@ impl Clients {
         user: Option<User>,
         world: &mut World,
         model: &mut Model,
-    ) -> Ticket {
+    ) -> Receipt {
         let write = &mut model.ledger.writes[id];
         write.sent += 1;
         let (token, covers) = user.map(|user| self.knowledge.sessions[user].token()).unzip();
@@ -165,7 +130,7 @@ impl Clients {
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
-    pub fn chore(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> Ticket {
+    pub fn chore(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> Receipt {
         let mut command = Words::default();
         words.iter().for_each(|word| _ = command.data(word));
         self.send(client, &command, Command::Chore, None, world)
@@ -181,6 +146,7 @@ impl Clients {
             let (mut rest, mut ahead) = (&input[..], &input[..]);
             while let Some(reply) = Reply::take(&mut ahead) {
                 world.trace(follower, format_args!("to client {client}: {reply:?}"));
+                self.counts.tickets += u64::from(matches!(reply, Reply::Push(_)));
                 connection.hear(reply)?;
                 while let Some((sent, reply)) = connection.next_to_check() {
                     self.check(sent, reply, &mut connection, world, model)?;
@@ -218,14 +184,14 @@ impl Clients {
         command: Command,
         must_succeed: Option<Promise>,
         world: &mut World,
-    ) -> Ticket {
+    ) -> Receipt {
         self.numbers += 1;
-        let (ticket, connection) =
+        let (receipt, connection) =
             (self.numbers, self.connections.get_mut(&client).expect("it is connected"));
-        world.trace(connection.follower, format_args!("from client {client}: {words}(command {ticket})"));
-        connection.waiting.push_back(Sent { ticket, command, since: world.now(), must_succeed });
+        world.trace(connection.follower, format_args!("from client {client}: {words}(command {receipt})"));
+        connection.waiting.push_back(Sent { receipt, command, since: world.now(), must_succeed });
         world.send(connection.follower, client, words.encode());
-        ticket
+        receipt
     }
 
     fn check(
@@ -242,6 +208,10 @@ impl Clients {
         }
         let succeeded = match &sent.command {
             Command::Chore => true,
+            Command::Handshake => {
+                demand!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
+                true
+            }
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, world.skew(), memory, &mut self.knowledge, model)?
@@ -254,65 +224,9 @@ impl Clients {
         };
         self.counts.failed += u64::from(!succeeded);
         if let Some(promise) = sent.must_succeed.filter(|_| !succeeded) {
-            broken!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.ticket);
+            broken!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.receipt);
         }
-        self.kept.entry(sent.ticket).and_modify(|kept| *kept = Some(reply));
-        Ok(())
-    }
-}
-
-impl Connection {
-    /// Oldest first.
-    fn unanswered(&mut self) -> impl Iterator<Item = &mut Sent> {
-        self.heard.iter_mut().map(|(sent, _)| sent).chain(&mut self.waiting)
-    }
-
-    /// Takes a reply or a push.
-    fn hear(&mut self, reply: Reply) -> Checked {
-        if let Reply::Push(parts) = &reply
-            && let [_, ticket, answer] = &parts[..]
-        {
-            let is_held = self.heard.iter_mut().any(|(_, reply)| reply.redeem(ticket, answer));
-            demand!(is_held, Promise::Answers, "nobody holds the ticket of {reply:?}");
-            return Ok(());
-        }
-        let Some(sent) = self.waiting.pop_front() else {
-            broken!(Promise::Answers, "nobody asked for {reply:?}")
-        };
-        let items = if let Command::Read(read) = &sent.command { read.read.items.len() } else { 1 };
-        self.heard.push((sent, Unredeemed::new(reply, items)));
-        Ok(())
-    }
-
-    /// A command that has its whole reply. None passes an unanswered write, which may be owed to it.
-    fn next_to_check(&mut self) -> Option<(Sent, Reply)> {
-        for (place, (sent, reply)) in self.heard.iter_mut().enumerate() {
-            if let Command::Read(read) = &mut sent.command {
-                read.note_own_writes(&self.memory);
-            }
-            if reply.is_whole() {
-                let (sent, reply) = self.heard.remove(place);
-                return Some((sent, reply.into_reply()));
-            } else if matches!(sent.command, Command::Write(_)) {
-                break;
-            }
-        }
-        None
-    }
-
-    fn is_open(&self, world: &World) -> bool {
-        world.is_running(self.follower) && world.life(self.follower) == self.life
-    }
-}
-
-impl Sent {
-    fn check_deadline(&self, follower: NodeId, world: &World) -> Checked {
-        let (ticket, waited) = (self.ticket, world.now() - self.since);
-        demand!(
-            waited <= ANSWER_WITHIN,
-            Promise::Answers,
-            "command {ticket} at {follower} waited {waited} us"
-        );
+        self.kept.entry(sent.receipt).and_modify(|kept| *kept = Some(reply));
         Ok(())
     }
 }

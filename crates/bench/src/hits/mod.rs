@@ -128,13 +128,12 @@ impl Hits {
     pub fn run(&self) -> anyhow::Result<()> {
         let Server { address, layout, .. } = self.server;
         let liana = (layout == Layout::Liana).then(|| Liana::discover(address, &[], 1)).transpose()?;
-        let misses =
-            || liana.iter().flat_map(Target::sample).filter_map(|(_, node)| Some(node?.misses)).sum::<f64>();
         let cpu_at = |moment: Instant| {
             thread::sleep(moment.saturating_duration_since(Instant::now()));
             self.pid.and_then(family_usage).map(|usage| usage.cpu_seconds)
         };
-        let (misses_before, start, seconds) = (misses(), Instant::now() + WARM_UP, f64::from(self.seconds));
+        let (misses_before, start, seconds) =
+            (misses(liana.as_ref())?, Instant::now() + WARM_UP, f64::from(self.seconds));
         let window = &(start..start + Duration::from_secs_f64(seconds));
         let (mut latencies, lanes) = (Latencies::default(), self.threads.min(self.connections));
         let cpu = thread::scope(|scope| {
@@ -147,7 +146,7 @@ impl Hits {
             anyhow::Ok(cpu)
         })?;
         ensure!(
-            misses() <= misses_before,
+            misses(liana.as_ref())? <= misses_before,
             "some reads missed: run `fill` first, with a cache that holds it all"
         );
         let millis = |quantile| latencies.quantile(quantile).as_secs_f64() * 1e3;
@@ -189,6 +188,14 @@ impl Hits {
         )?;
         Ok(latencies)
     }
+}
+
+/// Redis needs no such count: its miss is a nil, which is a wrong answer.
+fn misses(liana: Option<&Liana>) -> anyhow::Result<f64> {
+    let nodes = liana.into_iter().flat_map(Target::sample);
+    nodes
+        .map(|(name, node)| Ok(node.with_context(|| format!("cannot read the metrics of {name}"))?.misses))
+        .sum()
 }
 
 /// These ids are apart from the generated graph's.

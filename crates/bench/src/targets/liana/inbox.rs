@@ -26,6 +26,7 @@ impl Inbox {
         if self.takes_tickets && reader.is_next(b'>')? {
             let (ticket, outcome) = protocol::parse_push(&mut reader, &mut self.answers)?;
             let (bytes, length) = (&reader.bytes[..reader.at], reader.at);
+            // Nobody holds the tickets of a reply in which another item failed.
             if let Some(part) = pipe.tickets.get(&ticket) {
                 let reply = outcome.map(|()| ReadReply { answers: &self.answers, bytes, connections });
                 self.gatherings.add(part, reply, replies);

@@ -3,11 +3,11 @@
 use arrayvec::ArrayVec;
 
 use crate::graph::{Id, Position};
-use crate::op::{Answer, Answers, Link, Query, Read, Span};
+use crate::op::{Answer, Answers, Link, MOST_READS, Query, Read, Span};
 
 #[derive(Default)]
 pub struct Round {
-    pub reads: ArrayVec<Read, 4>,
+    pub reads: ArrayVec<Read, MOST_READS>,
     pub answers: Answers,
     pub bytes: Vec<u8>,
     pub unanswered: usize,

@@ -113,11 +113,11 @@ impl Dialer {
     }
 
     fn failure(&self, error: &RedisError) -> Error {
-        match error.kind() {
-            ErrorKind::AuthenticationFailed => {
+        match (error.kind(), error.code()) {
+            (ErrorKind::AuthenticationFailed, _) => {
                 Error::WrongPassword(format!("{} refuses the user or the password", self.address()))
             }
-            _ if let Some(code @ ("NOAUTH" | "WRONGPASS")) = error.code() => {
+            (_, Some(code @ ("NOAUTH" | "WRONGPASS"))) => {
                 Error::from_code(code, error.detail().unwrap_or(""))
             }
             _ => Error::Unavailable(format!("cannot connect to {}: {error}", self.address())),

@@ -1,6 +1,8 @@
 # The journal
 
-Each entry is one decision: the problem, what was tried, and why one way was chosen. Wrong guesses are left in.
+Each entry is one decision: the problem, what was tried, and why one way was chosen. Wrong guesses are left in, and
+figures and settings are those of the time; [the documents](../README.md#documents) describe the present. The *contract* is
+[the promises](../docs/promises.md) and [the protocol](../docs/protocol.md), and an *aim* is a target that we were set.
 
 ## How the promises are kept
 
@@ -20,6 +22,8 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
+- [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
+- [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [Which changes a follower hears](fan-out.md): routing, filters, holdings, who owns a slot, and why many followers cost packets.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
@@ -41,8 +45,6 @@ Each entry is one decision: the problem, what was tried, and why one way was cho
 
 - [The Python and TypeScript clients](app-clients.md): connections, retries, and followers that are cut off.
 - [The Rust client](rust-client.md): two connections to each follower.
-- [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
-- [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.
 - [Importing through the front door](import.md): ordinary writes, and no bulk path.
 - [Copying and checking a cluster that keeps changing](backup-and-check.md): one place in the log, on every replica.

@@ -47,7 +47,7 @@ with `OBJ.PUT`, not `OBJ.ADD`: the payload must name its id to be checked, and a
 Deletes remove what the run has made. A failed write is not sent again, and more than 0.1% fail the trial.
 
 A session lasts 50 renders on average, so about half of all renders carry a token. Each render picks a follower
-of the region at random. After a write, the session reloads at once and reads what it wrote. Sessions do not
+of the region at random, or with `--route` sends each read to its owner. After a write, the session reloads at once and reads what it wrote. Sessions do not
 change region. Write latency includes waiting behind other writes, since a connection answers in order; so
 take it at a low rate, where each write has a connection to itself.
 

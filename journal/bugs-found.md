@@ -6,7 +6,7 @@ stories in `crates/sim/tests/stories` keep the first three fixed; each was seen 
 None of them lost a write. One left two replicas that differed (350125), one was a panic (127312), and the rest were about time. Those
 found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found), by
 [the audit](#bugs-that-the-audit-found), by [following the runbook](#bugs-that-following-the-runbook-found) and on
-[real machines](#bugs-that-real-machines-found) come after.
+[real machines](#bugs-that-real-machines-found) come after, and then [the latest](#bugs-that-were-found-later).
 
 ## A command could wait longer than five seconds
 
@@ -14,7 +14,7 @@ found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that
 - **Symptom.** A follower restarts and cannot reach the catalog. Commands pipelined on one connection are answered late.
 - **Cause.** A session that met an unknown link type stopped reading its socket while it checked the catalog, for up to
   4.6 s. The commands behind it started their own 4.6 s only when they were read.
-- **Fix.** While it waits for the catalog, a session reads up to 1 MiB ahead, and remembers when that came.
+- **Fix.** While it waits for the catalog, a session reads up to 1 MiB ahead ([now 8](#a-pipeline-waited-uncounted-at-a-follower-that-had-just-started)), and remembers when that came.
 
 ## A deaf leader put off its own replacement
 
@@ -60,7 +60,7 @@ found the gap at once: a voter that grants first, and stands a moment later. The
 - **Symptom.** While a node is added to a healthy cluster, a write with an inverse ends in `UNKNOWN`.
 - **Cause.** A write on a route that the follower has left is waited for 1.2 s, to free the lane in a failover. This
   route was sound, and the write just needed several round trips of 270 ms.
-- **Fix.** A route that was working when it was left gets 2.4 s.
+- **Fix.** A route that was working when it was left got 2.4 s, until [all such waits went](order-of-writes.md#one-route-for-what).
 
 ## The end of the first 100,000 seeds
 

@@ -6,7 +6,7 @@ region that is cut off must go on serving what it has.
 **Options.**
 
 - *Compare the entries' wall times with the follower's clock.* A wrong clock then moves every miss to another region.
-- *Let each replica judge itself.* It is current if it has applied a commit index that was news in the last 1.5 s of
+- *Let each replica judge itself.* It is current if it has applied a commit index that was news in the last 1.5 s (now 1.9) of
   its own steady clock. A follower whose source is not current, or falls quiet, probes the others.
 
 **Chosen:** the second. A healthy follower sends no probes.
@@ -36,3 +36,4 @@ serving (`detours.rs`). Could that happen while far replicas are reachable, and 
 
 Now that wait grows with the time to dial and probe the nearest far replica, and nothing stands in while a far stream is opening.
 The story passes up to 600 ms. With the default round trips the wait is still 1.1 s.
+[Later](real-machines.md#a-follower-and-its-leader-came-back-together), a near replica was allowed to stand in only when no far one is linked.

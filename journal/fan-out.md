@@ -36,7 +36,7 @@ fill that is sent ahead of it at seed 4.
 **What failed at 1,000 nodes.** The first cluster was ready in 7 s, and then took no writes. On a busy machine it never became
 ready. A follower without a stream probed all five replicas, and kept the links, so each of the catalog's replicas had a link
 to every follower. That is about half of the 20,000 descriptors that `liana dev`'s relay had, before any real work; running
-out is the likely cause, though it was not observed. Now a large cluster's follower tries one far replica at a time, and closes
+out is the likely cause, though it was not observed. So a large cluster's follower was made to try one far replica at a time ([now its search widens](real-machines.md#a-follower-and-its-leader-came-back-together)), and to close
 idle far links. An idle follower went from 5 links to 1, and the cluster took its load.
 
 ## The third design: holdings

@@ -2,7 +2,7 @@
 
 A cache's worst bugs leave little behind: a stale fill is usually overwritten or evicted before anyone looks. So a
 comparison at rest is not enough, and every read has to be checked. The checker was also written without reading the
-server, and depends on none of its crates, so that the two cannot share a misunderstanding.
+server, and depends on none of its crates but `keys`, for TLS, so that the two cannot share a misunderstanding.
 
 ## How to check every read
 

@@ -64,7 +64,7 @@ only about 100 bytes.
 
 `crates/liana/tests/processes` drives the program with a stock Redis client. A test claims a block of ports by
 listening on the one before it, which also keeps off the tests of another checkout, and one cluster runs for every
-four cores. The 25 tests take about 15 s on 32 cores, and 77 s on two.
+four cores. The first 25 tests took about 15 s on 32 cores, and 77 s on two.
 
 The tests were written before the server. On first meeting it 22 passed, and the other three were our wrong guesses:
 one about an error's words, and two that took `/metrics` for exact at the moment of a reply. A follower counts at the

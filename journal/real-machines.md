@@ -29,7 +29,7 @@ is simpler, but a new follower would move half of them. Fixed groups are uneven 
 second to each of four followers, and about 10 to each other one.
 
 **Spacing** ([spacing.rs](../crates/node/src/spacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
-not wait. Under load, writes are slower by some tens of milliseconds. A lone one has since measured 2 to 4 ms slower too, which may be this.
+not wait. Under load, writes are slower by some tens of milliseconds. A lone one then measured 2 to 4 ms slower too, but [that was the machine](commit-path.md#a-lone-write).
 
 **The measurement got in its own way.** Fifteen generators each read 100 servers' metrics as the trial began, and the small ones stalled for
 up to 350 ms. Two series were thrown away. One began before the graph was loaded, and rightly reported missing links; in the other, two leaders'
@@ -111,6 +111,22 @@ that only when no link to a far replica is up. That run, made once more, was sta
 Left open: 4.8 s is little slack; only each replica's first offer is remembered, so a follower that catches up in steps might serve copies twice 3.3 s old; and a region that is cut off while it waits for
 a snapshot cannot answer for that shard.
 
+## Timing the power cut of a tenth
+
+`liana verify` gave no failover time for it, so the history (421 MB, not kept here) was read with a throwaway script. That applied `verify`'s own rule
+([one_leader.rs](../crates/verify/src/promises/one_leader.rs)): for each probed shard and surviving follower, the longest pause between two acknowledgments while the fault lasted.
+For the run's other two faults it gave `verify`'s own 2.973 and 2.002 s. For this one it gave 2.268 s, the worst of 37 such pairs.
+
+That would have flattered us. Only four pairs paused at all, and each was a follower whose own region's replica had died. Working out [the placement](../crates/graph/src/cluster/placement.rs) showed
+why: the five dead leaders shared no shard, and led 20 of the 200, none of them probed. So we looked at the ordinary clients' writes to those 20. They are too sparse to time a pause, but the first
+acknowledgment bounds it. Counted from the time noted for the cut, which may be off by half a second:
+
+| Shard | 124 | 24 | 156 | 118 | 12 |
+|---|---|---|---|---|---|
+| Acknowledged a write again after | 2.3 s | 2.4 s | 2.4 s | 2.6 s | 2.9 s |
+
+We found no write to the other fifteen in those seconds, so they are not timed. Of 4,837 writes through surviving followers, from a second before the cut to its end, 36 ended in `UNKNOWN` and 6 in `UNAVAILABLE`.
+
 ## A slow return from a power cut
 
 With the disks slowed to 10 operations a second, and the power cut to everything, one follower served stale copies for 5.7 s after the
@@ -139,4 +155,4 @@ told, and not the check of promise 1.
 
 - `liana bench` takes 6 s to give up on a follower whose machine has vanished, and starts late while one is away. That spoiled four trials.
 - `liana verify` cannot be told of a fault in a follower that it does not watch.
-- `liana verify` times a failover only for the loss of one node or region, so not for a tenth of the machines.
+- `liana verify` times a failover only for the loss of one node or region, so a tenth of the machines had to be [timed by hand](#timing-the-power-cut-of-a-tenth). It probes ten shards by default, which in a large cluster may miss every election.

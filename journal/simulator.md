@@ -74,7 +74,8 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 1700000..1800000 | ca0e284 | 730 | 131 million | 31 million | 983,781 | one, [mended](bugs-found.md#patience-after-a-cut-began-again-after-an-election) |
 | 1800000..1900000 | 5ed8bf1 | 730 | 131 million | 31 million | 983,277 | none |
 
-The hours leave out three times as many in which every machine is paused.
+The hours leave out three times as many in which every machine is paused. The next two runs of 100,000 had one failure each,
+[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none.
 
 ## What it does not reach
 

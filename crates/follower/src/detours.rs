@@ -2,18 +2,19 @@
 //!
 //! While a shard's stream comes from another region, the follower's watermark runs ahead of the near replica's. If
 //! the WAN then fails, that replica can give it no stream, since a watermark never falls. But promises 2 and 8 forbid
-//! the replica's answer only for an item that a client may have seen newer. So a *detour* notes those items.
+//! the replica's answer only for an item that the reader may have seen newer. So a *detour* notes the items that anyone
+//! may have, and each connection those that it was [shown](crate::shown). A read is refused only if both have its item.
 
 use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
-use liana_graph::filter::{Filter, Mark};
+use liana_graph::filter::Filter;
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::{Id, Key, ShardId, Version};
 
 use crate::job::Read;
-use crate::random;
+use crate::shown::Name;
 
 /// For each detour. A filter that fills up forbids more than it must, and never less.
 const FILTER_BYTES: usize = 16 << 10;
@@ -33,24 +34,17 @@ impl Detour {
         Detour { since, newer: Filter::new(FILTER_BYTES), newest: vec![0; GROUPS] }
     }
 
-    /// `name` is an id, or an item's [`name`].
-    fn note(&mut self, name: u64, version: Version) {
-        self.newer.insert(Mark::of_id(name));
-        self.newest[group(name)] = version.max(self.newest[group(name)]);
+    fn note(&mut self, name: Name, version: Version) {
+        self.newer.insert(name.mark());
+        let newest = &mut self.newest[name.group(GROUPS)];
+        *newest = version.max(*newest);
     }
 
     fn may_have_shown_above(&self, watermark: Version, key: Key) -> bool {
-        let is_above = |name| self.newer.may_have(Mark::of_id(name)) && self.newest[group(name)] > watermark;
-        is_above(key.id) || is_above(name(key))
+        let is_above =
+            |name: Name| self.newer.may_have(name.mark()) && self.newest[name.group(GROUPS)] > watermark;
+        Name::covering(key).into_iter().any(is_above)
     }
-}
-
-fn name(key: Key) -> u64 {
-    random::next(key.id) ^ u64::from(key.kind)
-}
-
-fn group(name: u64) -> usize {
-    random::next(name) as usize % GROUPS
 }
 
 #[derive(Default)]
@@ -72,13 +66,13 @@ impl Detours {
 
     pub fn note_changes(&mut self, shard: ShardId, changes: &[Change]) {
         if let Some(detour) = self.0.get_mut(&shard) {
-            changes.iter().for_each(|change| detour.note(name(change.key), change.version));
+            changes.iter().for_each(|change| detour.note(Name::of_item(change.key), change.version));
         }
     }
 
     /// A write may have changed any of the id's items, at that version or a lower one.
     pub fn note_write(&mut self, shard: ShardId, id: Id, version: Version) {
-        self.0.entry(shard).and_modify(|detour| detour.note(id, version));
+        self.0.entry(shard).and_modify(|detour| detour.note(Name::of_id(id), version));
     }
 
     /// An absent object has no version, and may have been deleted a moment ago.
@@ -89,7 +83,7 @@ impl Detours {
             false => List::decode(state).version,
         };
         if version > detour.since {
-            detour.note(name(key), version);
+            detour.note(Name::of_item(key), version);
         }
     }
 
@@ -104,7 +98,7 @@ impl Detours {
             watermark >= detour.since.max(read.need.version).max(read.need.floor).max(1)
                 && read.need.wall_us == 0
                 && read.key != Key::CATALOG
-                && !detour.may_have_shown_above(watermark, read.key)
+                && (read.is_first || !detour.may_have_shown_above(watermark, read.key))
         })
     }
 }
@@ -116,11 +110,11 @@ mod tests {
     #[test]
     fn a_change_forbids_only_its_item_and_only_to_the_replicas_that_have_not_reached_it() {
         let (mut detour, likes, tags) = (Detour::new(10), Key::list(1, 1), Key::list(1, 2));
-        detour.note(name(likes), 30);
-        detour.note(name(likes), 20);
+        detour.note(Name::of_item(likes), 30);
+        detour.note(Name::of_item(likes), 20);
         assert!(detour.may_have_shown_above(29, likes));
         assert!(!detour.may_have_shown_above(30, likes) && !detour.may_have_shown_above(10, tags));
-        detour.note(tags.id, 40);
+        detour.note(Name::of_id(tags.id), 40);
         assert!(detour.may_have_shown_above(39, tags), "a write speaks for all of an id's items");
     }
 }

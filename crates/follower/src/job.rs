@@ -5,6 +5,8 @@ use liana_graph::{Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
+use crate::shown::Name;
+
 /// Names a session. It is never used twice.
 pub type ClientId = u64;
 /// Names a gap in a session's replies.
@@ -32,10 +34,16 @@ pub(crate) struct Read {
     /// None, for a check of the catalog.
     pub parts: SmallVec<[(Hole, Query); 1]>,
     pub need: Need,
+    /// Its connection has not been [shown](crate::shown) the item during a detour.
+    pub is_first: bool,
     pub deadline: Millis,
 }
 
 impl Read {
+    pub fn arrived_at(&self) -> Millis {
+        self.deadline.saturating_sub(READ_TIME)
+    }
+
     pub fn queries(&self) -> Vec<Query> {
         self.parts.iter().map(|part| part.1.clone()).collect()
     }
@@ -91,6 +99,8 @@ pub struct Answer {
 pub(crate) enum Content {
     Read(Hole, Vec<u8>),
     Write(Hole, Vec<u8>),
+    /// Comes before an answer that tells of an item during a detour.
+    Shown(Name),
     /// The view's catalog now has every type defined before the check began; or why that is unknown.
     Catalog(Result<(), Error>),
 }

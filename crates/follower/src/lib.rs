@@ -19,6 +19,7 @@ mod reads;
 mod report;
 mod scans;
 mod session;
+mod shown;
 mod source;
 mod thrift;
 mod uplink;

@@ -10,6 +10,7 @@ use crate::activity::Activity;
 use crate::detours::Detours;
 use crate::interest::Awake;
 use crate::job::{Answer, ClientId, Content, Read, Tally};
+use crate::shown::Name;
 use crate::source::Source;
 
 /// Once this much has been answered in a turn, further reads wait for the next tick.
@@ -50,11 +51,13 @@ impl Uplink {
         }
     }
 
-    /// Whether the shard's stream came from another region, and is lost along with every link to one. While such a link is
-    /// up, a new stream can be expected, and the near replica's answers may be older than promise 4 allows.
+    /// Whether the shard's stream came from another region, and is lost with no other to be expected. Until then, the near
+    /// replica's answers may be older than promise 4 allows.
     pub fn is_stranded(&self, shard: ShardId) -> bool {
         let source = self.source(shard);
-        self.detours.has(shard) && source.is_long_lost(self.now) && !source.reaches_far(&self.links)
+        self.detours.has(shard)
+            && source.is_long_lost(self.now)
+            && !source.may_get_far_stream(&self.links, self.now)
     }
 
     /// A near replica that may answer the read, while its shard is stranded.
@@ -97,6 +100,14 @@ impl Uplink {
             self.answer_bytes += bytes.len();
         }
         self.answers.push(Answer { client, content });
+    }
+
+    /// To be called before the client is answered from the shard's stream, or from the cache.
+    #[inline]
+    pub fn show(&mut self, client: ClientId, shard: ShardId, name: Name) {
+        if self.detours.has(shard) {
+            self.answer(client, Content::Shown(name));
+        }
     }
 
     pub fn has_answered_enough(&self) -> bool {

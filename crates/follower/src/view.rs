@@ -1,5 +1,6 @@
 //! What a follower knows of the graph.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use liana_cache::Cache;
@@ -8,7 +9,7 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::{NodeSpec, Topology};
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::owners::{Owners, owners};
-use liana_graph::{Key, NodeId, Now, RegionId, ShardId, Watermark};
+use liana_graph::{Key, Millis, NodeId, Now, RegionId, ShardId, Watermark};
 use liana_wire::peer::Lead;
 
 use crate::overload::MissWait;
@@ -25,8 +26,10 @@ pub struct View {
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
     watermarks: Vec<Watermark>,
-    /// For each shard, whether it has long been known to be behind, so that its reads are refused.
-    outdated: Vec<bool>,
+    /// For each shard, when it will have been behind for so long that its reads are refused.
+    outdated_at: Vec<Millis>,
+    /// The shards whose last stream came from another region.
+    detours: BTreeSet<ShardId>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
     holdings: Vec<Holdings>,
     pub(crate) thrift: Thrift,
@@ -46,7 +49,8 @@ impl View {
             cache,
             catalog,
             watermarks: vec![Watermark::default(); shards],
-            outdated: vec![false; shards],
+            outdated_at: vec![Millis::MAX; shards],
+            detours: BTreeSet::new(),
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
             leads: vec![None; shards],
@@ -91,12 +95,26 @@ impl View {
     }
 
     #[inline]
-    pub(crate) fn is_outdated(&self, shard: ShardId) -> bool {
-        self.outdated[usize::from(shard)]
+    pub(crate) fn is_outdated(&self, shard: ShardId, now: Now) -> bool {
+        now.steady >= self.outdated_at[usize::from(shard)]
     }
 
-    pub(crate) fn set_outdated(&mut self, shard: ShardId, is_outdated: bool) {
-        self.outdated[usize::from(shard)] = is_outdated;
+    pub(crate) fn outdate_at(&mut self, shard: ShardId, time: Option<Millis>) {
+        self.outdated_at[usize::from(shard)] = time.unwrap_or(Millis::MAX);
+    }
+
+    #[inline]
+    pub(crate) fn has_detours(&self) -> bool {
+        !self.detours.is_empty()
+    }
+
+    #[inline]
+    pub(crate) fn is_on_detour(&self, shard: ShardId) -> bool {
+        self.has_detours() && self.detours.contains(&shard)
+    }
+
+    pub(crate) fn set_detour(&mut self, shard: ShardId, is_on_detour: bool) {
+        _ = if is_on_detour { self.detours.insert(shard) } else { self.detours.remove(&shard) };
     }
 
     /// `changes` are all those since the last watermark.

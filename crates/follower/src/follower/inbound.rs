@@ -25,7 +25,7 @@ impl Follower {
         self.uplink.each_source(|shard, source, links| {
             source.lose(peer, links, now);
             view.leads[usize::from(shard)] = source.lead();
-            judge_lag(shard, source, view, now);
+            judge_lag(shard, source, view);
         });
         self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
@@ -37,7 +37,7 @@ impl Follower {
                 let may_move = !matches!(event, StreamEvent::Fill { .. } | StreamEvent::Answer { .. });
                 self.hear(shard, from, event, view, now);
                 if may_move {
-                    judge_lag(shard, &mut self.uplink.sources[usize::from(shard)], view, now);
+                    judge_lag(shard, &mut self.uplink.sources[usize::from(shard)], view);
                 }
             }
             Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
@@ -45,7 +45,7 @@ impl Follower {
                     (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
                 source.offered(from, watermark, health, own, now);
                 source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
-                judge_lag(shard, source, view, now);
+                judge_lag(shard, source, view);
             }
             Message::Outcome { shard, request, outcome, .. }
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
@@ -128,6 +128,7 @@ impl Follower {
     ) {
         let is_near = self.uplink.source(shard).is_near();
         self.uplink.detours.opened(shard, is_near, view.watermark(shard).version);
+        view.set_detour(shard, !is_near);
         self.uplink.detours.note_changes(shard, missed.as_deref().unwrap_or_default());
         if missed.is_none() {
             view.distrust(shard);
@@ -186,6 +187,7 @@ impl Follower {
 }
 
 /// To be called whenever a shard's watermark, or what its replicas offer, may have changed.
-fn judge_lag(shard: ShardId, source: &mut Source, view: &mut View, now: Now) {
-    view.set_outdated(shard, source.is_outdated(view.watermark(shard).version, now));
+fn judge_lag(shard: ShardId, source: &mut Source, view: &mut View) {
+    source.note_reached(view.watermark(shard).version);
+    view.outdate_at(shard, source.outdated_at());
 }

@@ -14,8 +14,8 @@ use crate::activity::Activity;
 use crate::auditor::Auditor;
 use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
-use crate::job::{Answer, Job, READ_TIME, Read, Tally, Work};
-use crate::reads::{Gate, Misses, catching_up};
+use crate::job::{Answer, Job, Read, Tally, Work};
+use crate::reads::{Gate, Misses};
 use crate::report;
 use crate::scans::Scans;
 use crate::source::Source;
@@ -114,8 +114,7 @@ impl Follower {
         match &job.0 {
             Work::Read(read) => {
                 self.uplink.want(read.shard);
-                self.uplink.sources[usize::from(read.shard)]
-                    .note_read(read.deadline.saturating_sub(READ_TIME));
+                self.uplink.sources[usize::from(read.shard)].note_read(read.arrived_at());
             }
             Work::Scan(scan) => self.uplink.want(scan.request.scan.shard),
             Work::Write(_) => {}
@@ -171,9 +170,6 @@ impl Follower {
     }
 
     fn read(&mut self, read: Read, view: &View) {
-        if view.is_outdated(read.shard) {
-            return read.fail(&catching_up(read.shard), &mut self.uplink);
-        }
         match self.misses.len() < MAX_MISSES {
             true => self.misses.read(read, view, &mut self.uplink),
             false => self.shed(&read),

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use liana_graph::{NodeId, Now, Version};
 use liana_wire::peer::Message;
 
+use super::replies::Origin;
 use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -41,8 +42,8 @@ impl Consults {
         }
         uplink.detours.raise(read.shard, watermark);
         match states {
-            [state] if read.key.is_object() => _ = read.answer_from(state, false, uplink),
-            _ => read.answer_each(states, uplink),
+            [state] if read.key.is_object() => _ = read.answer_from(state, Origin::StandIn, uplink),
+            _ => read.answer_each(states, Origin::StandIn, uplink),
         }
         None
     }

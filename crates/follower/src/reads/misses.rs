@@ -15,9 +15,13 @@ use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
 use super::consults::Consults;
+use super::replies::Origin;
 use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
+
+/// Reads of outdated shards must leave most of the room for misses to the others.
+const MAX_UNDECIDED: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
@@ -58,6 +62,9 @@ impl Misses {
 
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
+        if view.is_outdated(read.shard, uplink.now) {
+            return self.refuse_unless_cut_off(read, uplink);
+        }
         match view.cache.get(read.shard, read.key) {
             Some(state) => self.answer_or_dig(read, state, None, uplink),
             None => self.fetch(depth(&read, None).unwrap_or(0), read, uplink),
@@ -76,7 +83,7 @@ impl Misses {
     pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) -> Option<Millis> {
         let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
         states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));
-        read.answer_each(states, uplink);
+        read.answer_each(states, Origin::Stream, uplink);
         Some(asked_at)
     }
 
@@ -122,12 +129,22 @@ impl Misses {
         }
     }
 
+    /// A cut would make the old copy the best there is, and takes a while to notice. So the read waits for a sign that
+    /// another region can still be reached.
+    fn refuse_unless_cut_off(&mut self, read: Read, uplink: &mut Uplink) {
+        let is_reached = uplink.source(read.shard).has_heard_far_since(read.arrived_at());
+        match is_reached || self.deferred.len() >= MAX_UNDECIDED {
+            true => read.fail(&catching_up(read.shard), uplink),
+            false => self.deferred.push(read),
+        }
+    }
+
     /// `fetched` is the depth of the fill that brought the state, if one just did.
     fn answer_or_dig(&mut self, read: Read, state: &[u8], fetched: Option<u64>, uplink: &mut Uplink) {
         if uplink.has_answered_enough() {
             return self.deferred.push(read);
         }
-        if !read.answer_from(state, fetched.is_none(), uplink) {
+        if !read.answer_from(state, fetched.map_or(Origin::Cache, |_| Origin::Stream), uplink) {
             match depth(&read, Some(&List::decode(state))) {
                 Some(depth) if Some(depth) > fetched => self.fetch(depth, read, uplink),
                 _ => self.ask(read, uplink),
@@ -189,7 +206,7 @@ fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
     if uplink.send(shard, message) { Progress::Sent } else { Progress::Unsent }
 }
 
-pub fn catching_up(shard: ShardId) -> Error {
+fn catching_up(shard: ShardId) -> Error {
     Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
 }
 

@@ -7,4 +7,4 @@ mod misses;
 mod replies;
 
 pub(crate) use gate::Gate;
-pub(crate) use misses::{Misses, catching_up};
+pub(crate) use misses::Misses;

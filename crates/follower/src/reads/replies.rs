@@ -4,21 +4,31 @@ use liana_graph::Key;
 use liana_graph::query::{MAX_ANSWER, Query};
 use liana_wire::client::{Code, Error, Reply};
 
-use crate::job::{Content, READ_TIME, Read, error_reply};
+use crate::job::{Content, Read, error_reply};
+use crate::shown::Name;
 use crate::uplink::Uplink;
 
+/// Where the state that answers a read came from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Cache,
+    Stream,
+    /// A near replica, off the stream.
+    StandIn,
+}
+
 impl Read {
-    /// Answers every part from the one state, or none. `hit` says whether the cache had it.
-    pub fn answer_from(&self, state: &[u8], hit: bool, uplink: &mut Uplink) -> bool {
-        self.answer_with(hit, uplink, |_, query, reply| reply.answer(query, state))
+    /// Answers every part from the one state, or none.
+    pub fn answer_from(&self, state: &[u8], origin: Origin, uplink: &mut Uplink) -> bool {
+        self.answer_with(origin, uplink, |_, query, reply| reply.answer(query, state))
     }
 
     /// `states` holds a leader's answer to each part.
-    pub fn answer_each(&self, states: &[bytes::Bytes], uplink: &mut Uplink) {
+    pub fn answer_each(&self, states: &[bytes::Bytes], origin: Origin, uplink: &mut Uplink) {
         let write = |part: usize, query: &Query, reply: &mut Reply| {
             states.get(part).map(|state| reply.selected(query, state)).is_some()
         };
-        if !self.answer_with(false, uplink, write) {
+        if !self.answer_with(origin, uplink, write) {
             self.fail(&too_large(), uplink);
         }
     }
@@ -36,11 +46,14 @@ impl Read {
 
     fn answer_with(
         &self,
-        hit: bool,
+        origin: Origin,
         uplink: &mut Uplink,
         write: impl Fn(usize, &Query, &mut Reply) -> bool,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
+        if origin != Origin::StandIn {
+            uplink.show(self.client, self.shard, Name::of_item(self.key));
+        }
         for (part, (hole, query)) in self.parts.iter().enumerate() {
             let mut bytes = Vec::with_capacity(1024);
             if size > MAX_ANSWER {
@@ -55,17 +68,15 @@ impl Read {
         if self.key == Key::CATALOG {
             uplink.answer(self.client, Content::Catalog(Ok(())));
         }
-        *(if hit { &mut uplink.tally.hits } else { &mut uplink.tally.misses }) += self.parts.len() as u64;
+        let tally = &mut uplink.tally;
+        *(if origin == Origin::Cache { &mut tally.hits } else { &mut tally.misses }) +=
+            self.parts.len() as u64;
         self.count(None, uplink);
         true
     }
 
     fn count(&self, error: Option<Code>, uplink: &mut Uplink) {
-        uplink.activity.read(
-            self.parts.len(),
-            uplink.now.since(self.deadline.saturating_sub(READ_TIME)),
-            error,
-        );
+        uplink.activity.read(self.parts.len(), uplink.now.since(self.arrived_at()), error);
     }
 }
 

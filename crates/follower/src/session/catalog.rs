@@ -48,8 +48,30 @@ impl Session {
             key: Key::CATALOG,
             parts: Default::default(),
             need: Need { floor: Need::FRESH, ..Need::default() },
+            is_first: false,
             deadline: self.arrived_at + READ_TIME,
         })));
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+
+    use super::*;
+
+    /// What stays in the socket has no deadline yet, so it would be answered late.
+    #[test]
+    fn a_pipeline_is_taken_from_its_socket_while_it_waits_for_the_catalog() {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let view = View::new(topology.into(), 1, 1 << 20, 0);
+        let (mut session, mut desk) = (Session::new(0), Desk::default());
+        let (command, mut taken) = (b"LINK.COUNT 1 likes\r\n".repeat(1000), 0);
+        while session.wants_input() && taken < 16 << 20 {
+            session.receive(&command, &view, &mut desk);
+            taken += command.len();
+        }
+        assert_eq!(taken >> 20, 8);
     }
 }

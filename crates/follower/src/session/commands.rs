@@ -10,6 +10,7 @@ use super::ahead::Ahead;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
+use crate::shown::Shown;
 use crate::view::View;
 
 impl Session {
@@ -22,6 +23,10 @@ impl Session {
         }
         self.arrived_at = desk.now.steady;
         self.catalog_check.outdate();
+        if !view.has_detours() {
+            // The next detour begins at a watermark that covers it all.
+            self.shown = Shown::default();
+        }
         self.take_input(bytes, view, desk);
     }
 
@@ -74,19 +79,21 @@ impl Session {
                 self.output.fill(hole, bytes);
                 self.defines.remove(&hole);
                 self.own_writes.remove(&hole);
-                let oldest = self.own_writes.first();
-                while self
-                    .parked
-                    .front()
-                    .is_some_and(|read| oldest.is_none_or(|&write| read.parts[0].0 < write))
-                {
-                    desk.jobs.extend(self.parked.pop_front().map(|read| Job(Work::Read(read))));
-                }
+                self.unpark(desk);
             }
+            Content::Shown(name) => self.shown.note(name),
             Content::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
                 self.catalog_check = CatalogCheck::None
             }
             Content::Catalog(result) => self.catalog_check = CatalogCheck::Done(result),
+        }
+    }
+
+    /// Lets go the reads that have no unanswered write before them.
+    fn unpark(&mut self, desk: &mut Desk) {
+        let oldest = self.own_writes.first().copied();
+        while self.parked.front().is_some_and(|read| oldest.is_none_or(|write| read.parts[0].0 < write)) {
+            desk.jobs.extend(self.parked.pop_front().map(|read| self.job_for(read)));
         }
     }
 

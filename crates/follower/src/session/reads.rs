@@ -7,6 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use super::batch::Sighted;
 use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::shown::Name;
 use crate::view::View;
 
 /// About as many fetches from memory as a processor can have under way.
@@ -55,7 +56,7 @@ impl Session {
         if parked {
             self.parked.extend(deferred);
         } else {
-            jobs.extend(deferred.into_iter().map(|read| Job(Work::Read(read))));
+            jobs.extend(deferred.into_iter().map(|read| self.job_for(read)));
         }
         request.items.len() - missed
     }
@@ -95,9 +96,19 @@ impl Session {
     fn answer_item(&mut self, read: Sighted, position: usize, view: &View, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
-        need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
-            && !view.is_outdated(shard)
-            && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state))
+        let hit = need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
+            && !view.is_outdated(shard, now)
+            && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state));
+        if view.is_on_detour(shard) && hit {
+            self.shown.note(Name::of_item(*key));
+        }
+        hit
+    }
+
+    /// The writes that the read must see have been answered.
+    pub(super) fn job_for(&self, read: Read) -> Job {
+        let is_first = !self.terms.is_pooled && !self.shown.may_have(read.key);
+        Job(Work::Read(Read { is_first, ..read }))
     }
 
     fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {
@@ -110,6 +121,7 @@ impl Session {
             key,
             parts: SmallVec::new(),
             need,
+            is_first: false,
             deadline,
         }
     }

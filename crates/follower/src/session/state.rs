@@ -14,6 +14,7 @@ use super::terms::{Sizes, Terms};
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 use crate::overload::{Overload, Waits};
+use crate::shown::Shown;
 use crate::view::View;
 
 /// With this many holes, a session takes no more commands.
@@ -111,6 +112,7 @@ pub struct Session {
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
     pub(super) own_writes: BTreeSet<Hole>,
     pub(super) parked: VecDeque<Read>,
+    pub(super) shown: Shown,
     /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<Hole>,
     pub(super) catalog_check: CatalogCheck,
@@ -142,6 +144,7 @@ impl Session {
             output: Output::default(),
             own_writes: BTreeSet::new(),
             parked: VecDeque::new(),
+            shown: Shown::default(),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
         }

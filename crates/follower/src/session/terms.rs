@@ -7,6 +7,8 @@ pub struct Terms {
     /// With none, everyone is an admin.
     pub users: Option<Users>,
     pub sizes: Sizes,
+    /// Its users are spread over many connections, so each is held to what any was told.
+    pub is_pooled: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

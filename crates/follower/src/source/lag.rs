@@ -1,59 +1,90 @@
 //! For how long a follower has known that it is behind.
 //!
 //! The patience in [`offers`](super::offers) wants a far replica to be well without a break, which one that is short of CPU
-//! may never be. So this is the limit behind it, which nothing restarts: a version that some replica has offered must be
-//! reached in time, by any stream that will do, or else the shard's old copies are not served.
+//! may never be. So this is the limit behind it: each version that a replica offers must be reached in time, by any stream
+//! that will do, or else the shard's old copies are not served. Only the loss of that replica ends the duty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use liana_graph::{Millis, NodeId, Now, Version};
 
-/// Healing may take five seconds, and up to 1.3 of them pass before the first offer.
-const MOVE_AFTER: Millis = 2700;
-const REFUSE_AFTER: Millis = 3300;
-/// A follower that is this young, and this far behind, knows when healing began, however late the offer came. Versions
-/// follow the clock, in microseconds.
+/// Healing may take five seconds, and up to 1.3 of them pass before a dial gets through. The rest is slack.
+pub const MOVE_AFTER: Millis = 2400;
+const REFUSE_AFTER: Millis = 3000;
+/// A follower that is this far behind has been through a fault. Versions follow the clock, in microseconds.
+const FAR_BEHIND: Version = 3_000_000;
+/// If it is also this young, it knows when healing began, however late the offer came.
 const YOUNG: Millis = 5000;
-const FAR_BEHIND: Version = 5_000_000;
+/// For each replica. It is twice what probes bring before the oldest is overdue.
+const MAX_OWED: usize = 32;
+
+/// It takes two round trips to dial a replica, and one to probe it.
+pub fn dial_and_probe(round_trip: Millis) -> Millis {
+    3 * round_trip
+}
+
+#[derive(Clone, Copy)]
+struct Owed {
+    version: Version,
+    since: Millis,
+}
 
 pub struct Lag {
     started_at: Millis,
-    /// For each replica, the first version that it offered which the follower has yet to reach, and since when it counts.
-    offered: BTreeMap<NodeId, (Version, Millis)>,
+    /// For each replica, the versions that it offered which the follower has yet to reach, lowest first.
+    owed: BTreeMap<NodeId, VecDeque<Owed>>,
 }
 
 impl Lag {
     pub fn new(now: Now) -> Lag {
-        Lag { started_at: now.steady, offered: BTreeMap::new() }
+        Lag { started_at: now.steady, owed: BTreeMap::new() }
     }
 
-    /// The watermark must be above `own`.
-    pub fn note_offer(&mut self, from: NodeId, watermark: Version, own: Version, now: Now) {
-        let restarted = now.since(self.started_at) < YOUNG && own > 0 && watermark - own > FAR_BEHIND;
-        self.offered.entry(from).or_insert((watermark, if restarted { self.started_at } else { now.steady }));
+    /// The version must be above `own`.
+    pub fn note_offer(&mut self, from: NodeId, round_trip: Millis, version: Version, own: Version, now: Now) {
+        let since = match own > 0 && version - own > FAR_BEHIND {
+            true if now.since(self.started_at) < YOUNG => self.started_at,
+            true => now.steady.saturating_sub(dial_and_probe(round_trip)),
+            false => now.steady,
+        };
+        let owed = self.owed.entry(from).or_default();
+        // Of those that are overdue, the highest speaks for all.
+        while owed.get(1).is_some_and(|next| now.since(next.since) >= REFUSE_AFTER) {
+            owed.pop_front();
+        }
+        if owed.len() < MAX_OWED && owed.back().is_none_or(|last| version > last.version) {
+            owed.push_back(Owed { version, since });
+        }
     }
 
     pub fn clear(&mut self) {
-        self.offered.clear();
+        self.owed.clear();
     }
 
     pub fn note_reached(&mut self, own: Version) {
-        self.offered.retain(|_, &mut (offered, _)| offered > own);
+        self.owed.retain(|_, owed| {
+            owed.retain(|it| it.version > own);
+            !owed.is_empty()
+        });
     }
 
     /// Only a replica that can be reached counts, so a region that is cut off goes on serving.
     pub fn forget(&mut self, replica: NodeId) {
-        self.offered.remove(&replica);
+        self.owed.remove(&replica);
     }
 
     /// Whether a stream at that watermark should be taken, whatever its health or distance.
     pub fn calls_for(&self, watermark: Version, now: Now) -> bool {
-        let overdue = self.offered.values().filter(|&&(_, at)| now.since(at) >= MOVE_AFTER);
-        overdue.map(|&(offered, _)| offered).max().is_some_and(|offered| watermark >= offered)
+        let overdue = self.all().filter(|owed| now.since(owed.since) >= MOVE_AFTER);
+        overdue.map(|owed| owed.version).max().is_some_and(|version| watermark >= version)
     }
 
-    pub fn is_too_long(&self, now: Now) -> bool {
-        self.offered.values().any(|&(_, at)| now.since(at) >= REFUSE_AFTER)
+    pub fn too_long_at(&self) -> Option<Millis> {
+        self.all().map(|owed| owed.since + REFUSE_AFTER).min()
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Owed> {
+        self.owed.values().flatten()
     }
 }
 
@@ -67,28 +98,45 @@ mod tests {
 
     fn behind_since_zero() -> Lag {
         let mut lag = Lag::new(at(0));
-        lag.note_offer(7, 100, 90, at(0));
-        lag.note_offer(7, 120, 90, at(2000));
+        lag.note_offer(7, 100, 100, 90, at(0));
+        lag.note_offer(7, 100, 120, 90, at(2000));
         lag.note_reached(99);
         lag
     }
 
     #[test]
-    fn a_follower_that_stays_behind_first_moves_and_then_refuses_until_it_has_caught_up() {
-        let mut lag = behind_since_zero();
-        assert!(!lag.calls_for(120, at(2600)));
-        assert!(lag.calls_for(120, at(2700)) && !lag.calls_for(99, at(2700)) && !lag.is_too_long(at(2700)));
-        assert!(lag.is_too_long(at(3300)));
-        lag.note_reached(100);
-        assert!(!lag.is_too_long(at(3300)));
+    fn a_follower_that_stays_behind_first_moves_and_then_refuses() {
+        let lag = behind_since_zero();
+        assert!(!lag.calls_for(120, at(2300)));
+        assert!(lag.calls_for(120, at(2400)) && !lag.calls_for(99, at(2400)));
+        assert_eq!(lag.too_long_at(), Some(3000));
     }
 
     #[test]
-    fn a_follower_that_restarted_on_an_old_replica_counts_from_its_start() {
-        for (offered_at, refused_at) in [(2000, 3300), (60_000, 63_300)] {
+    fn catching_up_in_steps_buys_no_time_for_the_later_offers() {
+        let mut lag = behind_since_zero();
+        lag.note_reached(100);
+        assert_eq!(lag.too_long_at(), Some(5000));
+        lag.note_reached(120);
+        assert_eq!(lag.too_long_at(), None);
+    }
+
+    #[test]
+    fn a_follower_that_stays_behind_for_long_still_owes_the_latest_offers() {
+        let mut lag = Lag::new(at(0));
+        (1..=300).for_each(|round| lag.note_offer(7, 100, 100 + round, 90, at(200 * round)));
+        lag.note_reached(380);
+        assert!(lag.too_long_at() <= Some(60_000));
+        lag.note_reached(390);
+        assert_eq!(lag.too_long_at(), Some(200 * 291 + 3000));
+    }
+
+    #[test]
+    fn a_follower_that_is_far_behind_counts_from_its_start_or_from_when_the_dial_began() {
+        for (offered_at, refused_at) in [(2000, 3000), (60_000, 62_700)] {
             let mut lag = Lag::new(at(0));
-            lag.note_offer(7, 40_000_000, 1_000_000, at(offered_at));
-            assert!(!lag.is_too_long(at(refused_at - 1)) && lag.is_too_long(at(refused_at)));
+            lag.note_offer(7, 100, 40_000_000, 1_000_000, at(offered_at));
+            assert_eq!(lag.too_long_at(), Some(refused_at));
         }
     }
 
@@ -96,6 +144,6 @@ mod tests {
     fn it_serves_again_once_nothing_newer_can_be_reached() {
         let mut lag = behind_since_zero();
         lag.forget(7);
-        assert!(!lag.is_too_long(at(9000)));
+        assert_eq!(lag.too_long_at(), None);
     }
 }

@@ -41,6 +41,12 @@ struct Replica {
     cost: u64,
 }
 
+impl Replica {
+    fn round_trip(&self) -> Millis {
+        self.cost / 2
+    }
+}
+
 #[derive(Clone, Copy)]
 struct Offer {
     watermark: Version,

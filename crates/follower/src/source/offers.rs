@@ -4,6 +4,7 @@ use liana_graph::holdings::Holdings;
 use liana_graph::{Millis, NodeId, Now, Version};
 use liana_wire::peer::{Health, Links, Message};
 
+use super::lag::{MOVE_AFTER, dial_and_probe};
 use super::{Offer, Replica, Source, Stream};
 
 /// After an election every replica wakes within a moment. A far one must be well for this long before
@@ -11,9 +12,6 @@ use super::{Offer, Replica, Source, Stream};
 const PATIENCE: Millis = 1100;
 /// The same, while the near one is visibly catching up.
 const PATIENCE_WITH_PROGRESS: Millis = 1600;
-/// This long from the end of a cut, when the near one has the whole cut to catch up with. Healing may take five seconds, and
-/// dialling the far one, probing it and opening its stream take up to 1.3 of them and six round trips.
-const PATIENCE_AFTER_CUT: Millis = 3000;
 /// A stream that has been quiet for this long, with no replica to offer a better one, was cut off.
 const CUT: Millis = 3000;
 /// How long to look for a sound replica before taking one whose disk may be old.
@@ -31,21 +29,25 @@ impl Source {
         let heard_at = now.steady;
         self.offers.insert(from, Offer { watermark, health, heard_at, since, healed_at, own, keeps_up });
         if watermark > own && health != Health::InDoubt {
-            self.lag.note_offer(from, watermark, own, now);
+            let replica = self.replicas.iter().find(|replica| replica.node == from);
+            self.lag.note_offer(from, replica.map_or(0, Replica::round_trip), watermark, own, now);
         }
     }
 
-    /// Whether the follower, now at `own`, has been behind for so long that it must not answer.
-    pub fn is_outdated(&mut self, own: Version, now: Now) -> bool {
+    pub fn note_reached(&mut self, own: Version) {
         self.lag.note_reached(own);
-        self.lag.is_too_long(now)
+    }
+
+    /// When the follower will have been behind for so long that it must not answer, unless it catches up first.
+    pub fn outdated_at(&self) -> Option<Millis> {
+        self.lag.too_long_at()
     }
 
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
     pub fn choose(&mut self, watermark: Version, holdings: &Holdings, links: &mut Links, now: Now) {
-        let worthy = |&&Replica { node, cost }: &&Replica| {
-            let offer = self.offers.get(&node).filter(|_| Some(node) != self.peer());
-            offer.is_some_and(|offer| self.is_worth_taking(offer, cost, watermark, now))
+        let worthy = |replica: &&Replica| {
+            let offer = self.offers.get(&replica.node).filter(|_| Some(replica.node) != self.peer());
+            offer.is_some_and(|offer| self.is_worth_taking(offer, replica, watermark, now))
         };
         let current = |replica: &&Replica| self.offers[&replica.node].health == Health::Current;
         let best =
@@ -58,7 +60,7 @@ impl Source {
         links.send(from, &Message::Subscribe { shard, stream, from: watermark, holdings });
     }
 
-    fn is_worth_taking(&self, offer: &Offer, cost: u64, watermark: Version, now: Now) -> bool {
+    fn is_worth_taking(&self, offer: &Offer, replica: &Replica, watermark: Version, now: Now) -> bool {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
@@ -73,20 +75,23 @@ impl Source {
                     || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))
             }
             // There is no stream until the new source has caught up with the old, so that must be a matter of moments.
-            Stream::Open { .. } if cost < self.cost() => {
+            Stream::Open { .. } if replica.cost < self.cost() => {
                 (current && offer.keeps_up) || (level && !self.is_flowing(now))
             }
             Stream::Open { .. } if self.is_flowing(now) || offer.watermark <= watermark => false,
             Stream::Open { .. } => {
-                cost == self.cost() || (current && self.has_waited_enough(offer, cost, now))
+                replica.cost == self.cost() || (current && self.has_waited_enough(offer, replica, now))
             }
         }
     }
 
-    fn has_waited_enough(&self, offer: &Offer, cost: u64, now: Now) -> bool {
+    /// After a cut, the near replica has all of it to catch up with, and is given as long as healing allows.
+    fn has_waited_enough(&self, offer: &Offer, replica: &Replica, now: Now) -> bool {
         let usual = if now.since(self.moved_at) < PATIENCE { PATIENCE_WITH_PROGRESS } else { PATIENCE };
         now.since(offer.since) >= usual
-            && offer.healed_at.is_none_or(|at| now.since(at) + 3 * cost >= PATIENCE_AFTER_CUT)
+            && offer
+                .healed_at
+                .is_none_or(|at| now.since(at) + dial_and_probe(replica.round_trip()) >= MOVE_AFTER)
     }
 }
 

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::{Health, Links, Message};
 
-use super::{LEAVING, Replica, STALLED, Source, Stream};
+use super::lag::dial_and_probe;
+use super::{LEAVING, Offer, Replica, STALLED, Source, Stream};
 
 /// In a large cluster, hundreds of followers would dial every far leader at once. So there, near replicas
 /// are given this long to offer a stream, and this long to get over an election.
@@ -15,6 +16,7 @@ const NEAR_ELECTION: Millis = STALLED + 800;
 const WIDEN_EVERY: Millis = 400;
 /// The search stops at one that is current for this long, which is enough to take its offer if it is any good.
 const CURRENT_SUFFICES: Millis = 2000;
+const ALL_DIALLED: Millis = 2500;
 
 impl Source {
     /// Starts to look for a stream, after a time in which none was wanted. Near replicas that are known to be
@@ -36,9 +38,25 @@ impl Source {
         self.far().iter().any(|replica| links.is_up(replica.node))
     }
 
-    /// From the loss of a stream. It takes two round trips to dial a replica, and one to probe it.
+    /// Whether a far replica has answered a probe that was sent after that time.
+    pub fn has_heard_far_since(&self, time: Millis) -> bool {
+        let answered =
+            |replica: &Replica| Some(self.offers.get(&replica.node)?.heard_at > time + replica.round_trip());
+        self.far().iter().any(|replica| answered(replica) == Some(true))
+    }
+
+    /// A far replica that is linked may only be slow to answer. There is no hope of one that says it is behind the
+    /// follower, once the others have had time to be dialled: it has been cut off along with this region.
+    pub fn may_get_far_stream(&self, links: &Links, now: Now) -> bool {
+        let is_no_use = |offer: &Offer| offer.health != Health::Current && offer.watermark < offer.own;
+        let is_hopeless =
+            |node| self.outage(now) > ALL_DIALLED && self.offers.get(&node).is_some_and(is_no_use);
+        self.far().iter().any(|replica| links.is_up(replica.node) && !is_hopeless(replica.node))
+    }
+
+    /// From the loss of a stream.
     pub(super) fn time_to_far_offer(&self) -> Millis {
-        self.far().first().map_or(0, |nearest| NEAR_OFFER + 3 * nearest.cost / 2)
+        self.far().first().map_or(0, |nearest| NEAR_OFFER + dial_and_probe(nearest.round_trip()))
     }
 
     /// A read that was held up behind its connection's write has less time left to wait for a better stream.

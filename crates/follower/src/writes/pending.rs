@@ -6,6 +6,7 @@ use liana_graph::{Id, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 
 use crate::job::{ClientId, Content, Hole, WRITE_TIME, Write, error_reply};
+use crate::shown::Name;
 use crate::uplink::Uplink;
 
 /// How long, in the shard's age, a write stays good after it is sent.
@@ -79,8 +80,10 @@ impl Pending {
             Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => [None; 2],
         };
         for (shard, version) in self.marks(receipt) {
-            let here = ids.into_iter().flatten().filter(|&id| topology.shard_of(id) == shard);
-            here.for_each(|id| uplink.detours.note_write(shard, id, version));
+            for id in ids.into_iter().flatten().filter(|&id| topology.shard_of(id) == shard) {
+                uplink.detours.note_write(shard, id, version);
+                uplink.show(self.write.client, shard, Name::of_id(id));
+            }
         }
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);

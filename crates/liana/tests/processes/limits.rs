@@ -116,6 +116,31 @@ fn large_http_answers_are_refused_while_others_lie_unread() {
 }
 
 #[test]
+fn large_http_requests_are_refused_while_others_lie_unfinished_and_those_are_given_up() {
+    let site = Site::new();
+    let (_server, mut db) =
+        (site.serve("--client-memory 8MiB --idle-timeout 8"), Client::connect(&site.address()));
+    let http = db.http_of("follower").remove(0);
+    let body = format!(r#"{{"items":[{ITEM}]{}}}"#, " ".repeat(5 << 20));
+    let begin = |unsent: usize| {
+        let mut socket = connect(&http);
+        let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        // A request that is refused may not be read to its end.
+        _ = write!(socket, "POST /v1/read HTTP/1.0\r\n{head}\r\n\r\n{}", &body[..body.len() - unsent]);
+        socket
+    };
+    let status = |mut socket: TcpStream| {
+        let mut line = [0; "HTTP/1.0 200".len()];
+        _ = socket.read_exact(&mut line);
+        String::from_utf8_lossy(&line[9..]).into_owned()
+    };
+    let mut statuses = [begin(1), begin(1)].map(status);
+    statuses.sort();
+    assert_eq!(statuses[1], "429", "there is room for only one");
+    assert_eq!(status(begin(0)), "200");
+}
+
+#[test]
 fn one_read_of_many_entries_that_prove_too_short_is_answered_rightly() {
     let site = Site::new();
     let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));

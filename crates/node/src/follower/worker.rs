@@ -84,7 +84,7 @@ impl<'a> Worker<'a> {
             ticker,
             clients,
             admitted: 0,
-            terms: Arc::new(Terms { users, sizes }),
+            terms: Arc::new(Terms { users, sizes, is_pooled: false }),
             budget: Budget::new(limits.memory),
             stirred,
             scratch,
@@ -151,8 +151,10 @@ impl<'a> Worker<'a> {
         };
         self.admitted += 1;
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
-        let terms =
-            if from_outside { self.terms.clone() } else { Terms { users: None, ..*self.terms }.into() };
+        let terms = match from_outside {
+            true => self.terms.clone(),
+            false => Terms { users: None, is_pooled: true, ..*self.terms }.into(),
+        };
         place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
     }
 

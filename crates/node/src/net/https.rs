@@ -17,9 +17,9 @@ use tokio_rustls::TlsAcceptor;
 use crate::plan::Options;
 
 const MAX_CONNECTIONS: usize = 2048;
-/// For a handshake, for the head of the next request, and for the last answer of a connection.
+/// For a handshake, for the head of the next request, for more of a body, and for the last answer of a connection.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// A connection is then asked to close, so that one which stalls in a body gives its place back.
+/// A connection is then asked to close, so that one which only trickles gives its place back.
 const LIFETIME: Duration = Duration::from_secs(300);
 
 pub async fn serve_http(
@@ -28,10 +28,10 @@ pub async fn serve_http(
     options: &Options,
 ) -> io::Result<()> {
     let listener = TcpListener::from_std(listener)?;
-    let router = liana_web::ration(router, options.limits.memory);
     let places = Arc::new(Semaphore::new(options.limits.clients.min(MAX_CONNECTIONS)));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
     let patience = options.limits.idle.min(PATIENCE);
+    let router = liana_web::ration(router, options.limits.memory, patience);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Out of descriptors, most likely. Some will come free.

@@ -3,6 +3,7 @@
 
 mod caches;
 mod cast;
+mod detours;
 mod disks;
 mod elections;
 mod holdings;

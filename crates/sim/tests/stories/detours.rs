@@ -1,0 +1,106 @@
+//! A follower streams from another region while its own leader is stalled, and so is ahead of it when the WAN fails.
+
+use liana_follower::ClientId;
+use liana_graph::Id;
+use liana_graph::cluster::Survive;
+use liana_sim::world::Plan;
+use liana_sim::{Checked, Cluster, SECOND};
+
+use crate::cast::*;
+
+/// Three objects say "before", and that is the last that the far region's leader hears.
+fn on_a_detour(plan: Plan) -> Checked<(Cluster, [Id; 3])> {
+    let (mut cluster, _) = begin(plan)?;
+    let ids: Vec<_> = cluster.ids_on(SHARD).take(3).collect();
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.cut(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    Ok((cluster, [ids[0], ids[1], ids[2]]))
+}
+
+fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
+    let ticket = cluster.send_read(client, get(id));
+    cluster.reply(ticket).map(gist)
+}
+
+#[test]
+fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
+    let (mut cluster, [unchanged, unseen, written]) = on_a_detour(three_regions())?;
+    save(&mut cluster, HOME.follower, put(unseen, "during"))?;
+    let writer = cluster.connect(FAR.follower);
+    let write = cluster.model.ledger.enter(put(written, "during"), false).expect("its data is new");
+    let ticket = cluster.send_write(writer, write, None);
+    assert_eq!(cluster.reply(ticket)?.code(), None);
+    cluster.world.isolate(&FAR.nodes());
+
+    assert_eq!(read_on(&mut cluster, writer, unchanged)?, "before");
+    assert_eq!(read_on(&mut cluster, writer, unseen)?, "before");
+    assert_eq!(read_on(&mut cluster, writer, written)?, "UNAVAILABLE");
+    assert_eq!(gist(cluster.read(FAR.follower, get(written))?), "before", "another connection wrote it");
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(unchanged))?), "UNAVAILABLE");
+
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(unseen))?), "during");
+    cluster.audit()
+}
+
+#[test]
+fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
+    let (mut cluster, [changed, unchanged, _]) =
+        on_a_detour(Plan { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    save(&mut cluster, HOME.follower, put(changed, "during"))?;
+    cluster.run_for(SECOND)?;
+    let [missed, hit, stranger] = [(); 3].map(|()| cluster.connect(FAR.follower));
+    assert_eq!(read_on(&mut cluster, missed, changed)?, "during");
+    assert_eq!(read_on(&mut cluster, hit, changed)?, "during");
+    assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
+    for other in cluster.ids_on(SHARD).skip(3).take(200) {
+        save(&mut cluster, HOME.follower, put(other, "x".repeat(400)))?;
+        (0..4).try_for_each(|_| cluster.read(FAR.follower, get(other)).map(drop))?;
+    }
+    cluster.world.isolate(&FAR.nodes());
+
+    assert_eq!(read_on(&mut cluster, missed, changed)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, hit, changed)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
+    assert_eq!(read_on(&mut cluster, stranger, changed)?, "before");
+    assert_eq!(read_on(&mut cluster, stranger, changed)?, "before", "and it may ask again");
+    Ok(())
+}
+
+/// The follower can still reach a far replica, but that one is as old as its own.
+#[test]
+fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    cluster.run_for(SECOND)?;
+    let (near, beside) = (cluster.world.region(3), cluster.world.region(4));
+    cluster.world.cut(&[HOME.leader], &[near[0], beside[0]]);
+    cluster.run_for(8 * SECOND)?;
+
+    cluster.world.isolate(&[&near[..], &beside[..]].concat());
+    cluster.run_for(SECOND)?;
+    assert_eq!(gist(cluster.read(near[1], get(id))?), "before");
+    Ok(())
+}
+
+/// Its own region's replica is far behind, and would answer at once. But that is for a region that is cut off.
+#[test]
+fn a_follower_between_two_far_streams_waits_for_the_second() -> Checked {
+    for trip in [100.0, 300.0, 450.0, 600.0] {
+        let mut plan = three_regions();
+        plan.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = trip);
+        let (mut cluster, id) = begin(plan)?;
+        save(&mut cluster, HOME.follower, put(id, "before"))?;
+        cluster.run_for(2 * SECOND)?;
+        cluster.world.cut(&[HOME.leader, NEAR.leader], &[FAR.leader]);
+        save(&mut cluster, HOME.follower, put(id, "during"))?;
+        cluster.run_for(20 * SECOND)?;
+
+        (0..20).for_each(|_| cluster.world.sever_connections(FAR.follower));
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during", "with trips of {trip} ms");
+    }
+    Ok(())
+}

@@ -11,10 +11,12 @@ use liana_graph::{Millis, NodeId, Now, Version};
 /// Healing may take five seconds, and up to 1.3 of them pass before a dial gets through. The rest is slack.
 pub const MOVE_AFTER: Millis = 2400;
 const REFUSE_AFTER: Millis = 3000;
-/// A follower that is this far behind has been through a fault. Versions follow the clock, in microseconds.
-const FAR_BEHIND: Version = 3_000_000;
+/// A follower that is this far behind has been through a fault.
+const FAR_BEHIND: Millis = 4000;
 /// If it is also this young, it knows when healing began, however late the offer came.
 const YOUNG: Millis = 5000;
+/// One that merely fell behind asked nobody until its replica admitted it, so some of that time counts too.
+const MAX_UNNOTICED: Millis = 1000;
 /// For each replica. It is twice what probes bring before the oldest is overdue.
 const MAX_OWED: usize = 32;
 
@@ -42,11 +44,9 @@ impl Lag {
 
     /// The version must be above `own`.
     pub fn note_offer(&mut self, from: NodeId, round_trip: Millis, version: Version, own: Version, now: Now) {
-        let since = match own > 0 && version - own > FAR_BEHIND {
-            true if now.since(self.started_at) < YOUNG => self.started_at,
-            true => now.steady.saturating_sub(dial_and_probe(round_trip)),
-            false => now.steady,
-        };
+        // Versions follow the clock, in microseconds.
+        let gap = if own == 0 { 0 } else { (version - own) / 1000 };
+        let since = now.steady.saturating_sub(self.time_gone(gap, round_trip, now));
         let owed = self.owed.entry(from).or_default();
         // Of those that are overdue, the highest speaks for all.
         while owed.get(1).is_some_and(|next| now.since(next.since) >= REFUSE_AFTER) {
@@ -81,6 +81,16 @@ impl Lag {
 
     pub fn too_long_at(&self) -> Option<Millis> {
         self.all().map(|owed| owed.since + REFUSE_AFTER).min()
+    }
+
+    /// How much of its time a follower that is `gap` behind has used, when it learns so.
+    fn time_gone(&self, gap: Millis, round_trip: Millis, now: Now) -> Millis {
+        match gap > FAR_BEHIND {
+            true if now.since(self.started_at) < YOUNG => now.since(self.started_at),
+            true => dial_and_probe(round_trip),
+            false if self.owed.is_empty() => (gap / 2).min(MAX_UNNOTICED),
+            false => 0,
+        }
     }
 
     fn all(&self) -> impl Iterator<Item = &Owed> {
@@ -138,6 +148,13 @@ mod tests {
             lag.note_offer(7, 100, 40_000_000, 1_000_000, at(offered_at));
             assert_eq!(lag.too_long_at(), Some(refused_at));
         }
+    }
+
+    #[test]
+    fn a_follower_that_fell_behind_unawares_has_less_time_for_the_first_offer() {
+        let mut lag = Lag::new(at(0));
+        lag.note_offer(7, 100, 3_500_000, 1_000_000, at(60_000));
+        assert_eq!(lag.too_long_at(), Some(62_000));
     }
 
     #[test]

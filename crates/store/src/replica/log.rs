@@ -32,9 +32,10 @@ pub struct Log {
     /// The group when the log was opened.
     members: ConfState,
     header: Header,
-    /// The term and size of each entry after the base.
+    /// The term of each entry after the base, and how many bytes came before it.
     outline: VecDeque<(u64, usize)>,
-    bytes: usize,
+    /// How many came before the next.
+    end: usize,
     /// The index and term of the last entry applied.
     applied: (u64, u64),
     /// The entries after that. Raft asks for older ones only on behalf of a peer that is behind.
@@ -57,7 +58,7 @@ impl Log {
     ) -> Result<Log> {
         let header = read_header(&*engine, shard)?;
         let (outline, unapplied, failure) = Default::default();
-        let mut log = Log { shard, engine, members, header, outline, bytes: 0, applied, unapplied, failure };
+        let mut log = Log { shard, engine, members, header, outline, end: 0, applied, unapplied, failure };
         let mut in_order = true;
         read_entries(&*log.engine.clone(), shard, header.base.0 + 1, u64::MAX, |entry| {
             in_order = entry.index == log.last() + 1;
@@ -91,7 +92,7 @@ impl Log {
     pub fn append(&mut self, entries: Vec<Entry>, draft: &mut Draft) {
         while entries.first().is_some_and(|first| first.index <= self.last()) {
             draft.delete(Space::Log, keys::log_entry(self.shard, self.last()));
-            self.bytes -= self.outline.pop_back().map_or(0, |(_, size)| size);
+            self.end = self.outline.pop_back().map_or(self.end, |(_, start)| start);
             self.unapplied.pop_back();
         }
         for entry in entries {
@@ -110,14 +111,13 @@ impl Log {
 
     /// Keeps about this much. It waits for a quarter more, since each truncation burdens the engine.
     pub fn truncate(&mut self, entries: usize, bytes: usize, draft: &mut Draft) {
-        if self.outline.len() <= entries + entries / 4 && self.bytes <= bytes + bytes / 4 {
+        if self.outline.len() <= entries + entries / 4 && self.bytes() <= bytes + bytes / 4 {
             return;
         }
         let first = self.header.base.0 + 1;
-        while (self.outline.len() > entries || self.bytes > bytes) && self.header.base.0 < self.applied.0 {
-            let (term, size) = self.outline.pop_front().expect("applied entries are in the log");
+        while (self.outline.len() > entries || self.bytes() > bytes) && self.header.base.0 < self.applied.0 {
+            let (term, _) = self.outline.pop_front().expect("applied entries are in the log");
             self.header.base = (self.header.base.0 + 1, term);
-            self.bytes -= size;
         }
         self.clear(first..self.header.base.0 + 1, draft);
     }
@@ -125,8 +125,7 @@ impl Log {
     /// Starts again from a snapshot, whose state is in `area`.
     pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
         (self.header.base, self.header.second_area) = (applied, area.second);
-        (self.outline, self.unapplied, self.bytes, self.applied) =
-            (VecDeque::new(), VecDeque::new(), 0, applied);
+        (self.outline, self.unapplied, self.applied) = (VecDeque::new(), VecDeque::new(), applied);
         self.clear(0..u64::MAX, draft);
     }
 
@@ -134,13 +133,23 @@ impl Log {
         self.failure.take().map_or(Ok(()), Err)
     }
 
+    /// The size of the entries that it has from that index on.
+    pub fn bytes_from(&self, index: u64) -> usize {
+        let place = index.saturating_sub(self.header.base.0 + 1) as usize;
+        self.outline.get(place).map_or(0, |&(_, start)| self.end - start)
+    }
+
+    fn bytes(&self) -> usize {
+        self.bytes_from(0)
+    }
+
     fn last(&self) -> u64 {
         self.header.base.0 + self.outline.len() as u64
     }
 
     fn push(&mut self, entry: Entry) {
-        self.outline.push_back((entry.term, entry.data.len()));
-        self.bytes += entry.data.len();
+        self.outline.push_back((entry.term, self.end));
+        self.end += entry.data.len();
         if entry.index > self.applied.0 {
             self.unapplied.push_back(typed(entry));
         }
@@ -200,7 +209,7 @@ impl Storage for Log {
         purpose: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let for_empty_peer = low == 1 && self.applied.0 > 0 && purpose.can_async();
-        if low <= self.header.base.0 || (for_empty_peer && self.bytes > MAX_REPLAY) {
+        if low <= self.header.base.0 || (for_empty_peer && self.bytes() > MAX_REPLAY) {
             return Err(StorageError::Compacted.into());
         }
         let (mut entries, mut size, max_size) = (Vec::new(), 0, max_size.into().unwrap_or(u64::MAX));

@@ -124,7 +124,7 @@ impl Replica {
             election_tick: LEASE_TICKS,
             max_election_tick: 10 * LEASE_TICKS,
             heartbeat_tick: LEASE_TICKS - 1,
-            max_size_per_msg: 1 << 20,
+            max_size_per_msg: host.settings.append_bytes as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             max_committed_size_per_ready: 8 << 10,
             check_quorum: true,

@@ -121,7 +121,20 @@ impl Store {
     ) -> Result<()> {
         match message {
             GroupMessage::Snapshot(chunk) => self.queue_chunk(from, shard, chunk, links, now),
-            message => self.deliver(from, shard, message, links, now),
+            message => {
+                self.share_window(from, shard);
+                self.deliver(from, shard, message, links, now)
+            }
+        }
+    }
+
+    /// Raft sends a peer more of the log when it hears from it.
+    fn share_window(&mut self, peer: NodeId, shard: ShardId) {
+        let is_far_ahead = |replica: &&Replica| replica.is_far_ahead_of(peer);
+        let sharers =
+            self.replica(shard).filter(is_far_ahead).map(|_| self.replicas().filter(is_far_ahead).count());
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            replica.share_window(peer, sharers);
         }
     }
 

@@ -1,0 +1,27 @@
+//! Bounds how much of the log is on its way to a peer that is catching up.
+//!
+//! Raft counts messages in flight, not bytes, and there must be room for a thousand small ones. Left to itself, it would
+//! answer one acknowledgment by reading all that the peer lacks. That makes a long turn, and a queue in front of every
+//! other shard's entries, and what the link cannot take is dropped and read again.
+
+use liana_graph::NodeId;
+
+use super::envelope::raft_id;
+use super::state::{MAX_APPENDS_IN_FLIGHT, Replica};
+
+/// How many full appends may be on their way to one peer, over all shards. It is more than TCP keeps in flight.
+const WINDOW: usize = 32;
+
+impl Replica {
+    /// Whether this replica leads, and has more for the peer than one append holds.
+    pub(crate) fn is_far_ahead_of(&self, peer: NodeId) -> bool {
+        let progress = self.raft.raft.prs().get(raft_id(peer)).filter(|_| self.leads());
+        progress.is_some_and(|it| self.raft.store().bytes_from(it.next_idx) > self.host.settings.append_bytes)
+    }
+
+    /// `sharers` is how many of the node's replicas are far ahead of the peer, or `None` if this one is not.
+    pub(crate) fn share_window(&mut self, peer: NodeId, sharers: Option<usize>) {
+        let appends = sharers.map_or(MAX_APPENDS_IN_FLIGHT, |sharers| WINDOW.div_ceil(sharers));
+        self.raft.raft.adjust_max_inflight_msgs(raft_id(peer), appends);
+    }
+}

@@ -1,6 +1,7 @@
 //! What a follower knows of the graph.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use liana_cache::Cache;
@@ -26,8 +27,8 @@ pub struct View {
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
     watermarks: Vec<Watermark>,
-    /// For each shard, when it will have been behind for so long that its reads are refused.
-    outdated_at: Vec<Millis>,
+    /// For each shard, when its copies may be too old to serve.
+    unfit: Vec<Range<Millis>>,
     /// The shards whose last stream came from another region.
     detours: BTreeSet<ShardId>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
@@ -49,7 +50,7 @@ impl View {
             cache,
             catalog,
             watermarks: vec![Watermark::default(); shards],
-            outdated_at: vec![Millis::MAX; shards],
+            unfit: vec![0..0; shards],
             detours: BTreeSet::new(),
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
@@ -95,12 +96,12 @@ impl View {
     }
 
     #[inline]
-    pub(crate) fn is_outdated(&self, shard: ShardId, now: Now) -> bool {
-        now.steady >= self.outdated_at[usize::from(shard)]
+    pub(crate) fn is_unfit(&self, shard: ShardId, time: Millis) -> bool {
+        self.unfit[usize::from(shard)].contains(&time)
     }
 
-    pub(crate) fn outdate_at(&mut self, shard: ShardId, time: Option<Millis>) {
-        self.outdated_at[usize::from(shard)] = time.unwrap_or(Millis::MAX);
+    pub(crate) fn set_unfit(&mut self, shard: ShardId, time: Range<Millis>) {
+        self.unfit[usize::from(shard)] = time;
     }
 
     #[inline]

@@ -3,18 +3,21 @@
 use liana_graph::change::Change;
 use liana_graph::command::Outcome;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
-use liana_wire::peer::{Message, StreamEvent, gossip};
+use liana_wire::peer::{Links, Message, StreamEvent, gossip};
 
 use super::Follower;
 use crate::source::Source;
 use crate::view::View;
 
 impl Follower {
-    pub(super) fn link_up(&mut self, peer: NodeId, view: &View, now: Now) {
+    pub(super) fn link_up(&mut self, peer: NodeId, view: &mut View, now: Now) {
         self.uplink.links.set_up(peer, true);
         self.uplink.lost.remove(&peer);
         gossip::greet(peer, &view.topology, &mut self.uplink.links);
-        self.uplink.each_source(|_, source, links| source.meet(peer, links, now));
+        self.uplink.each_source(|shard, source, links| {
+            source.meet(peer, links, now);
+            judge(shard, source, links, view, now);
+        });
     }
 
     pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View, now: Now) {
@@ -25,7 +28,7 @@ impl Follower {
         self.uplink.each_source(|shard, source, links| {
             source.lose(peer, links, now);
             view.leads[usize::from(shard)] = source.lead();
-            judge_lag(shard, source, view);
+            judge(shard, source, links, view, now);
         });
         self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
@@ -37,7 +40,7 @@ impl Follower {
                 let may_move = !matches!(event, StreamEvent::Fill { .. } | StreamEvent::Answer { .. });
                 self.hear(shard, from, event, view, now);
                 if may_move {
-                    judge_lag(shard, &mut self.uplink.sources[usize::from(shard)], view);
+                    judge(shard, &mut self.uplink.sources[usize::from(shard)], &self.uplink.links, view, now);
                 }
             }
             Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
@@ -45,7 +48,7 @@ impl Follower {
                     (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
                 source.offered(from, watermark, health, own, now);
                 source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
-                judge_lag(shard, source, view);
+                judge(shard, source, &self.uplink.links, view, now);
             }
             Message::Outcome { shard, request, outcome, .. }
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
@@ -186,8 +189,8 @@ impl Follower {
     }
 }
 
-/// To be called whenever a shard's watermark, or what its replicas offer, may have changed.
-fn judge_lag(shard: ShardId, source: &mut Source, view: &mut View) {
+/// To be called whenever a shard's watermark, what its replicas offer, or the links to them, may have changed.
+fn judge(shard: ShardId, source: &mut Source, links: &Links, view: &mut View, now: Now) {
     source.note_reached(view.watermark(shard).version);
-    view.outdate_at(shard, source.outdated_at());
+    view.set_unfit(shard, source.unfit_time(links, now));
 }

@@ -20,7 +20,7 @@ use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-/// Reads of outdated shards must leave most of the room for misses to the others.
+/// Reads of unfit shards must leave most of the room for misses to the others.
 const MAX_UNDECIDED: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,7 +50,7 @@ pub struct Misses {
     fetches: Map<Key, Fetch>,
     asks: BTreeMap<u64, Ask>,
     consults: Consults,
-    /// Put off to the next tick, because too much was answered in one turn, or to go another way.
+    /// Put off to the next tick, because too much was answered in one turn, because their shard is unfit, or to go another way.
     deferred: Vec<Read>,
     waiting: usize,
 }
@@ -62,8 +62,12 @@ impl Misses {
 
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
-        if view.is_outdated(read.shard, uplink.now) {
-            return self.refuse_unless_cut_off(read, uplink);
+        // One that came before a suspense began might not outlast it, and is owed nothing newer.
+        let is_affected = || {
+            view.is_unfit(read.shard, read.arrived_at()) || uplink.source(read.shard).is_outdated(uplink.now)
+        };
+        if view.is_unfit(read.shard, uplink.now.steady) && is_affected() {
+            return self.refuse_or_hold(read, uplink);
         }
         match view.cache.get(read.shard, read.key) {
             Some(state) => self.answer_or_dig(read, state, None, uplink),
@@ -129,11 +133,12 @@ impl Misses {
         }
     }
 
-    /// A cut would make the old copy the best there is, and takes a while to notice. So the read waits for a sign that
-    /// another region can still be reached.
-    fn refuse_unless_cut_off(&mut self, read: Read, uplink: &mut Uplink) {
-        let is_reached = uplink.source(read.shard).has_heard_far_since(read.arrived_at());
-        match is_reached || self.deferred.len() >= MAX_UNDECIDED {
+    /// A cut would make the old copy the best there is, and takes a while to notice. So even if the copy is known to be
+    /// too old, the read waits for a sign that another region can still be reached.
+    fn refuse_or_hold(&mut self, read: Read, uplink: &mut Uplink) {
+        let source = uplink.source(read.shard);
+        let is_certain = source.is_outdated(uplink.now) && source.has_heard_far_since(read.arrived_at());
+        match is_certain || self.deferred.len() >= MAX_UNDECIDED {
             true => read.fail(&catching_up(read.shard), uplink),
             false => self.deferred.push(read),
         }

@@ -97,7 +97,7 @@ impl Session {
         let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
         let hit = need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
-            && !view.is_outdated(shard, now)
+            && !view.is_unfit(shard, now.steady)
             && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state));
         if view.is_on_detour(shard) && hit {
             self.shown.note(Name::of_item(*key));

@@ -7,6 +7,7 @@
 mod lag;
 mod offers;
 mod probes;
+mod suspense;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
 use self::lag::Lag;
+use self::suspense::LastWell;
 
 /// Watermarks come several times a second, so a stream that is quiet for this long has stalled.
 const STALLED: Millis = 1500;
@@ -83,6 +85,7 @@ pub struct Source {
     health: Health,
     /// When the stream opened, or its replica last stopped being current.
     unwell_at: Millis,
+    last_well: LastWell,
     lead: Option<Lead>,
     /// The highest term heard of, and when it first was.
     elected: (u64, Millis),
@@ -110,6 +113,7 @@ impl Source {
             moved_at: now.steady,
             health: Health::Behind,
             unwell_at: now.steady,
+            last_well: LastWell::Never { started_at: now.steady },
             lead: None,
             elected: (0, 0),
             routed_at: now.steady,
@@ -196,6 +200,9 @@ impl Source {
         if self.health == Health::Current {
             self.unwell_at = now.steady;
         }
+        if health == Health::Current {
+            self.last_well = LastWell::At(now.steady);
+        }
         (self.health, self.moved_at) = (health, now.steady);
     }
 
@@ -218,6 +225,7 @@ impl Source {
         self.close(links, now);
         self.offers.clear();
         self.lag.clear();
+        self.last_well = LastWell::Asleep;
     }
 
     /// Leaves the stream, if it comes from that peer, and looks for another at once.

@@ -38,11 +38,6 @@ impl Source {
         self.lag.note_reached(own);
     }
 
-    /// When the follower will have been behind for so long that it must not answer, unless it catches up first.
-    pub fn outdated_at(&self) -> Option<Millis> {
-        self.lag.too_long_at()
-    }
-
     /// Moves to the nearest replica whose offer is worth it. `watermark` and `holdings` are the follower's own.
     pub fn choose(&mut self, watermark: Version, holdings: &Holdings, links: &mut Links, now: Now) {
         let worthy = |replica: &&Replica| {

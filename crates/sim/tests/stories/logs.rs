@@ -1,6 +1,6 @@
 use liana_follower::Interest;
 use liana_graph::NodeId;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_wire::peer::raft::GroupMessage;
 use liana_wire::peer::{Health, Message};
 
@@ -75,4 +75,30 @@ fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
     cluster.run_for(120 * SECOND)?;
     assert!(log_length(&cluster, HOME.leader) <= 60);
     Ok(())
+}
+
+#[test]
+fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.store.append_bytes = 1 << 10;
+    let (mut cluster, id) = begin(plan)?;
+    cluster.world.kill(FAR.leader);
+    (0..300).try_for_each(|round| save(&mut cluster, HOME.follower, put(id, format!("{round:1000}"))))?;
+
+    cluster.world.wiretap();
+    cluster.world.start(FAR.leader)?;
+    let mut bursts = Vec::new();
+    for _ in 0..200 {
+        cluster.run_for(20 * MS)?;
+        let writes_in = |(_, to, message)| match message {
+            Message::Group { shard: SHARD, message: GroupMessage::Raft(raft) } if to == FAR.leader => {
+                raft.entries.iter().filter(|entry| entry.1.len() > 1000).count()
+            }
+            _ => 0,
+        };
+        bursts.push(cluster.world.wiretap().into_iter().map(writes_in).sum::<usize>());
+    }
+    assert!(bursts.iter().all(|&writes| writes < 40), "{bursts:?}");
+    assert!((300..310).contains(&bursts.iter().sum::<usize>()), "{bursts:?}");
+    cluster.await_well()
 }

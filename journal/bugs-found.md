@@ -380,3 +380,13 @@ Some 300,000 seeds had not: the simulator's clusters have little to catch up wit
 
 Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. The first mend took a handshake with no reply
 for a failure to connect, which would have hidden a follower that hung only there. It is now recorded as a call of its own, and judged like any other.
+
+## A replica that returned stalled the healthy leaders
+
+[It was sent the whole log at once](catching-up.md), again and again. [Old copies](old-copies.md) has three more lapses against promises 4 and 7.
+
+## Unfinished HTTP requests took memory without a limit
+
+- **Symptom.** Found by reading. With `--client-memory 48MiB`, 200 bodies that stalled took a node from 54 MiB to 1,416 MiB.
+- **Cause.** Only answers were rationed, and the idle timeout covered only a request's head.
+- **Fix.** A body takes room as its route reads it, and is given up when it stalls.

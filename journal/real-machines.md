@@ -108,8 +108,7 @@ and is far behind, counts from its start. Making those reads wait was the other 
 The next check found another way to the same fault, **12.3 s** late. A follower lost a far stream while changing its source, took itself for cut off, and let its old near replica answer misses. It now does
 that only when no link to a far replica is up. That run, made once more, was stale for 1.9, 1.0 and 4.8 s after its three heals.
 
-Left open: 4.8 s is little slack; only each replica's first offer is remembered, so a follower that catches up in steps might serve copies twice 3.3 s old; and a region that is cut off while it waits for
-a snapshot cannot answer for that shard.
+That is little slack, and a region that was cut off while it waited for a snapshot refused too much. [Both were taken up later](old-copies.md), and so was [why the leaders' turns were so long](catching-up.md).
 
 ## Timing the power cut of a tenth
 

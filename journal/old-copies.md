@@ -1,0 +1,50 @@
+# Serve an old copy, refuse, or wait
+
+Promise 4 forbids an old copy five seconds after a heal. Promise 7 demands it during a cut. A follower cannot always tell which it is in.
+[Real machines](real-machines.md#a-follower-and-its-leader-came-back-together) tells how we came to refuse at all. That left 0.17 s of slack in the worst run, and one breach of promise 7.
+
+The trial here is the one that found them: 55 nodes on six cores, with 6,000 writes a second of 3 KB. Two regions are killed for 35 s, then one for 30 s, and then both are cut off for 27 s.
+
+| Change | Stale after each of the three heals | With no fault |
+|---|---|---|
+| Before (f6ae198) | 1.9, 1.0, 4.8 s | 3.7 s |
+| Every offer must be reached in 3 s, counted from when the dial began | 2.9, 1.3, 4.1 s | 4.8 s |
+| And a lag that went unnoticed counts, for up to a second | 4.5, 0.7, 3.8 s | 4.1 s |
+| And [leaders no longer stall](catching-up.md), and reads wait in suspense | 0.7, 0.4, 3.2 s | 1.5 s |
+
+Each row is one run on a shared machine, and the last has two changes in it. So the causes below come from the histories and logs, and not from these differences.
+
+## Every offer counts
+
+Only each replica's first offer was remembered, so a follower that caught up in steps could be twice the limit behind. And it was judged only when a message came, though late
+messages are the trouble. Now all are remembered, and the view holds the time at which the copies expire. Two clocks for one deadline became one.
+
+**That broke promise 7** (seed 1659415). A region was healed and cut off again within two seconds, and was refusing for versions that it could no longer get. A cut takes 2 s to notice.
+So a read is now refused only when a far replica has answered a probe that was sent after the read came. Until then it waits, unless 8,192 others do.
+
+## Suspense
+
+In the third run a restarted follower heard no useful offer for 4.5 s: the far leader that it had reached fell silent. No rule about offers can mend that.
+
+| Option | Verdict |
+|---|---|
+| Refuse until some replica vouches for the copy | Not tried. A region that restarts during a cut would answer nothing. |
+| Judge the copy's age by the wall clock | Not tried. It cannot tell a cut from a slow leader either. |
+| Make reads wait, once, for at most 4 s | Chosen ([suspense.rs](../crates/follower/src/source/suspense.rs)). |
+
+The wait begins 3 s after a start with no current stream, or when a stream has long been unwell while a linked replica does not answer. It is shorter than a read may take, so a
+region that is really cut off answers late, and refuses nothing. It buys 2 to 4 s of slack, and is no guarantee. The first version also held reads that had come earlier and waited
+behind a write, and one ran out of time (seed 21429).
+
+## Promise 8 binds a connection, and not a follower
+
+A follower that has streamed from afar is ahead of its region's replica. If the WAN then fails, that replica may answer a miss only if the reader has not seen the item newer.
+We refused if *any* client might have. In the trial's cut 2,600 reads were refused, and we first counted them all as breaches. Most were of items that the same connection had seen,
+which promise 8 may forbid. But about 190 were a connection's first read of the item.
+
+Now each connection notes what it is shown while a shard streams from afar, in a filter of 4 KiB that it has only then ([shown.rs](../crates/follower/src/shown.rs)). A read is refused only if both its
+connection's filter and the follower's have the item. First reads refused, in the next three runs: none. In a trial with fewer and busier connections there were 3, which a filter's false positives would explain.
+HTTP keeps the old rule, since its requests are spread over many connections.
+
+Also, a far link that was up used to rule a stand-in out. Two regions that were cut off together then refused misses for as long as it lasted. Now a far replica
+that says it is behind the follower stops counting after 2.5 s.

@@ -14,7 +14,7 @@ that the peer lacked, up to 40 MiB for each shard. The link took 16 MiB, in fron
 |---|---|
 | Fewer appends in flight, always | Not tried. A busy shard makes 125 entries a second, and a far peer would fall behind. |
 | A fixed window for each shard that is behind | Not tried. Forty shards would still flood the link, or one hot shard would never catch up. |
-| 8 MiB for each peer, shared by the shards that are behind, in appends of 256 KiB | Chosen ([catch_up.rs](../crates/store/src/replica/catch_up.rs)). At 300 ms that is 27 MB/s, about a snapshot's rate. |
+| 8 MiB for each peer, shared by the shards that are behind, in 32 appends | Chosen ([catch_up.rs](../crates/store/src/replica/catch_up.rs)). At 300 ms that is 27 MB/s, about a snapshot's rate. A peer does not catch up while one leader's writes exceed it. |
 
 Raft is told of only part of [a doubted voter's](doubt.md) acknowledgments, so a small window would have stayed full. The window is now freed by what the voter really has.
 

@@ -34,7 +34,8 @@ In the third run a restarted follower heard no useful offer for 4.5 s: the far l
 
 The wait begins 3 s after a start with no current stream, or when a stream has long been unwell while a linked replica does not answer. It is shorter than a read may take, so a
 region that is really cut off answers late, and refuses nothing. It buys 2 to 4 s of slack, and is no guarantee. The first version also held reads that had come earlier and waited
-behind a write, and one ran out of time (seed 21429).
+behind a write, and one ran out of time (seed 21429). A review then found that it refused what it had no room to hold: 3,808 of 12,000 reads, at a follower that restarted in a cut.
+With no far link up, those are now served.
 
 ## Promise 8 binds a connection, and not a follower
 

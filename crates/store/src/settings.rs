@@ -5,7 +5,7 @@ pub struct Settings {
     /// How much applied log each replica keeps, for peers that fall behind.
     pub log_entries: usize,
     pub log_bytes: usize,
-    /// How much of the log goes in one message.
+    /// How much of the log goes in one message. It has room for two full entries.
     pub append_bytes: usize,
     pub snapshot_chunk_bytes: usize,
     /// For all the snapshots that a node sends.
@@ -28,7 +28,7 @@ impl Default for Settings {
         Settings {
             log_entries: 20_000,
             log_bytes: 32 << 20,
-            append_bytes: 256 << 10,
+            append_bytes: 288 << 10,
             snapshot_chunk_bytes: 64 << 10,
             snapshot_bytes_per_second: 32 << 20,
             start: Start::InDoubt,

@@ -16,12 +16,10 @@ use smallvec::SmallVec;
 
 use super::consults::Consults;
 use super::replies::Origin;
+use super::unfit::{Verdict, verdict};
 use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
-
-/// Reads of unfit shards must leave most of the room for misses to the others.
-const MAX_UNDECIDED: usize = 8192;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
@@ -62,12 +60,10 @@ impl Misses {
 
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
-        // One that came before a suspense began might not outlast it, and is owed nothing newer.
-        let is_affected = || {
-            view.is_unfit(read.shard, read.arrived_at()) || uplink.source(read.shard).is_outdated(uplink.now)
-        };
-        if view.is_unfit(read.shard, uplink.now.steady) && is_affected() {
-            return self.refuse_or_hold(read, uplink);
+        match verdict(&read, self.deferred.len(), view, uplink) {
+            Verdict::Serve => {}
+            Verdict::Hold => return self.deferred.push(read),
+            Verdict::Refuse => return read.fail(&catching_up(read.shard), uplink),
         }
         match view.cache.get(read.shard, read.key) {
             Some(state) => self.answer_or_dig(read, state, None, uplink),
@@ -127,20 +123,11 @@ impl Misses {
         self.deferred.extend(self.consults.take_stale(uplink, now));
         self.resend(uplink, |_, progress| progress == Progress::Shed);
         for read in std::mem::take(&mut self.deferred) {
-            if !expire(&read, Progress::Shed, uplink, now) {
+            let progress =
+                if view.is_unfit(read.shard, now.steady) { Progress::Unsent } else { Progress::Shed };
+            if !expire(&read, progress, uplink, now) {
                 self.read(read, view, uplink);
             }
-        }
-    }
-
-    /// A cut would make the old copy the best there is, and takes a while to notice. So even if the copy is known to be
-    /// too old, the read waits for a sign that another region can still be reached.
-    fn refuse_or_hold(&mut self, read: Read, uplink: &mut Uplink) {
-        let source = uplink.source(read.shard);
-        let is_certain = source.is_outdated(uplink.now) && source.has_heard_far_since(read.arrived_at());
-        match is_certain || self.deferred.len() >= MAX_UNDECIDED {
-            true => read.fail(&catching_up(read.shard), uplink),
-            false => self.deferred.push(read),
         }
     }
 

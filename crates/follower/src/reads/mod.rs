@@ -5,6 +5,7 @@ mod consults;
 mod gate;
 mod misses;
 mod replies;
+mod unfit;
 
 pub(crate) use gate::Gate;
 pub(crate) use misses::Misses;

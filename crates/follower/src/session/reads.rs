@@ -157,3 +157,23 @@ pub(super) fn not_reading() -> Error {
     Code::Overloaded
         .because("this connection has too many replies unread; read them, or ask for less at a time")
 }
+
+#[cfg(test)]
+mod tests {
+    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+
+    use super::*;
+    use crate::session::Terms;
+
+    #[test]
+    fn no_read_counts_as_the_first_on_a_pooled_connection() {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let view = View::new(topology.into(), 1, 1 << 20, 0);
+        for is_pooled in [false, true] {
+            let mut desk = Desk::default();
+            let mut session = Session::on_terms(0, Terms { is_pooled, ..Terms::default() }.into());
+            session.receive(b"OBJ.GET 1\r\n", &view, &mut desk);
+            assert!(matches!(&desk.jobs[..], [Job(Work::Read(read))] if read.is_first != is_pooled));
+        }
+    }
+}

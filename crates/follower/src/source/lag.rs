@@ -136,7 +136,7 @@ mod tests {
         let mut lag = Lag::new(at(0));
         (1..=300).for_each(|round| lag.note_offer(7, 100, 100 + round, 90, at(200 * round)));
         lag.note_reached(380);
-        assert!(lag.too_long_at() <= Some(60_000));
+        assert!(lag.too_long_at().is_some_and(|at| at <= 60_000));
         lag.note_reached(390);
         assert_eq!(lag.too_long_at(), Some(200 * 291 + 3000));
     }

@@ -1,8 +1,8 @@
 //! Writes, from a session's hands to their acknowledgment.
 //!
 //! A write waits its turn in its shard's [`Lane`]. Once it is committed, it waits here until this
-//! follower's own watermarks cover it. So whoever is told of a write can read it in their region, even
-//! if that is cut off a moment later, and a connection needs no token to see its own writes.
+//! follower's own watermarks cover it. So a connection needs no token to see its own writes, and with a near
+//! stream it can still read them if the region is cut off a moment later.
 
 mod lane;
 mod order;

@@ -134,9 +134,12 @@ fn large_http_requests_are_refused_while_others_lie_unfinished_and_those_are_giv
         _ = socket.read_exact(&mut line);
         String::from_utf8_lossy(&line[9..]).into_owned()
     };
-    let mut statuses = [begin(1), begin(1)].map(status);
+    let first = begin(1);
+    // Were the two read side by side, both might be refused.
+    std::thread::sleep(Duration::from_secs(2));
+    let mut statuses = [first, begin(1)].map(status);
     statuses.sort();
-    assert_eq!(statuses[1], "429", "there is room for only one");
+    assert_eq!(statuses, ["400", "429"], "there is room for only one, which stalls");
     assert_eq!(status(begin(0)), "200");
 }
 

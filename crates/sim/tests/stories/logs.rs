@@ -102,3 +102,23 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
     assert!((300..310).contains(&bursts.iter().sum::<usize>()), "{bursts:?}");
     cluster.await_well()
 }
+
+/// What they acknowledge cannot count until they have all of it, and yet it must make room in the window.
+#[test]
+fn voters_in_doubt_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.store.append_bytes = 1 << 10;
+    let (mut cluster, id) = begin(plan)?;
+    [NEAR.leader, FAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
+    let client = cluster.connect(HOME.follower);
+    for round in 0..90 {
+        let write = cluster.model.ledger.enter(put(id, format!("{round:1000}")), false).expect("it is new");
+        cluster.send_write(client, write, None);
+        cluster.run_for(9 * MS)?;
+    }
+    cluster.run_for(5 * SECOND)?;
+
+    cluster.world.heal()?;
+    cluster.run_for(2 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "after"))
+}

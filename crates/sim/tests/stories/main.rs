@@ -12,4 +12,5 @@ mod moves;
 mod regrouping;
 mod replay;
 mod shapes;
+mod suspense;
 mod writes;

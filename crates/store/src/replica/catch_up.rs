@@ -5,17 +5,20 @@
 //! other shard's entries, and what the link cannot take is dropped and read again.
 
 use liana_graph::NodeId;
+use raft::ProgressState;
 
 use super::envelope::raft_id;
 use super::state::{MAX_APPENDS_IN_FLIGHT, Replica};
 
-/// How many full appends may be on their way to one peer, over all shards. It is more than TCP keeps in flight.
+/// How many full appends may be on their way to one peer, over all shards, though each may have one. It is more than TCP
+/// keeps in flight.
 const WINDOW: usize = 32;
 
 impl Replica {
-    /// Whether this replica leads, and has more for the peer than one append holds.
+    /// Whether this replica leads, and has more of the log to send the peer than one append holds.
     pub(crate) fn is_far_ahead_of(&self, peer: NodeId) -> bool {
         let progress = self.raft.raft.prs().get(raft_id(peer)).filter(|_| self.leads());
+        let progress = progress.filter(|it| it.state != ProgressState::Snapshot);
         progress.is_some_and(|it| self.raft.store().bytes_from(it.next_idx) > self.host.settings.append_bytes)
     }
 

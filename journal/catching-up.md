@@ -16,7 +16,8 @@ that the peer lacked, up to 40 MiB for each shard. The link took 16 MiB, in fron
 | A fixed window for each shard that is behind | Not tried. Forty shards would still flood the link, or one hot shard would never catch up. |
 | 8 MiB for each peer, shared by the shards that are behind, in 32 appends | Chosen ([catch_up.rs](../crates/store/src/replica/catch_up.rs)). At 300 ms that is 27 MB/s, about a snapshot's rate. A peer does not catch up while one leader's writes exceed it. |
 
-Raft is told of only part of [a doubted voter's](doubt.md) acknowledgments, so a small window would have stayed full. The window is now freed by what the voter really has.
+Raft is told of only part of [a doubted voter's](doubt.md) acknowledgments, so we feared that a small window would stay full, and wrote code to free it. A story passed without that code, and it went: the slowest
+voter is always credited in full.
 
 Fifteen nodes on four cores, with 6,000 writes a second of 3 KB. Two regions are killed for 35 s, and later cut off for 27 s. Each column is one run.
 
@@ -32,3 +33,6 @@ Fifteen nodes on four cores, with 6,000 writes a second of 3 KB. Two regions are
 
 In the last column all but 110 of the refusals came once syncs took 2 s, in both clusters at the same moment, so the shared disk is the likely cause. The third shows that this is no cure for
 having too little CPU: the live writes alone take most of those cores.
+
+**What it cost elsewhere.** Nothing that we could see. f6ae198 and 5fd6bf8 took turns, twice each, at `RATE=560000 RUNS=1 TRIALS="region leader region" make measure-faults` on 30 cores. Loading ran at 75,800 and 67,200 links a second
+before, and 77,300 and 68,000 after. With a region cut off, 99.88 to 100% of renders were on time before, and 99.98 to 100% after. With a leader killed it was 93 to 94% for both.

@@ -103,7 +103,7 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
     cluster.await_well()
 }
 
-/// What they acknowledge cannot count until they have all of it, and yet it must make room in the window.
+/// Raft is told of only part of what they acknowledge, which must not leave the window full for good.
 #[test]
 fn voters_in_doubt_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
     let mut plan = three_regions();

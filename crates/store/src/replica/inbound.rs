@@ -151,21 +151,12 @@ impl Replica {
         self.credit_doubted();
     }
 
-    /// Raft is told of only part of a doubted peer's acknowledgment. It would send the rest a second time, or take it
-    /// to be still in flight.
+    /// Raft is told of only part of a doubted peer's acknowledgment, and would send it the rest a second time.
     fn send_on_from(&mut self, peer: NodeId, acknowledged: u64) {
         let progress = self.raft.raft.mut_prs().get_mut(raft_id(peer));
-        let Some(progress) = progress.filter(|progress| progress.state != ProgressState::Snapshot) else {
-            return;
-        };
-        if progress.state == ProgressState::Probe {
+        if let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Probe) {
             progress.become_replicate();
             progress.next_idx = progress.next_idx.max(acknowledged + 1);
-        }
-        let was_held_up = progress.ins.full();
-        progress.ins.free_to(acknowledged);
-        if was_held_up {
-            self.raft.raft.send_append(raft_id(peer));
         }
     }
 

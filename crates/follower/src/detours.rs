@@ -9,12 +9,10 @@ use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
 use liana_graph::filter::Filter;
-use liana_graph::list::List;
-use liana_graph::object::Object;
 use liana_graph::{Id, Key, ShardId, Version};
 
 use crate::job::Read;
-use crate::shown::Name;
+use crate::shown::{Name, version_of};
 
 /// For each detour. A filter that fills up forbids more than it must, and never less.
 const FILTER_BYTES: usize = 16 << 10;
@@ -64,6 +62,11 @@ impl Detours {
         self.0.contains_key(&shard)
     }
 
+    /// No replica may answer from a lower watermark, so a version up to this one needs no note.
+    pub fn since(&self, shard: ShardId) -> Option<Version> {
+        self.0.get(&shard).map(|detour| detour.since)
+    }
+
     pub fn note_changes(&mut self, shard: ShardId, changes: &[Change]) {
         if let Some(detour) = self.0.get_mut(&shard) {
             changes.iter().for_each(|change| detour.note(Name::of_item(change.key), change.version));
@@ -75,13 +78,9 @@ impl Detours {
         self.0.entry(shard).and_modify(|detour| detour.note(Name::of_id(id), version));
     }
 
-    /// An absent object has no version, and may have been deleted a moment ago.
     pub fn note_state(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         let Some(detour) = self.0.get_mut(&shard) else { return };
-        let version = match key.is_object() {
-            true => Object::decode(state).map_or(Version::MAX, |object| object.version),
-            false => List::decode(state).version,
-        };
+        let version = version_of(key, state);
         if version > detour.since {
             detour.note(Name::of_item(key), version);
         }

@@ -4,7 +4,9 @@
 //! only others have seen newer.
 
 use liana_graph::filter::{Filter, Mark};
-use liana_graph::{Id, Key};
+use liana_graph::list::List;
+use liana_graph::object::Object;
+use liana_graph::{Id, Key, Version};
 
 use crate::random;
 
@@ -38,7 +40,15 @@ impl Name {
     }
 }
 
-/// It takes memory only during a detour.
+/// The highest that it may be. An absent object has none, and may have been deleted a moment ago.
+pub fn version_of(key: Key, state: &[u8]) -> Version {
+    match key.is_object() {
+        true => Object::decode(state).map_or(Version::MAX, |object| object.version),
+        false => List::decode(state).version,
+    }
+}
+
+/// The items that had changed since their detour began. It takes memory only while there is one.
 #[derive(Default)]
 pub struct Shown(Option<Filter>);
 

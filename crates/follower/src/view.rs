@@ -1,6 +1,6 @@
 //! What a follower knows of the graph.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +10,7 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::{NodeSpec, Topology};
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::owners::{Owners, owners};
-use liana_graph::{Key, Millis, NodeId, Now, RegionId, ShardId, Watermark};
+use liana_graph::{Key, Millis, NodeId, Now, RegionId, ShardId, Version, Watermark};
 use liana_wire::peer::Lead;
 
 use crate::overload::MissWait;
@@ -29,8 +29,8 @@ pub struct View {
     watermarks: Vec<Watermark>,
     /// For each shard, when its copies may be too old to serve.
     unfit: Vec<Range<Millis>>,
-    /// The shards whose last stream came from another region.
-    detours: BTreeSet<ShardId>,
+    /// The shards whose last stream came from another region, each with a version that any stand-in has reached.
+    detours: BTreeMap<ShardId, Version>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
     holdings: Vec<Holdings>,
     pub(crate) thrift: Thrift,
@@ -51,7 +51,7 @@ impl View {
             catalog,
             watermarks: vec![Watermark::default(); shards],
             unfit: vec![0..0; shards],
-            detours: BTreeSet::new(),
+            detours: BTreeMap::new(),
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
             leads: vec![None; shards],
@@ -110,12 +110,15 @@ impl View {
     }
 
     #[inline]
-    pub(crate) fn is_on_detour(&self, shard: ShardId) -> bool {
-        self.has_detours() && self.detours.contains(&shard)
+    pub(crate) fn detour_since(&self, shard: ShardId) -> Option<Version> {
+        if self.has_detours() { self.detours.get(&shard).copied() } else { None }
     }
 
-    pub(crate) fn set_detour(&mut self, shard: ShardId, is_on_detour: bool) {
-        _ = if is_on_detour { self.detours.insert(shard) } else { self.detours.remove(&shard) };
+    pub(crate) fn set_detour(&mut self, shard: ShardId, since: Option<Version>) {
+        match since {
+            Some(since) => self.detours.insert(shard, since),
+            None => self.detours.remove(&shard),
+        };
     }
 
     /// `changes` are all those since the last watermark.

@@ -14,8 +14,10 @@ use tokio::time::timeout;
 
 use crate::failure::{Failure, Result};
 
-/// Memory is counted in these, rounded down. So small requests and answers are never refused, nor is a write's answer.
-const UNIT: usize = 256 << 10;
+/// Memory is counted in these, rounded down, so small requests are never refused.
+const UNIT: usize = 16 << 10;
+/// Nor is an answer that a socket takes at once. That of a write must never be.
+const SMALL_ANSWER: usize = 256 << 10;
 
 /// It gives its room back when the last of its bytes has gone to the socket.
 struct Held {
@@ -83,13 +85,13 @@ fn watch(body: Body, patience: Duration, admits: impl Fn(usize) -> bool + Send +
 }
 
 async fn hold(room: Arc<Semaphore>, response: Response) -> Result<Response> {
-    let units = response.body().size_hint().lower() as usize / UNIT;
-    if units == 0 {
+    let size = response.body().size_hint().lower() as usize;
+    if size < SMALL_ANSWER {
         return Ok(response);
     }
     let crowded =
         || Failure::new("OVERLOADED", "too many large answers are waiting to be read; try again later");
-    let _room = room.try_acquire_many_owned(units as u32).map_err(|_| crowded())?;
+    let _room = room.try_acquire_many_owned((size / UNIT) as u32).map_err(|_| crowded())?;
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.map_err(|_| crowded())?;
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Held { bytes, _room }))))

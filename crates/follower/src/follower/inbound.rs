@@ -131,7 +131,7 @@ impl Follower {
     ) {
         let is_near = self.uplink.source(shard).is_near();
         self.uplink.detours.opened(shard, is_near, view.watermark(shard).version);
-        view.set_detour(shard, !is_near);
+        view.set_detour(shard, self.uplink.detours.since(shard));
         self.uplink.detours.note_changes(shard, missed.as_deref().unwrap_or_default());
         if missed.is_none() {
             view.distrust(shard);

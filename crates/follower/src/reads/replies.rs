@@ -5,7 +5,7 @@ use liana_graph::query::{MAX_ANSWER, Query};
 use liana_wire::client::{Code, Error, Reply};
 
 use crate::job::{Content, Read, error_reply};
-use crate::shown::Name;
+use crate::shown::{Name, version_of};
 use crate::uplink::Uplink;
 
 /// Where the state that answers a read came from.
@@ -20,7 +20,7 @@ pub enum Origin {
 impl Read {
     /// Answers every part from the one state, or none.
     pub fn answer_from(&self, state: &[u8], origin: Origin, uplink: &mut Uplink) -> bool {
-        self.answer_with(origin, uplink, |_, query, reply| reply.answer(query, state))
+        self.answer_with(state, origin, uplink, |_, query, reply| reply.answer(query, state))
     }
 
     /// `states` holds a leader's answer to each part.
@@ -28,7 +28,7 @@ impl Read {
         let write = |part: usize, query: &Query, reply: &mut Reply| {
             states.get(part).map(|state| reply.selected(query, state)).is_some()
         };
-        if !self.answer_with(origin, uplink, write) {
+        if !states.first().is_some_and(|state| self.answer_with(state, origin, uplink, write)) {
             self.fail(&too_large(), uplink);
         }
     }
@@ -44,14 +44,17 @@ impl Read {
             .for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
     }
 
+    /// `state` tells the version that is shown.
     fn answer_with(
         &self,
+        state: &[u8],
         origin: Origin,
         uplink: &mut Uplink,
         write: impl Fn(usize, &Query, &mut Reply) -> bool,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
-        if origin != Origin::StandIn {
+        let is_news = |since| origin != Origin::StandIn && version_of(self.key, state) > since;
+        if uplink.detours.since(self.shard).is_some_and(is_news) {
             uplink.show(self.client, self.shard, Name::of_item(self.key));
         }
         for (part, (hole, query)) in self.parts.iter().enumerate() {

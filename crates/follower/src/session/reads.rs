@@ -7,7 +7,7 @@ use smallvec::{SmallVec, smallvec};
 use super::batch::Sighted;
 use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
-use crate::shown::Name;
+use crate::shown::{Name, version_of};
 use crate::view::View;
 
 /// About as many fetches from memory as a processor can have under way.
@@ -96,10 +96,11 @@ impl Session {
     fn answer_item(&mut self, read: Sighted, position: usize, view: &View, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
-        let hit = need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
-            && !view.is_unfit(shard, now.steady)
-            && read.state(position, shard).is_some_and(|state| self.reply().answer(query, state));
-        if view.is_on_detour(shard) && hit {
+        let is_fresh = need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
+            && !view.is_unfit(shard, now.steady);
+        let Some(state) = is_fresh.then(|| read.state(position, shard)).flatten() else { return false };
+        let hit = self.reply().answer(query, state);
+        if view.detour_since(shard).is_some_and(|since| hit && version_of(*key, state) > since) {
             self.shown.note(Name::of_item(*key));
         }
         hit

@@ -24,6 +24,15 @@ fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
     cluster.reply(ticket).map(gist)
 }
 
+/// The far follower reads more than a small cache holds, from that place among the shard's ids on.
+fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
+    for other in cluster.ids_on(SHARD).skip(first).take(200) {
+        save(cluster, HOME.follower, put(other, "x".repeat(400)))?;
+        (0..4).try_for_each(|_| cluster.read(FAR.follower, get(other)).map(drop))?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
     let (mut cluster, [unchanged, unseen, written]) = on_a_detour(three_regions())?;
@@ -50,21 +59,22 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
         on_a_detour(Plan { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let early = cluster.connect(FAR.follower);
+    (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
     cluster.run_for(SECOND)?;
+    evict_all(&mut cluster, 3)?;
     let [missed, hit, stranger] = [(); 3].map(|()| cluster.connect(FAR.follower));
     assert_eq!(read_on(&mut cluster, missed, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
-    for other in cluster.ids_on(SHARD).skip(3).take(200) {
-        save(&mut cluster, HOME.follower, put(other, "x".repeat(400)))?;
-        (0..4).try_for_each(|_| cluster.read(FAR.follower, get(other)).map(drop))?;
-    }
+    evict_all(&mut cluster, 203)?;
     cluster.world.isolate(&FAR.nodes());
 
     assert_eq!(read_on(&mut cluster, missed, changed)?, "UNAVAILABLE");
     assert_eq!(read_on(&mut cluster, hit, changed)?, "UNAVAILABLE");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
+    assert_eq!(read_on(&mut cluster, early, changed)?, "before");
     assert_eq!(read_on(&mut cluster, stranger, changed)?, "before");
     assert_eq!(read_on(&mut cluster, stranger, changed)?, "before", "and it may ask again");
     Ok(())

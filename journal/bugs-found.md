@@ -389,4 +389,4 @@ for a failure to connect, which would have hidden a follower that hung only ther
 
 - **Symptom.** Found by reading. With `--client-memory 48MiB`, 200 bodies that stalled took a node from 54 MiB to 1,416 MiB.
 - **Cause.** Only answers were rationed, and the idle timeout covered only a request's head.
-- **Fix.** A body takes room as its route reads it, and is given up when it stalls.
+- **Fix.** A body takes room as its route reads it, and is given up when it stalls. The first mend counted in units of 256 KiB, and 2,000 bodies just under that still took 800 MiB; now it is 16 KiB.

@@ -49,3 +49,7 @@ HTTP keeps the old rule, since its requests are spread over many connections.
 
 Also, a far link that was up used to rule a stand-in out. Two regions that were cut off together then refused misses for as long as it lasted. Now a far replica
 that says it is behind the follower stops counting after 2.5 s.
+
+**That was still too coarse.** An independent check found 521 of 8,907 reads refused in one cut, of items that the connection had read only *before* they changed, and 9 of items that it had never read.
+So a connection now notes an item only if the version shown is later than the detour's start, which also leaves its filter far emptier. What remains is an item shown at a version that the replica
+has since reached, and changed again; and false positives. To be exact, a connection would have to keep a version for each item.

@@ -43,7 +43,7 @@ A follower that has streamed from afar is ahead of its region's replica. If the 
 We refused if *any* client might have. In the trial's cut 2,600 reads were refused, and we first counted them all as breaches. Most were of items that the same connection had seen,
 which promise 8 may forbid. But about 190 were a connection's first read of the item.
 
-Now each connection notes what it is shown while a shard streams from afar, in a filter of 4 KiB that it has only then ([shown.rs](../crates/follower/src/shown.rs)). A read is refused only if both its
+Now each connection notes what it is shown while a shard streams from afar, in a filter that it has only then ([shown.rs](../crates/follower/src/shown.rs)). A read is refused only if both its
 connection's filter and the follower's have the item. First reads refused, in the next three runs: none. In a trial with fewer and busier connections there were 3, which a filter's false positives would explain.
 HTTP keeps the old rule, since its requests are spread over many connections.
 
@@ -51,5 +51,6 @@ Also, a far link that was up used to rule a stand-in out. Two regions that were 
 that says it is behind the follower stops counting after 2.5 s.
 
 **That was still too coarse.** An independent check found 521 of 8,907 reads refused in one cut, of items that the connection had read only *before* they changed, and 9 of items that it had never read.
-So a connection now notes an item only if the version shown is later than the detour's start, which also leaves its filter far emptier. What remains is an item shown at a version that the replica
+So a connection now notes an item only if the version shown is later than the detour's start, which also leaves its filter far emptier. And the filter, at first a fixed 4 KiB, now grows
+from 1 KiB to 1.3 MiB: after 70,000 reads it had been full, and 6,420 of 14,566 first reads were refused. What remains is an item shown at a version that the replica
 has since reached, and changed again; and false positives. To be exact, a connection would have to keep a version for each item.

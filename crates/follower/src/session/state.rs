@@ -192,11 +192,12 @@ impl Session {
         self.output.holes() > 0 || self.catalog_check.is_running()
     }
 
-    /// About how much memory its unanswered commands and unsent replies take.
+    /// About how much memory its unanswered commands, its unsent replies and its notes take.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.input.len()
             + self.ahead.bytes()
+            + self.shown.bytes()
             + self.output.kept_bytes()
             + self.output.holes() * size_of::<Read>()
     }

@@ -173,3 +173,57 @@ highest rate, and the other 57 and 46%. Its servers were full, and did shed. But
 served 86,000 on time, so its "twice" was under one and a half times what they can carry.
 
 **Not tried:** power cuts, wrong clocks, TLS, HTTP, tickets through lost disks or reshaping, and our own clients.
+
+## The last audit
+
+The promises were listed afresh and recorded at 7256b64. What that found was mended, and part of the check was repeated at 93e05b6. No run lost a
+write or gave a wrong answer. `liana verify --demand-all` ran for 390 s beside a render load, with tiny caches. No verdict was violated or untested, no
+render was wrong, and the slowest answer took 4.81 s.
+
+| Commit | `--survive` | Seed | Faults | Reads | Writes | Longest failover | Stale after a heal |
+|---|---|---|---|---|---|---|---|
+| 7256b64 | `region` | 1701 | 33 | 3,386,806 | 106,515 | 3.2 s | 2.2 s |
+| | `region`, 55 nodes, tickets | 1702 | 35 | 3,925,705 | 98,601 | 3.3 s | 2.0 s |
+| | `node` | 1703 | 37 | 998,547 | 83,270 | 2.3 s | 1.4 s |
+| | `node`, tickets | 1704 | 34 | 1,013,918 | 84,584 | 2.4 s | 0.6 s |
+| | `region`, nine nodes on one core, tickets; it had once failed | 1405 | 34 | 1,073,131 | 58,231 | 2.8 s | 2.0 s |
+| 93e05b6 | `region` | 1721 | 34 | 3,293,237 | 108,093 | 3.1 s | 2.1 s |
+| | `region`, 55 nodes, tickets | 1722 | 38 | 3,920,674 | 98,542 | 3.3 s | 1.9 s |
+| | `node` | 1723 | 39 | 1,009,199 | 81,653 | 2.3 s | 1.3 s |
+| | `node`, tickets | 1724 | 34 | 993,372 | 80,138 | 2.3 s | 1.3 s |
+
+The trials that had once failed ran unchanged, once each, at 7256b64, under the recorder on raw sockets. All passed. No two heavy loads ran together,
+but lighter clusters shared the disk with the first four.
+
+| Trial | Stale after a heal | Plain reads shed after it, until |
+|---|---|---|
+| 55 nodes, 20,000 small writes a second; two regions killed, twice | 0.3 s | none |
+| A region healed and cut off again, six times within 4 s | 1.3 s | none |
+| 55 nodes, 3,500 writes a second of 2 KB; cuts, and everything killed | 2.9 s | none |
+| 55 nodes on six cores, 6,000 writes a second of 3 KB; two regions killed, and later cut off | 3.2 s | 9.1 s |
+| The same load on 15 nodes and four cores | 3.2 s, and 4.2 s for later writes | **18 s, when its load ended** |
+| That again with 40 s more load, a new trial, since the first could not have seen 30 s | 3.3 s | 20.4 s |
+| 55 nodes; two regions return to a quiet cluster | 0.1 s | none |
+
+On four cores the healthy regions shed too, and for some seconds most writes failed. In the three runs on few cores, `liana check` did not finish in its minute.
+
+Eight new trials attacked [the latest changes](old-copies.md), with caches of 64 KiB in all but one: a region cut off while it streamed from afar, restarts during
+a cut, two regions cut off together, a second cut after 0.3 to 3 s, two copies, and a second cut while snapshots came. Four were repeated at 93e05b6.
+With lies planted in one reply of 500, the checker reported fifteen kinds of violation.
+
+| Promise | At 7256b64 | At 93e05b6 |
+|---|---|---|
+| 2 by connection; 8, tokens and `FRESH` | kept: 350,000; 2.4 million | kept: 96,000; 1.1 million |
+| 7, on connections opened during the cut, in those four trials | kept: 204,515 | kept: 204,468 |
+| 7, an older connection's first read of an item | **6,429 of 47,761 refused**, nearly all in the trial with the busiest connections | **35 of 46,900 refused** |
+| 7, items that it had not seen changed, in that trial | **10,826 of 50,394 refused** | **1,562 of 50,434**; all but 34 were items that it had seen absent |
+| 7 over HTTP, in a cut that follows a far stream | up to 60% of a few slow readers' reads refused | the same |
+| 7 with two copies, when the one that still runs is the older | **287 first reads refused** | not run |
+| HTTP readers see their follower's writes | kept in a million, but **not once it restarts** in a cut | the same; the document now says so |
+| An answer in 5 s | **5.4 s**, in a cut, behind 16 MiB of unanswered writes; `docs/promises.md` excepts that | not run |
+| `--client-memory 32MiB`, with 2,000 stalled bodies of 250 KiB | **836 MiB** | 188 MiB |
+
+**Tests that changed since 5fd6bf8.** None was weakened. The test of unfinished HTTP bodies now sends its two in turn, and demands both statuses. The test of
+the lag no longer passes on `None`. The story of an evicted item gained a reader, and *unnoted-hit* and *unnoted-miss* are the same defects. The rest are new.
+
+**Not tried:** power cuts, wrong clocks, TLS, reshaping, backups, our own clients, and the heavy trials at 93e05b6.

@@ -217,7 +217,7 @@ With lies planted in one reply of 500, the checker reported fifteen kinds of vio
 | 7, on connections opened during the cut, in those four trials | kept: 204,515 | kept: 204,468 |
 | 7, an older connection's first read of an item | **6,429 of 47,761 refused**, nearly all in the trial with the busiest connections | **35 of 46,900 refused** |
 | 7, items that it had not seen changed, in that trial | **10,826 of 50,394 refused** | **1,562 of 50,434**; all but 34 were items that it had seen absent |
-| 7 over HTTP, in a cut that follows a far stream | up to 60% of a few slow readers' reads refused | the same |
+| 7 over HTTP, in a cut that follows a far stream; each refusal holds its reader 4.65 s | 27 of 75 refused in one cut, and 6 of 10 in the worst | 26 of 73, and 7 of 9 |
 | 7 with two copies, when the one that still runs is the older | **287 first reads refused** | not run |
 | HTTP readers see their follower's writes | kept in a million, but **not once it restarts** in a cut | the same; the document now says so |
 | An answer in 5 s | **5.4 s**, in a cut, behind 16 MiB of unanswered writes; `docs/promises.md` excepts that | not run |

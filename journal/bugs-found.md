@@ -390,3 +390,9 @@ for a failure to connect, which would have hidden a follower that hung only ther
 - **Symptom.** Found by reading. With `--client-memory 48MiB`, 200 bodies that stalled took a node from 54 MiB to 1,416 MiB.
 - **Cause.** Only answers were rationed, and the idle timeout covered only a request's head.
 - **Fix.** A body takes room as its route reads it, and is given up when it stalls. The first mend counted in units of 256 KiB, and 2,000 bodies just under that still took 800 MiB; now it is 16 KiB.
+
+## A stream that opened again seemed younger than it was
+
+- **Symptom.** Seed 2975227, against promise 4: a read was stale 5.0 s after heavy packet loss had ended, and 23 ms before its follower had a current stream. Older commits fail it too.
+- **Cause.** The near replica was stuck behind retransmissions. The follower's link to it broke and came back, which restarted the 2.3 s that a follower of a large cluster waits before it asks far replicas.
+- **Fix.** It asks them as soon as the stream has stalled and a near replica says that it is behind, and in that seed moves 0.6 s sooner.

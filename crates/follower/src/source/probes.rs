@@ -110,7 +110,11 @@ impl Source {
             Stream::Opening { .. } => None,
             Stream::Open { .. } if self.cost() > LEAVING => Some(Millis::MAX),
             Stream::Open { .. } if self.health != Health::Current => Some(now.since(self.unwell_at)),
-            Stream::Open { .. } => quiet.checked_sub(NEAR_ELECTION),
+            // A stream that opened again without advancing has been quiet for longer than it seems. Its replica knows.
+            Stream::Open { .. } => {
+                let admitted = unwell().map(|offer| now.since(offer.since)).min();
+                quiet.checked_sub(NEAR_ELECTION).max(admitted.filter(|_| quiet >= STALLED))
+            }
             Stream::Absent if self.waking.is_some() && unwell().next().is_some() => Some(quiet),
             // A replica that restarted with the follower would soon be taken as a last resort, however old it is.
             Stream::Absent if self.streams_opened == 0 && unwell().any(|offer| offer.watermark > 0) => {
@@ -174,6 +178,16 @@ mod tests {
         assert!(source.opened(NEAR, 1, Health::Behind, at(1500)));
         source.advanced(Health::Behind, at(2600));
         assert_eq!(source.far_sought(&links, at(2700)).len(), 4);
+    }
+
+    #[test]
+    fn nor_does_one_that_has_stalled_once_its_replica_says_that_it_is_behind() {
+        let (mut source, mut links) = started(50, Health::Current);
+        source.choose(0, &Holdings::new(1), &mut links, at(100));
+        assert!(source.opened(NEAR, 1, Health::Current, at(100)));
+        assert!(source.far_sought(&links, at(1700)).is_empty());
+        source.offered(NEAR, 50, Health::Behind, 50, at(1700));
+        assert_eq!(source.far_sought(&links, at(1700)).len(), 1);
     }
 
     #[test]

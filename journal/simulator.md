@@ -75,7 +75,13 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 1800000..1900000 | 5ed8bf1 | 730 | 131 million | 31 million | 983,277 | none |
 
 The hours leave out three times as many in which every machine is paused. The next two runs of 100,000 had one failure each,
-[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none.
+[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none. The last three:
+
+| Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |
+|---|---|---|---|---|---|---|
+| 2800000..2900000 | 7256b64 | 732 | 131 million | 31 million | 987,576 | none |
+| 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [mended](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
+| 3000000..3100000 | 5e8d6cf | 732 | 131 million | 31 million | 989,446 | none |
 
 ## What it does not reach
 

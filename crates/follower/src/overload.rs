@@ -161,10 +161,14 @@ pub struct MissWait {
 impl MissWait {
     /// So few misses are no queue, however slow the disk is that they wait for.
     const FEW: usize = 64;
+    /// A busy follower has this many on their way to another region. If they are slow, it is more likely the WAN's doing,
+    /// which refusing hits would not mend.
+    const FEW_FAR: usize = 4096;
     const LASTS: Millis = 100;
 
-    pub fn note(&mut self, wait: Millis, still_waiting: usize, now: Now) {
-        let wait = if still_waiting < MissWait::FEW { 0.0 } else { wait as f32 };
+    pub fn note(&mut self, wait: Millis, is_near: bool, still_waiting: usize, now: Now) {
+        let few = if is_near { MissWait::FEW } else { MissWait::FEW_FAR };
+        let wait = if still_waiting < few { 0.0 } else { wait as f32 };
         // Shedding stops the misses that would wear an old mean down, so one that has lapsed must not come back.
         let mean = self.current(now);
         *self = MissWait { mean: mean + (wait - mean) / 32.0, noted_at: now.steady };
@@ -268,10 +272,19 @@ mod tests {
     #[test]
     fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
         let (mut wait, at) = (MissWait::default(), |steady| Now { steady, wall_us: 0 });
-        (0..1000).rev().for_each(|still_waiting| wait.note(4000, still_waiting, at(4000)));
+        (0..1000).rev().for_each(|still_waiting| wait.note(4000, true, still_waiting, at(4000)));
         assert!(wait.get(at(4000)) > WITHOUT.long);
-        wait.note(1, 0, at(4200));
+        wait.note(1, true, 0, at(4200));
         assert_eq!(wait.get(at(4200)), 0);
+    }
+
+    #[test]
+    fn a_slow_wan_is_no_overload_until_very_many_misses_wait_for_it() {
+        let (mut wait, now) = (MissWait::default(), Now::default());
+        (0..1000).for_each(|_| wait.note(1000, false, 1000, now));
+        assert_eq!(wait.get(now), 0);
+        (0..1000).for_each(|_| wait.note(1000, false, 10_000, now));
+        assert!(wait.get(now) > WITHOUT.long);
     }
 
     #[test]

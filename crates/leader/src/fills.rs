@@ -95,9 +95,16 @@ impl Fills {
         (follower, request): (NodeId, u64),
         key: Key,
         queries: Vec<Query>,
+        links: &mut Links,
     ) {
         self.asked += 1;
-        self.reads.push(Job { shard, key, task: Task::Consult { follower, request, queries, watermark: 0 } });
+        if !self.reads.push(Job {
+            shard,
+            key,
+            task: Task::Consult { follower, request, queries, watermark: 0 },
+        }) {
+            links.send(follower, &Message::Consulted { request, watermark: 0, states: Vec::new() });
+        }
     }
 
     /// A long list that is both read and much written will soon be asked about, and its roster is slow to make.
@@ -142,11 +149,10 @@ impl Fills {
                 }
                 Task::Answer { .. } => {}
                 Task::Consult { follower, request, watermark, .. } => {
-                    if let Some(states) =
-                        states.filter(|_| !links.is_congested(follower)).map(SmallVec::into_vec)
-                    {
-                        links.send(follower, &Message::Consulted { request, watermark, states });
-                    }
+                    let answer = states.filter(|_| !links.is_congested(follower));
+                    let (watermark, states) =
+                        answer.map(|states| (watermark, states.into_vec())).unwrap_or_default();
+                    links.send(follower, &Message::Consulted { request, watermark, states });
                 }
                 Task::Roster(stretch) => {
                     let next = self.rosters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));

@@ -65,7 +65,7 @@ impl Scans {
                 (*used_at, self.reading) = (now.steady, self.reading + 1);
                 return self.queued.push(PageRead { follower, request, scan, pinned: pinned.clone() });
             }
-            None if store.replica(scan.shard).is_some_and(|replica| replica.applied().0 < scan.pin) => {
+            None if store.replica(scan.shard).is_some_and(|replica| replica.applied().index < scan.pin) => {
                 NoPage::Behind
             }
             None => NoPage::Gone,

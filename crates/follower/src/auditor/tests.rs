@@ -32,7 +32,13 @@ impl Stage {
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);
         stage.hear(LinkEvent::Message(Message::Offer { shard: 0, watermark: 100, health }));
-        stage.stream(StreamEvent::Opened { stream: 1, watermark, missed: None, health });
+        stage.stream(StreamEvent::Opened {
+            stream: 1,
+            watermark,
+            applied: Default::default(),
+            missed: None,
+            health,
+        });
         stage.view.cache.insert(0, key, state);
         stage
     }
@@ -100,6 +106,7 @@ fn a_write_that_lands_during_an_audit_is_no_mismatch() {
     stage.stream(StreamEvent::Advance {
         follows: 100,
         watermark: Watermark { version: 101, ..Watermark::default() },
+        applied: Default::default(),
         changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
         health: Health::Current,
     });

@@ -47,6 +47,7 @@ impl Follower {
                 let (source, own) =
                     (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
                 source.offered(from, watermark, health, own, now);
+                source.remind(from, watermark, &mut self.uplink.links);
                 source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
                 judge(shard, source, &self.uplink.links, view, now);
             }
@@ -69,18 +70,20 @@ impl Follower {
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
         let (source, have) = (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
         match event {
-            StreamEvent::Opened { stream, watermark, missed, health } => {
+            StreamEvent::Opened { stream, watermark, applied, missed, health } => {
                 if watermark.version >= have && source.opened(from, stream, health, now) {
+                    source.note_applied(watermark.version, applied);
                     let (from, resumed) = (&view.topology.node(from).name, missed.is_some());
                     tracing::debug!(shard, from, resumed, "opened a stream");
                     self.opened(shard, watermark, missed, view, now);
                 }
             }
             _ if source.peer() != Some(from) => {}
-            StreamEvent::Advance { follows, watermark, changes, health }
+            StreamEvent::Advance { follows, watermark, applied, changes, health }
                 if follows == have && watermark.version > have =>
             {
                 source.advanced(health, now);
+                source.note_applied(watermark.version, applied);
                 self.advanced(shard, watermark, &changes, view, now);
             }
             StreamEvent::Advance { .. } | StreamEvent::Closed => {
@@ -115,8 +118,9 @@ impl Follower {
     #[inline]
     fn note_miss_wait(&self, from: NodeId, asked_at: Option<Millis>, view: &mut View, now: Now) {
         if let Some(asked_at) = asked_at {
-            let round_trip = view.topology.distance(view.me, from);
-            view.miss_wait.note(now.since(asked_at).saturating_sub(round_trip), self.misses.len(), now);
+            let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
+            let is_near = view.topology.region_of(from) == view.topology.region_of(view.me);
+            view.miss_wait.note(wait, is_near, self.misses.len(), now);
         }
     }
 

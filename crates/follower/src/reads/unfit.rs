@@ -21,7 +21,7 @@ pub fn verdict(read: &Read, held: usize, view: &View, uplink: &Uplink) -> Verdic
     }
     let source = uplink.source(read.shard);
     match source.is_outdated(uplink.now) {
-        true if source.has_heard_far_since(read.arrived_at()) => Verdict::Refuse,
+        true if source.is_surely_outdated(read.arrived_at(), uplink.now) => Verdict::Refuse,
         // One that came before a suspense began might not outlast it, and is owed nothing newer.
         false if !view.is_unfit(read.shard, read.arrived_at()) => Verdict::Serve,
         _ if held < MAX_HELD => Verdict::Hold,

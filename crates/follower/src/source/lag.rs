@@ -83,6 +83,10 @@ impl Lag {
         self.all().map(|owed| owed.since + REFUSE_AFTER).min()
     }
 
+    pub fn is_overdue_to(&self, replica: NodeId, now: Now) -> bool {
+        self.owed.get(&replica).into_iter().flatten().any(|owed| now.since(owed.since) >= REFUSE_AFTER)
+    }
+
     /// How much of its time a follower that is `gap` behind has used, when it learns so.
     fn time_gone(&self, gap: Millis, round_trip: Millis, now: Now) -> Millis {
         match gap > FAR_BEHIND {

@@ -7,6 +7,7 @@
 mod lag;
 mod offers;
 mod probes;
+mod reminder;
 mod suspense;
 
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
 use self::lag::Lag;
+use self::reminder::Reminder;
 use self::suspense::LastWell;
 
 /// Watermarks come several times a second, so a stream that is quiet for this long has stalled.
@@ -93,6 +95,7 @@ pub struct Source {
     routed_at: Millis,
     offers: BTreeMap<NodeId, Offer>,
     lag: Lag,
+    reminder: Reminder,
     probed_at: Option<Millis>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
@@ -119,6 +122,7 @@ impl Source {
             routed_at: now.steady,
             offers: BTreeMap::new(),
             lag: Lag::new(now),
+            reminder: Reminder::default(),
             probed_at: None,
             sparing,
             waking: None,

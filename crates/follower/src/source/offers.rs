@@ -45,8 +45,10 @@ impl Source {
             offer.is_some_and(|offer| self.is_worth_taking(offer, replica, watermark, now))
         };
         let current = |replica: &&Replica| self.offers[&replica.node].health == Health::Current;
+        let called_for = |replica: &&Replica| self.lag.calls_for(self.offers[&replica.node].watermark, now);
+        let choices = || self.replicas.iter().filter(worthy);
         let best =
-            self.replicas.iter().filter(worthy).find(current).or_else(|| self.replicas.iter().find(worthy));
+            choices().find(current).or_else(|| choices().find(called_for)).or_else(|| choices().next());
         let Some(&Replica { node: from, .. }) = best else { return };
         self.close(links, now);
         self.streams_opened += 1;

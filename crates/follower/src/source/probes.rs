@@ -38,13 +38,6 @@ impl Source {
         self.far().iter().any(|replica| links.is_up(replica.node))
     }
 
-    /// Whether a far replica has answered a probe that was sent after that time.
-    pub fn has_heard_far_since(&self, time: Millis) -> bool {
-        let answered =
-            |replica: &Replica| Some(self.offers.get(&replica.node)?.heard_at > time + replica.round_trip());
-        self.far().iter().any(|replica| answered(replica) == Some(true))
-    }
-
     /// A far replica that is linked may only be slow to answer. There is no hope of one that says it is behind the
     /// follower, once the others have had time to be dialled: it has been cut off along with this region.
     pub fn may_get_far_stream(&self, links: &Links, now: Now) -> bool {

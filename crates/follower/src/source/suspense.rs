@@ -8,7 +8,7 @@ use std::ops::Range;
 use liana_graph::{Millis, Now};
 use liana_wire::peer::{Health, Links};
 
-use super::{OFFER_LASTS, Source};
+use super::{OFFER_LASTS, Replica, Source};
 
 /// It begins this long after a start, or after the stream was last current if it now says that it is behind.
 const AFTER_START: Millis = 3000;
@@ -42,6 +42,19 @@ impl Source {
     /// Whether it is known, and not just feared, to have been behind for too long.
     pub fn is_outdated(&self, now: Now) -> bool {
         self.lag.too_long_at().is_some_and(|at| at <= now.steady)
+    }
+
+    /// Whether a read that came at that time cannot hope for a cut or for a better stream: a far replica that this follower
+    /// is too long behind has answered a later probe, and it is not between two streams.
+    pub fn is_surely_outdated(&self, arrived_at: Millis, now: Now) -> bool {
+        let is_witness = |replica: &Replica| {
+            self.lag.is_overdue_to(replica.node, now)
+                && self
+                    .offers
+                    .get(&replica.node)
+                    .is_some_and(|offer| offer.heard_at > arrived_at + replica.round_trip())
+        };
+        self.peer().is_some() && self.far().iter().any(is_witness)
     }
 
     fn suspense(&self, links: &Links) -> Option<Range<Millis>> {

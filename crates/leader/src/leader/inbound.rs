@@ -30,6 +30,7 @@ impl Leader {
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
             Message::Probe { shard } => self.offer(from, shard, now),
+            Message::Remind { shard, committed } => store.remind(shard, committed),
             Message::Subscribe { shard, stream, from: version, holdings } => {
                 self.streams.subscribe(shard, from, Applicant { number: stream, from: version, holdings });
                 self.admit_subscribers(shard, now);
@@ -48,7 +49,7 @@ impl Leader {
                 self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
             }
             Message::Consult { request, key, queries } => {
-                self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries)
+                self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries, links)
             }
             Message::Propose(proposal) => self.router.propose(from, proposal),
             Message::Outcome { shard, origin, request, outcome } => {

@@ -149,11 +149,11 @@ impl Subscriber {
 
     #[inline]
     pub fn tell(&mut self, follower: NodeId, past: &Past, out: &mut Outlet) {
-        let Past { watermark, health, .. } = *past;
+        let Past { watermark, applied, health, .. } = *past;
         if self.told < watermark.version {
             let merged = |after| past.merged(after, &self.holdings, self.depth, out.cache);
             let changes = self.concerned_after.take().map(merged).unwrap_or_default();
-            let advance = StreamEvent::Advance { follows: self.told, watermark, changes, health };
+            let advance = StreamEvent::Advance { follows: self.told, watermark, applied, changes, health };
             past.send(follower, advance, out.links);
             self.told = watermark.version;
         }

@@ -8,15 +8,18 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use liana_cache::Cache;
 use liana_graph::change::{Change, Effect};
+use liana_graph::cluster::LogPosition;
 use liana_graph::holdings::Holdings;
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::{Key, Map, NodeId, ShardId, Version, Watermark};
+use liana_store::Replica;
 use liana_wire::peer::{Health, Links, Message, StreamEvent};
 
 pub struct Past {
     pub shard: ShardId,
     /// The replica's, as of the last change.
     pub watermark: Watermark,
+    pub applied: LogPosition,
     pub health: Health,
     /// Every change after the version `after`.
     changes: VecDeque<Change>,
@@ -27,9 +30,10 @@ pub struct Past {
 }
 
 impl Past {
-    pub fn new(shard: ShardId, watermark: Watermark, heat: u64) -> Past {
+    pub fn new(replica: &Replica, heat: u64) -> Past {
+        let (shard, watermark, applied) = (replica.shard(), replica.watermark(), replica.applied());
         let (changes, after) = (VecDeque::new(), watermark.version);
-        Past { shard, watermark, health: Health::Behind, changes, after, bytes: 0, heat }
+        Past { shard, watermark, applied, health: Health::Behind, changes, after, bytes: 0, heat }
     }
 
     pub fn bytes(&self) -> usize {

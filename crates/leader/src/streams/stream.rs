@@ -47,7 +47,7 @@ pub struct Stream {
 impl Stream {
     pub fn new(replica: &Replica, replay_bytes: usize, heat: u64) -> Stream {
         Stream {
-            past: Past::new(replica.shard(), replica.watermark(), heat),
+            past: Past::new(replica, heat),
             replay_bytes,
             audience: Audience::default(),
             applicants: BTreeMap::new(),
@@ -92,7 +92,8 @@ impl Stream {
             if missed.is_none() {
                 holdings.clear();
             }
-            let opened = StreamEvent::Opened { stream: number, watermark, missed, health };
+            let opened =
+                StreamEvent::Opened { stream: number, watermark, applied: past.applied, missed, health };
             past.send(follower, opened, out.links);
             past.send(follower, StreamEvent::Lead(lead), out.links);
             self.audience.add(follower, watermark.version, holdings);
@@ -102,6 +103,7 @@ impl Stream {
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
         let (after, mut last) = (self.past.watermark.version, None);
         (self.past.watermark, self.past.health) = (replica.watermark(), replica.health(now));
+        self.past.applied = replica.applied();
         for change in changes {
             let count = self.counts.entry(change.key).or_default();
             *count += 1;

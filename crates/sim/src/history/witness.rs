@@ -1,5 +1,6 @@
 //! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
 
+use liana_graph::cluster::LogPosition;
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::query::{MAX_LIMIT, Query};
@@ -29,7 +30,7 @@ impl Witness {
 
     /// Whether the replica has applied all that was committed before that time.
     pub fn has_reached(&self, replica: &Replica, time: Micros) -> bool {
-        let next = self.logs[usize::from(replica.shard())].get(replica.applied().0 as usize + 1);
+        let next = self.logs[usize::from(replica.shard())].get(replica.applied().index as usize + 1);
         next.is_none_or(|&(_, _, committed_at)| committed_at >= time)
     }
 
@@ -51,7 +52,7 @@ impl Witness {
     }
 
     fn watch_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {
-        let (shard, (applied, term)) = (replica.shard(), replica.applied());
+        let (shard, LogPosition { term, index: applied }) = (replica.shard(), replica.applied());
         let log = &mut self.logs[usize::from(shard)];
         for index in log.len() as u64..=applied {
             let Some((term, entry)) = replica.applied_entry(index) else {

@@ -5,6 +5,7 @@ mod commands;
 mod faults;
 mod loss;
 mod operator;
+mod relapse;
 mod reshaping;
 mod run;
 mod shape;

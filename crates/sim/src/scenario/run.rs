@@ -7,7 +7,7 @@ use liana_graph::cluster::Role;
 use super::stage::Stage;
 use super::tally::Tally;
 use super::traffic::Traffic;
-use super::{loss, reshaping, shape, storm};
+use super::{loss, relapse, reshaping, shape, storm};
 use crate::clients::{Expectations, Read};
 use crate::cluster::Cluster;
 use crate::dice::Dice;
@@ -60,6 +60,11 @@ impl Stage {
         if self.dice.one_in(4) {
             self.be_calm()?;
             reshaping::reshape(self)?;
+        }
+        if self.dice.one_in(4) {
+            self.be_calm()?;
+            relapse::suffer(self)?;
+            self.recover()?;
         }
         self.be_calm()?;
         self.come_to_rest()

@@ -28,9 +28,13 @@ struct Storm {
     endings: Vec<(Micros, Strike)>,
 }
 
-/// Each storm has only some of the faults, so that each mix of a few gets a good trial.
 pub fn rage(stage: &mut Stage) -> Checked {
-    let faults: Vec<_> = (0..stage.dice.roll(2..=8)).map(|_| stage.dice.pick(FAULTS)).collect();
+    rage_with(FAULTS, stage)
+}
+
+/// Each storm has only some of the faults, so that each mix of a few gets a good trial.
+pub fn rage_with(faults: &[Fault], stage: &mut Stage) -> Checked {
+    let faults: Vec<_> = (0..stage.dice.roll(2..=8)).map(|_| stage.dice.pick(faults)).collect();
     let mut storm = Storm { amnesia: Amnesia::new(&stage.cluster), endings: Vec::new() };
     let (gap, length) = (stage.dice.pick(&[1, 3, 6]) * SECOND, stage.dice.pick(&[2, 12, 12]) * SECOND);
     stage.cluster.clients.excuse();

@@ -1,8 +1,9 @@
 //! A follower streams from another region while its own leader is stalled, and so is ahead of it when the WAN fails.
 
 use liana_follower::ClientId;
-use liana_graph::Id;
 use liana_graph::cluster::Survive;
+use liana_graph::{Id, Key};
+use liana_sim::clients::{LIKES, Question, Read};
 use liana_sim::world::Plan;
 use liana_sim::{Checked, Cluster, SECOND};
 
@@ -77,6 +78,18 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     assert_eq!(read_on(&mut cluster, early, changed)?, "before");
     assert_eq!(read_on(&mut cluster, stranger, changed)?, "before");
     assert_eq!(read_on(&mut cluster, stranger, changed)?, "before", "and it may ask again");
+    Ok(())
+}
+
+/// A leader takes on only so many long reads at a time.
+#[test]
+fn a_question_that_a_stand_in_sheds_is_put_to_it_again() -> Checked {
+    let (mut cluster, _) = on_a_detour(three_regions())?;
+    cluster.world.isolate(&FAR.nodes());
+    let lists: Vec<_> = cluster.ids_on(SHARD).take(600).map(|id| Key::list(id, LIKES.id)).collect();
+    let items = lists.into_iter().map(|key| (key, Question::Range { offset: 0, limit: 10_000 })).collect();
+    let reply = cluster.read(FAR.follower, Read { items, options: Default::default() })?;
+    assert_eq!(reply.parts().iter().filter(|item| item.code().is_none()).count(), 600);
     Ok(())
 }
 

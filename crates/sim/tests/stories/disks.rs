@@ -1,7 +1,7 @@
 use liana_graph::cluster::Survive;
 use liana_sim::clients::Reply;
 use liana_sim::world::{Pace, Plan};
-use liana_sim::{Checked, SECOND};
+use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::disk::MemoryEngine;
 
 use crate::cast::*;
@@ -42,6 +42,28 @@ fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Ch
         assert_eq!(gist(cluster.read(region.follower, get(id))?), "saved");
     }
     cluster.await_well()?;
+    cluster.audit()
+}
+
+/// Its log has the write, but only the follower knows that it was committed.
+#[test]
+fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_follower() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let unread = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(unread, "a miss"))?;
+    save(&mut cluster, FAR.follower, put(id, "the last"))?;
+    let reader = cluster.connect(FAR.follower);
+    let receipt = cluster.send_read(reader, get_fresh(id));
+    assert_eq!(gist(cluster.reply(receipt)?), "the last");
+    let applied = |cluster: &Cluster| cluster.world.store(FAR.leader)?.replica(SHARD).map(|it| it.applied());
+    let before = applied(&cluster);
+
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.cut_power(FAR.leader);
+    cluster.world.start(FAR.leader)?;
+    assert!(applied(&cluster) < before);
+    let receipt = cluster.send_read(reader, get(unread));
+    assert_eq!(gist(cluster.reply(receipt)?), "a miss");
     cluster.audit()
 }
 

@@ -1,11 +1,11 @@
 //! What a replica does with what it is sent.
 
-use liana_graph::cluster::Role;
+use liana_graph::cluster::{LogPosition, Role};
 use liana_graph::command::{Command, Refusal};
 use liana_graph::{NodeId, Now};
 use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
 use raft::eraftpb::{Message, MessageType};
-use raft::{Progress, ProgressState};
+use raft::{Progress, ProgressState, StateRole};
 
 use super::envelope::{self, MAX_COUNTER, raft_id};
 use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
@@ -63,6 +63,18 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    /// A log that has an entry of that index and term is the committed one up to there, however old its disk. Raft
+    /// learns of commits from votes in the same way, and also ends a candidacy if they may change the group.
+    pub(crate) fn remind(&mut self, LogPosition { term, index }: LogPosition) {
+        let may_regroup = self.raft.store().regroupings().next().is_some();
+        let raft = &mut self.raft.raft;
+        // To Raft, an entry that it lacks has term 0.
+        let is_news = term > 0 && raft.state != StateRole::Leader && raft.raft_log.maybe_commit(index, term);
+        if is_news && may_regroup && raft.state != StateRole::Follower {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+        }
     }
 
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.

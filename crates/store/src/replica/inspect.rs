@@ -9,11 +9,6 @@ use crate::disk::decode;
 use crate::machine::Entry;
 
 impl Replica {
-    /// The index and term of the last entry applied.
-    pub fn applied(&self) -> (u64, u64) {
-        self.machine.applied()
-    }
-
     /// The indexes of the entries that the log still holds.
     pub fn log_span(&self) -> Range<u64> {
         let log = &self.raft.raft.raft_log;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{LogPosition, Topology};
 use liana_graph::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use liana_wire::peer::{Health, Lead, Links, Message};
@@ -162,6 +162,12 @@ impl Replica {
 
     pub fn watermark(&self) -> Watermark {
         self.machine.watermark()
+    }
+
+    /// The last entry applied.
+    pub fn applied(&self) -> LogPosition {
+        let (index, term) = self.machine.applied();
+        LogPosition { term, index }
     }
 
     pub fn area(&self) -> Area {

@@ -6,7 +6,7 @@ mod snapshots;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use liana_graph::cluster::{Role, Topology};
+use liana_graph::cluster::{LogPosition, Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
 use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::Links;
@@ -146,7 +146,7 @@ impl Store {
         links: &mut Links,
         now: Now,
     ) -> Result<()> {
-        let takes_part = self.host.settings.start != Start::ReadOnly;
+        let takes_part = self.takes_part();
         let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) else { return Ok(()) };
         self.touched.insert(shard);
         replica.receive(
@@ -154,6 +154,19 @@ impl Store {
             message,
             &mut Context { now, links, draft: &mut self.draft, events: &mut self.events },
         )
+    }
+
+    /// A follower knows that this entry was committed.
+    pub fn remind(&mut self, shard: ShardId, committed: LogPosition) {
+        let takes_part = self.takes_part();
+        if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) {
+            replica.remind(committed);
+            self.touched.insert(shard);
+        }
+    }
+
+    fn takes_part(&self) -> bool {
+        self.host.settings.start != Start::ReadOnly
     }
 
     /// The link to the peer has come up, or gone down.
@@ -166,7 +179,7 @@ impl Store {
     /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
     /// *beat*, on which idle shards commit an entry anyway.
     pub fn tick(&mut self, links: &mut Links, now: Now) -> bool {
-        if self.host.settings.start == Start::ReadOnly {
+        if !self.takes_part() {
             return false;
         }
         self.ticks += 1;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use liana_graph::change::Change;
+use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Command, Outcome};
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::query::Query;
@@ -87,13 +88,14 @@ pub enum Message {
     Epoch(u64),
     Shape(Bytes),
 
-    /// Asks a replica about an item, with no stream. A question that is shed gets no answer.
+    /// Asks a replica about an item, with no stream.
     Consult {
         request: u64,
         key: Key,
         queries: Vec<Query>,
     },
-    /// An object's state, or for a list what an `Answer` would hold, as of the replica's `watermark`.
+    /// An object's state, or for a list what an `Answer` would hold, as of the replica's `watermark`. If that
+    /// is 0, the question was shed, and may be sent again.
     Consulted {
         request: u64,
         watermark: Version,
@@ -110,6 +112,12 @@ pub enum Message {
         shard: ShardId,
         holding: Holding,
     },
+
+    /// Tells a replica of an entry that a stream said was applied, in case it has forgotten that it was committed.
+    Remind {
+        shard: ShardId,
+        committed: LogPosition,
+    },
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an
@@ -120,6 +128,7 @@ pub enum StreamEvent {
     Opened {
         stream: u64,
         watermark: Watermark,
+        applied: LogPosition,
         missed: Option<Vec<Change>>,
         health: Health,
     },
@@ -127,6 +136,8 @@ pub enum StreamEvent {
     Advance {
         follows: Version,
         watermark: Watermark,
+        /// The entry that brought the replica to that watermark.
+        applied: LogPosition,
         changes: Vec<Change>,
         health: Health,
     },

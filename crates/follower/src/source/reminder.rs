@@ -1,0 +1,32 @@
+//! Brings a near replica that has lost power back to where it was.
+//!
+//! It syncs its log, but not how much of it was committed. So it restarts a moment behind its followers, and in a region
+//! that is cut off, nobody else could tell it more. Until it is level it can give them no stream.
+
+use liana_graph::cluster::LogPosition;
+use liana_graph::{NodeId, Version};
+use liana_wire::peer::{Links, Message};
+
+use super::Source;
+
+/// The last that a near replica's stream told: its watermark, and the entry that it had applied.
+#[derive(Clone, Copy, Default)]
+pub struct Reminder {
+    watermark: Version,
+    committed: LogPosition,
+}
+
+impl Source {
+    pub fn note_applied(&mut self, watermark: Version, committed: LogPosition) {
+        if self.is_near() {
+            self.reminder = Reminder { watermark, committed };
+        }
+    }
+
+    pub fn remind(&self, replica: NodeId, offered: Version, links: &mut Links) {
+        let Reminder { watermark, committed } = self.reminder;
+        if offered < watermark && self.near().iter().any(|near| near.node == replica) {
+            links.send(replica, &Message::Remind { shard: self.shard, committed });
+        }
+    }
+}

@@ -99,8 +99,11 @@ impl Misses {
         progress.into_iter().for_each(|progress| *progress = Progress::Shed);
     }
 
-    /// Whatever was sent on the shard's earlier stream will not be answered on the new one.
+    /// Whatever was sent on the shard's earlier stream will not be answered on the new one. Nor does the time that
+    /// it has waited say how busy the new one's leader is.
     pub fn resume(&mut self, shard: ShardId, uplink: &mut Uplink) {
+        let fetches = self.fetches.values_mut().filter(|fetch| fetch.shard == shard);
+        fetches.for_each(|fetch| fetch.asked_at = uplink.now.steady);
         self.resend(uplink, |of, _| of == shard);
     }
 

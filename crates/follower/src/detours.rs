@@ -91,7 +91,8 @@ impl Detours {
         self.0.entry(shard).and_modify(|detour| detour.since = detour.since.max(watermark));
     }
 
-    /// Whether a replica with that watermark, no higher than the follower's own, may answer the read.
+    /// Whether a replica with that watermark, no higher than the follower's own, may answer the read. None may from 0:
+    /// it is empty, or has shed the question.
     pub fn allows(&self, read: &Read, watermark: Version) -> bool {
         self.0.get(&read.shard).is_some_and(|detour| {
             watermark >= detour.since.max(read.need.version).max(read.need.floor).max(1)

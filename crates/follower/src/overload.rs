@@ -161,8 +161,8 @@ pub struct MissWait {
 impl MissWait {
     /// So few misses are no queue, however slow the disk is that they wait for.
     const FEW: usize = 64;
-    /// A busy follower has this many on their way to another region. If they are slow, it is more likely the WAN's doing,
-    /// which refusing hits would not mend.
+    /// The same for an answer from another region, since a busy follower has that many on the wire. With fewer, a slow one
+    /// is more likely the WAN's doing, which refusing hits would not mend.
     const FEW_FAR: usize = 4096;
     const LASTS: Millis = 100;
 

@@ -101,9 +101,9 @@ impl Fills {
         if !self.reads.push(Job {
             shard,
             key,
-            task: Task::Consult { follower, request, queries, watermark: 0 },
+            task: Task::Consult { follower, request, queries, as_of: Default::default() },
         }) {
-            links.send(follower, &Message::Consulted { request, watermark: 0, states: Vec::new() });
+            links.send(follower, &shed_consult(request));
         }
     }
 
@@ -148,11 +148,14 @@ impl Fills {
                     replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
                 }
                 Task::Answer { .. } => {}
-                Task::Consult { follower, request, watermark, .. } => {
-                    let answer = states.filter(|_| !links.is_congested(follower));
-                    let (watermark, states) =
-                        answer.map(|states| (watermark, states.into_vec())).unwrap_or_default();
-                    links.send(follower, &Message::Consulted { request, watermark, states });
+                Task::Consult { follower, request, as_of: (watermark, applied), .. } => {
+                    let answer = match states.filter(|_| !links.is_congested(follower)) {
+                        Some(states) => {
+                            Message::Consulted { request, watermark, applied, states: states.into_vec() }
+                        }
+                        None => shed_consult(request),
+                    };
+                    links.send(follower, &answer);
                 }
                 Task::Roster(stretch) => {
                     let next = self.rosters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));
@@ -235,4 +238,8 @@ fn catch_up(state: Bytes, changes: &[Change]) -> Option<Bytes> {
 fn is_deep_enough(key: Key, state: &[u8], depth: u64) -> bool {
     let list = List::decode(state);
     key.is_object() || list.held >= depth.min(list.count)
+}
+
+fn shed_consult(request: u64) -> Message {
+    Message::Consulted { request, watermark: 0, applied: Default::default(), states: Vec::new() }
 }

@@ -1,6 +1,7 @@
 //! Reads of the store, packed up to be run away from the leader's own thread.
 
 use bytes::Bytes;
+use liana_graph::cluster::LogPosition;
 use liana_graph::query::Query;
 use liana_graph::{Id, Key, NodeId, ShardId, Version};
 use liana_store::disk::{Area, Result};
@@ -43,12 +44,12 @@ pub(crate) enum Task {
         request: u64,
         queries: Vec<Query>,
     },
-    /// Its watermark is set when it begins.
+    /// Its replica's watermark, and last entry, are set when it begins.
     Consult {
         follower: NodeId,
         request: u64,
         queries: Vec<Query>,
-        watermark: Version,
+        as_of: (Version, LogPosition),
     },
     Roster(Stretch),
 }

@@ -30,6 +30,7 @@ impl Follower {
             view.leads[usize::from(shard)] = source.lead();
             judge(shard, source, links, view, now);
         });
+        self.misses.lose(peer);
         self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
 
@@ -59,8 +60,8 @@ impl Follower {
             Message::Severed { leader } => {
                 self.writes.lose(|route| (route.via, route.lead.node) == (from, leader), &mut self.uplink)
             }
-            Message::Consulted { request, watermark, states } => {
-                self.misses.consulted(request, (watermark, &states), view, &mut self.uplink)
+            Message::Consulted { request, watermark, applied, states } => {
+                self.misses.consulted(request, (watermark, applied, &states), view, &mut self.uplink)
             }
             Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
             other => self.hear_gossip(from, &other, view),
@@ -72,7 +73,7 @@ impl Follower {
         match event {
             StreamEvent::Opened { stream, watermark, applied, missed, health } => {
                 if watermark.version >= have && source.opened(from, stream, health, now) {
-                    source.note_applied(watermark.version, applied);
+                    source.note_applied(from, watermark.version, applied);
                     let (from, resumed) = (&view.topology.node(from).name, missed.is_some());
                     tracing::debug!(shard, from, resumed, "opened a stream");
                     self.opened(shard, watermark, missed, view, now);
@@ -83,7 +84,7 @@ impl Follower {
                 if follows == have && watermark.version > have =>
             {
                 source.advanced(health, now);
-                source.note_applied(watermark.version, applied);
+                source.note_applied(from, watermark.version, applied);
                 self.advanced(shard, watermark, &changes, view, now);
             }
             StreamEvent::Advance { .. } | StreamEvent::Closed => {

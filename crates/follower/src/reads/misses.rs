@@ -9,12 +9,12 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Millis, Now, ShardId, Version};
+use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
 use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
-use super::consults::Consults;
+use super::consults::{Consulted, Consults};
 use super::replies::Origin;
 use super::unfit::{Verdict, verdict};
 use crate::job::Read;
@@ -87,8 +87,12 @@ impl Misses {
         Some(asked_at)
     }
 
-    pub fn consulted(&mut self, request: u64, answer: (Version, &[Bytes]), view: &View, uplink: &mut Uplink) {
+    pub fn consulted(&mut self, request: u64, answer: Consulted, view: &View, uplink: &mut Uplink) {
         self.deferred.extend(self.consults.answered(request, answer, view, uplink));
+    }
+
+    pub fn lose(&mut self, replica: NodeId) {
+        self.deferred.extend(self.consults.take_asked_of(replica));
     }
 
     pub fn shed(&mut self, key: Key, request: Option<u64>) {

@@ -68,8 +68,10 @@ impl Source {
                     || (level && self.waking.is_some_and(|since| now.since(since) >= LAST_RESORT_ON_WAKING))
             }
             Stream::Absent => {
-                current
-                    || (level && (offer.health == Health::Behind || now.since(self.moved_at) >= LAST_RESORT))
+                // If the last stream was unwell too, a better one has already been looked for.
+                let has_looked = (watermark > 0 && self.health != Health::Current)
+                    || now.since(self.moved_at) >= LAST_RESORT;
+                current || (level && (offer.health == Health::Behind || has_looked))
             }
             // There is no stream until the new source has caught up with the old, so that must be a matter of moments.
             Stream::Open { .. } if replica.cost < self.cost() => {

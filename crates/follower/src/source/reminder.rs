@@ -9,7 +9,7 @@ use liana_wire::peer::{Links, Message};
 
 use super::Source;
 
-/// The last that a near replica's stream told: its watermark, and the entry that it had applied.
+/// The furthest that a near replica has said it had come: its watermark, and the entry that it had applied.
 #[derive(Clone, Copy, Default)]
 pub struct Reminder {
     watermark: Version,
@@ -17,16 +17,20 @@ pub struct Reminder {
 }
 
 impl Source {
-    pub fn note_applied(&mut self, watermark: Version, committed: LogPosition) {
-        if self.is_near() {
+    pub fn note_applied(&mut self, replica: NodeId, watermark: Version, committed: LogPosition) {
+        if watermark > self.reminder.watermark && self.has_near(replica) {
             self.reminder = Reminder { watermark, committed };
         }
     }
 
     pub fn remind(&self, replica: NodeId, offered: Version, links: &mut Links) {
         let Reminder { watermark, committed } = self.reminder;
-        if offered < watermark && self.near().iter().any(|near| near.node == replica) {
+        if offered < watermark && self.has_near(replica) {
             links.send(replica, &Message::Remind { shard: self.shard, committed });
         }
+    }
+
+    fn has_near(&self, replica: NodeId) -> bool {
+        self.near().iter().any(|near| near.node == replica)
     }
 }

@@ -70,7 +70,7 @@ impl Replica {
     pub(crate) fn remind(&mut self, LogPosition { term, index }: LogPosition) {
         let may_regroup = self.raft.store().regroupings().next().is_some();
         let raft = &mut self.raft.raft;
-        // To Raft, an entry that it lacks has term 0.
+        // To Raft, an entry that it lacks has term 0, and it would panic at committing one.
         let is_news = term > 0 && raft.state != StateRole::Leader && raft.raft_log.maybe_commit(index, term);
         if is_news && may_regroup && raft.state != StateRole::Follower {
             raft.become_follower(raft.term, raft::INVALID_ID);

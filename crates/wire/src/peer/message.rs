@@ -88,7 +88,7 @@ pub enum Message {
     Epoch(u64),
     Shape(Bytes),
 
-    /// Asks a replica about an item, with no stream.
+    /// Asks a replica about an item, with no stream. A question that has waited too long gets no answer.
     Consult {
         request: u64,
         key: Key,
@@ -99,6 +99,7 @@ pub enum Message {
     Consulted {
         request: u64,
         watermark: Version,
+        applied: LogPosition,
         states: Vec<Bytes>,
     },
 

@@ -80,6 +80,8 @@ pub struct Source {
     streams_opened: u64,
     /// The last stream that was asked for never opened, so the next is not asked of a replica that has yet to catch up.
     let_down: bool,
+    /// The last stream had stopped flowing before it closed, so the search for a better one is not new.
+    left_unwell: bool,
     /// The highest version that this stream was asked to hurry for.
     awaited: Version,
     /// When the stream last changed state, or advanced.
@@ -112,6 +114,7 @@ impl Source {
             stream: Stream::Absent,
             streams_opened: 0,
             let_down: false,
+            left_unwell: false,
             awaited: 0,
             moved_at: now.steady,
             health: Health::Behind,
@@ -259,6 +262,9 @@ impl Source {
     }
 
     fn close(&mut self, links: &mut Links, now: Now) {
+        if self.peer().is_some() {
+            self.left_unwell = !self.is_flowing(now);
+        }
         if let Stream::Open { from } | Stream::Opening { from, .. } = self.stream {
             links.send(from, &Message::Unsubscribe { shard: self.shard });
         }

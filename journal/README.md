@@ -12,6 +12,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
 - [Serve an old copy, refuse, or wait](old-copies.md): where promises 4, 7 and 8 meet.
+- [A cut that follows another fault](a-cut-after-a-fault.md): five ways to refuse a read that could have been answered.
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.

@@ -39,6 +39,8 @@ more than a second old; then leadership must go home, and no command may fail. A
 - **A storm** of overlapping faults, in which anything may fail but nothing may be wrong or late. Each storm draws only a
   few kinds, so that each mix gets a fair trial.
 
+A quarter of the seeds then change the cluster's shape. A quarter end with [a cut that follows a storm](a-cut-after-a-fault.md), in which new connections must be answered.
+
 Minutes cost nothing if every machine is paused for them, so that is how `ONCE` keys grow old.
 
 ## Chance alone was not enough
@@ -75,13 +77,16 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 1800000..1900000 | 5ed8bf1 | 730 | 131 million | 31 million | 983,277 | none |
 
 The hours leave out three times as many in which every machine is paused. The next two runs of 100,000 had one failure each,
-[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none. The last three:
+[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none. The latest:
 
 | Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |
 |---|---|---|---|---|---|---|
 | 2800000..2900000 | 7256b64 | 732 | 131 million | 31 million | 987,576 | none |
 | 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [mended](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
 | 3000000..3100000 | 5e8d6cf | 732 | 131 million | 31 million | 989,446 | none |
+| 3100000..3200000 | c605ef4 | 885 | 166 million | 36 million | 1,177,417 | two, both the new trial's own fault: it asked a region whose last leader had been removed |
+| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [mended](a-cut-after-a-fault.md#looking-twice-for-a-better-replica) |
+| 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
 
 ## What it does not reach
 

@@ -68,7 +68,7 @@ impl Source {
                     || (level && self.waking.is_some_and(|since| now.since(since) >= LAST_RESORT_ON_WAKING))
             }
             Stream::Absent => {
-                let has_looked = self.left_unwell || now.since(self.moved_at) >= LAST_RESORT;
+                let has_looked = self.left_unwell || self.let_down || now.since(self.moved_at) >= LAST_RESORT;
                 current || (level && (offer.health == Health::Behind || has_looked))
             }
             // There is no stream until the new source has caught up with the old, so that must be a matter of moments.

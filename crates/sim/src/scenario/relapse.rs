@@ -10,6 +10,7 @@ use super::faults::Fault::{self, *};
 use super::stage::Stage;
 use super::storm;
 use crate::clients::{Expectations, Read};
+use crate::cluster::Cluster;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise};
 
@@ -41,7 +42,7 @@ pub fn suffer(stage: &mut Stage) -> Checked {
             stage.cluster.world.start(leader)?;
             stage.tally.count(PowerCut);
         }
-        visit(stage.dice.pick(&followers), stage);
+        visit(stage.dice.pick(&followers), &mut stage.cluster);
         stage.run_for(VISIT_EVERY)?;
     }
     stage.run_for(ANSWER_WITHIN)
@@ -63,8 +64,8 @@ fn cut_off(stage: &mut Stage) -> (Vec<NodeId>, Vec<NodeId>) {
 }
 
 /// A new connection reads objects, since a follower that has just started may not know the link types.
-fn visit(follower: NodeId, Stage { cluster, dice, .. }: &mut Stage) {
-    let objects = cluster.model.items.keys().filter(|key| key.is_object() && dice.one_in(2));
+fn visit(follower: NodeId, cluster: &mut Cluster) {
+    let objects = cluster.model.items.keys().filter(|key| key.is_object());
     let items: Vec<_> = objects.flat_map(|key| Read::whole(key).items).take(100).collect();
     if !items.is_empty() {
         let (client, reads) = (cluster.connect(follower), Some(Promise::ReadsOutliveTheWan));

@@ -20,7 +20,7 @@ fn seeds_have_tickets_given_and_answered() -> Checked {
 /// The journal tells of each. A change to the simulator's traffic gives them other stories.
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {
-    [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_238_447]
+    [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_131_148, 3_238_447]
         .into_iter()
         .try_for_each(|seed| simulate(seed, false).map(drop))
 }

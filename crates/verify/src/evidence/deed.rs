@@ -21,7 +21,7 @@ pub struct Effect {
 }
 
 impl<'h> Deed<'h> {
-    pub fn gather(calls: &'h [Call]) -> BTreeMap<u64, Self> {
+    pub fn gather(calls: impl IntoIterator<Item = &'h Call>) -> BTreeMap<u64, Self> {
         let mut deeds = BTreeMap::new();
         for call in calls {
             if let Exchange::Write(write, _) = &call.exchange {

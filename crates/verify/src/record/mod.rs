@@ -101,7 +101,7 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let outcome = struck.and(read_back::read_back(&recorder).await);
     faults.extend(removals::faults(&recorder).await);
 
-    let mut calls = std::mem::take(&mut *recorder.calls());
+    let mut calls = Vec::from_iter(std::mem::take(&mut *recorder.calls()));
     calls.sort_by_key(|call| call.id);
     Ok(Recording { history: History { setup: recorder.setup.clone(), faults, calls }, outcome })
 }

@@ -46,7 +46,7 @@ pub async fn read_back(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
 
 fn written(recorder: &Recorder) -> BTreeSet<Item> {
     let calls = recorder.calls();
-    let deeds = Deed::gather(&calls);
+    let deeds = Deed::gather(calls.iter());
     let effects = deeds.values().flat_map(Deed::effects).map(|effect| effect.item);
     effects.chain(deeds.values().filter_map(|deed| Some(deed.target()?.0))).collect()
 }

@@ -1,5 +1,6 @@
 //! What all clients of a recording share: the clock, the counters and the calls so far.
 
+use std::collections::LinkedList;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -11,7 +12,9 @@ pub struct Recorder {
     pub clock: Clock,
     counter: AtomicU64,
     is_over: AtomicBool,
-    calls: Mutex<Vec<Call>>,
+    /// A vector would hold every client up each time that it grew, for a second at three million calls, and their
+    /// answers would seem late.
+    calls: Mutex<LinkedList<Call>>,
 }
 
 impl Recorder {
@@ -37,7 +40,7 @@ impl Recorder {
         self.is_over.store(true, Ordering::Relaxed);
     }
 
-    pub fn calls(&self) -> MutexGuard<'_, Vec<Call>> {
+    pub fn calls(&self) -> MutexGuard<'_, LinkedList<Call>> {
         self.calls.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

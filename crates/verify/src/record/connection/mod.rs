@@ -131,7 +131,7 @@ impl Connection {
         let (id, sent) = (self.recorder.unique(), self.recorder.clock.now());
         let outcome = socket.take_tickets().await;
         let (worked, during) = (outcome.is_ok(), sent..self.recorder.clock.now());
-        self.recorder.calls().push(self.new_call(id, connection, during, Exchange::Handshake(outcome)));
+        self.recorder.calls().push_back(self.new_call(id, connection, during, Exchange::Handshake(outcome)));
         worked
     }
 

@@ -28,7 +28,7 @@ async fn report_on_one_read(says: &str) -> Report {
         stream
     };
     tokio::join!(follower, connection.call(Request::plain(vec![Ask::whole(Item::Object(1))])));
-    let history = History { setup, faults: Vec::new(), calls: recorder.calls().clone() };
+    let history = History { setup, faults: Vec::new(), calls: recorder.calls().iter().cloned().collect() };
     check(&history, Allowances { clock_skew: 0, catch_up: 0 })
 }
 

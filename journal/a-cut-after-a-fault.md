@@ -51,7 +51,13 @@ though a far one had what it owed.
 A follower with no stream looks for 1.5 s before it takes a replica that has just restarted. If its last stream had already stopped flowing, it had been looking all along,
 and reads that were waiting ran out of time: two seeds of 40,000, and seed 3238447. Now it takes that replica at once.
 
+While mending that, we had also made the trial read a random half of the objects. An independent check put them all back, and seed 3131148 failed: a far stream that never opened began the 1.5 s again.
+That is mended, and the trial reads every object.
+
 ## What is left
 
 Two regions that are cut off together, with 30% loss between them, still refuse reads in the one that is behind. Its followers can hear of a newer copy, and cannot get it in time.
 They cannot tell that from a healed cluster with a slow leader, where promise 4 demands the refusal. An old answer might then be a wrong one, so we refuse.
+
+A leader that comes back during a cut with an old disk has nothing to be reminded of, and its region refuses nearly every miss. Answering new connections from it would keep promise 7 for them,
+but a reader who reconnects would then see the graph of any age, and the connections that last would gain nothing. Not built.

@@ -174,7 +174,7 @@ served 86,000 on time, so its "twice" was under one and a half times what they c
 
 **Not tried:** power cuts, wrong clocks, TLS, HTTP, tickets through lost disks or reshaping, and our own clients.
 
-## The last audit
+## The last audits
 
 The promises were listed afresh and recorded at 7256b64. What that found was mended, and part of the check was repeated at 93e05b6. No run lost a
 write or gave a wrong answer. `liana verify --demand-all` ran for 390 s beside a render load, with tiny caches. No verdict was violated or untested, no
@@ -226,4 +226,4 @@ With lies planted in one reply of 500, the checker reported fifteen kinds of vio
 **Tests that changed since 5fd6bf8.** None was weakened. The test of unfinished HTTP bodies now sends its two in turn, and demands both statuses. The test of
 the lag no longer passes on `None`. The story of an evicted item gained a reader, and *unnoted-hit* and *unnoted-miss* are the same defects. The rest are new.
 
-**Not tried:** power cuts, wrong clocks, TLS, reshaping, backups, our own clients, and the heavy trials at 93e05b6.
+**Not tried:** power cuts, wrong clocks, TLS, reshaping, backups and our own clients. The author ran three heavy trials at 93e05b6, once each, and they passed.

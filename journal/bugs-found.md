@@ -396,3 +396,13 @@ for a failure to connect, which would have hidden a follower that hung only ther
 - **Symptom.** Seed 2975227, against promise 4: a read was stale 5.0 s after heavy packet loss had ended, and 23 ms before its follower had a current stream. Older commits fail it too.
 - **Cause.** The near replica was stuck behind retransmissions. The follower's link to it broke and came back, which restarted the 2.3 s that a follower of a large cluster waits before it asks far replicas.
 - **Fix.** It asks them as soon as the stream has stalled and a near replica says that it is behind, and in that seed moves 0.6 s sooner.
+
+## A region that was cut off just after a fault refused reads
+
+Five causes, in [an entry of their own](a-cut-after-a-fault.md).
+
+## The recorder made answers seem late
+
+- **Symptom.** `liana verify` at 55 nodes found five commands that took up to 5.7 s.
+- **Cause.** It sent and heard nothing, in any region, for 1.1 s. Its three million calls were in one vector, behind one lock, and the vector had doubled. Smaller gaps fell at each earlier doubling.
+- **Fix.** They are in a list until the recording ends. No limit changed.

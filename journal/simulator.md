@@ -87,6 +87,7 @@ The hours leave out three times as many in which every machine is paused. The ne
 | 3100000..3200000 | c605ef4 | 885 | 166 million | 36 million | 1,177,417 | two, both the new trial's own fault: it asked a region whose last leader had been removed |
 | 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [mended](a-cut-after-a-fault.md#looking-twice-for-a-better-replica) |
 | 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
+| 3400000..3500000 | 430e1e8, in two parts | 883 | 167 million | 36 million | 1,182,226 | none |
 
 ## What it does not reach
 

@@ -227,3 +227,35 @@ With lies planted in one reply of 500, the checker reported fifteen kinds of vio
 the lag no longer passes on `None`. The story of an evicted item gained a reader, and *unnoted-hit* and *unnoted-miss* are the same defects. The rest are new.
 
 **Not tried:** power cuts, wrong clocks, TLS, reshaping, backups and our own clients. The author ran three heavy trials at 93e05b6, once each, and they passed.
+
+### Once more, on the final server
+
+A new recorder was written, whose checker caught all 34 lies that were planted. At 5e8d6cf it found [new connections refused in a cut](a-cut-after-a-fault.md). After the mends, 16 trials ran at 53c1cd9, and
+eleven of them again at 430e1e8. In none was a write lost, or a read wrong or older than its connection had seen. Only promise 7 was broken. Failovers took up to 4.1 s, copies were stale for up to
+3.4 s after a heal, and the slowest answer took 4.7 s. The two heavy trials, rebuilt from their descriptions with lighter reads, kept every promise.
+
+| A connection opened in the cut is refused its first read of an item | 5e8d6cf | 53c1cd9 | 430e1e8 |
+|---|---|---|---|
+| After a far stream, reading long lists | **478 of 60,090** | **1 of 58,520** | 0 of 57,001 |
+| After heavy loss | **182 of 65,401** | 0 of 66,769 | 0 of 65,012 |
+| The region's leader restarts | **8** | 0 of 104,971 | 0 of 103,149 |
+| Pairs of regions, two of them with 30% loss between them | **1,062 of 161,677** | **409 of 162,438** | **449 of 159,215** |
+| The leader comes back with an old or empty disk, in half of the cuts | not run | **1,434 of 25,532** | not run |
+
+The fall in the fourth row overstates the gain: refusals now come later, and those after the heal are not judged. Older connections and HTTP are still refused [as described](../docs/promises.md#known-limits).
+
+`liana verify --demand-all` ran for 390 s at 430e1e8, beside 1,000 renders a second. Every verdict was kept, and no render was wrong.
+
+| `--survive` | Seed | Faults | Reads | Writes | Longest failover | Stale after a heal |
+|---|---|---|---|---|---|---|
+| `region` | 1801 | 34 | 3,016,983 | 105,384 | 3.0 s | 2.3 s |
+| `region`, 55 nodes, tickets | 1802 | 32 | 17,196,727 | 216,183 | 3.4 s | 2.2 s |
+| `node` | 1803 | 34 | 922,209 | 76,296 | 2.3 s | 1.4 s |
+| `node`, tickets | 1804 | 31 | 938,039 | 74,694 | 2.4 s | 1.3 s |
+
+At 53c1cd9 the second **failed** its two checks of the 5 s, because [the recorder stalled](bugs-found.md#the-recorder-made-answers-seem-late). Its longest gap is now 0.05 s. That run was no exact replay: after a disk is corrupted,
+one seed may strike other nodes, probably because the files that it finds there differ.
+
+**Tests that changed.** The simulator's new trial had been weakened while it was being written, and is whole again; no other was. All 39 planted defects were caught at 53c1cd9.
+
+**Not tried:** real power cuts, wrong clocks, two copies, TLS, reshaping, and writes over HTTP.

@@ -4,7 +4,7 @@
 during a cut must always be answered, and we had written that it always was. Then an independent check saw some refused. The simulator could not have, since it
 demanded promise 7 only after one loss from a healthy cluster.
 
-It now has [a trial](../crates/sim/src/scenario/relapse.rs) that cuts a region or two off before they have got over a storm. Run alone, 8 of its first 4,000 seeds failed. Those, a
+It now has [a trial](../crates/sim/src/scenario/relapse.rs) that cuts a region or two off before they have got over a storm. Run alone, by a temporary edit of `run.rs`, 8 of its first 4,000 seeds failed; the counts "of" so many seeds below were found that way too. Those, a
 recorder on real processes, and a review found five causes. None gave a wrong answer.
 
 ## A replica that lost power was behind its followers
@@ -32,7 +32,7 @@ With lists read 10,000 at a time, 478 of 60,090 first reads on new connections w
 After heavy loss, followers shed reads for 2 s of the cut: 182 of 65,401. We guessed that slow answers from afar looked like a queue, and let 4,096 misses wait for those, not 64.
 That left 163 of 68,860. The cause was that a fetch kept its age when it was sent again on a near stream, so that its new leader seemed to have taken seconds.
 
-| In that trial, once each | Refused | Followers that ever shed |
+| In that trial, once each | Refused | Times that a follower began to shed |
 |---|---|---|
 | A fetch's age starts again | 0 of 67,373 | 5 |
 | And 4,096 may wait for another region | 0 of 68,290 | 0 |
@@ -44,7 +44,7 @@ Both were kept. The second might have let a region whose leader is dead swamp an
 
 A follower that had been behind for 3 s refused a read as soon as any far replica answered a probe, even one with nothing newer, or while a stream that would do was opening.
 That was 9 seeds of 25,000. Now the replica must be one that it is behind, and between streams the read waits. That left one seed of 70,000, in which the follower went back to its old near replica
-though a far one had what it owed.
+though a far one had what it owed. It now prefers that one.
 
 ## Looking twice for a better replica
 

@@ -9,6 +9,7 @@ pub mod change;
 pub mod cluster;
 pub mod command;
 pub mod filter;
+pub mod history;
 pub mod holdings;
 pub mod json;
 pub mod list;
@@ -16,6 +17,7 @@ pub mod name;
 pub mod object;
 pub mod owners;
 pub mod query;
+pub mod recovery;
 pub mod scan;
 pub mod token;
 

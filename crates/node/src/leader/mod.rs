@@ -28,6 +28,12 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
         plan.metrics.tier(Role::Leader).ready.set(0);
         start = match stop {
             Ok(()) => Start::InDoubt,
+            Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
+                bail!(
+                    "{error}. Nothing was changed; run the release that wrote {}",
+                    plan.options.data.display()
+                )
+            }
             Err(Stop::Network(error)) => return Err(error.into()),
             Err(Stop::Disk(error @ DiskError::Failed(_))) if start == Start::ReadOnly => {
                 return Err(error.into());

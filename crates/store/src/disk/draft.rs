@@ -74,5 +74,5 @@ impl Draft {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let what = std::any::type_name::<T>();
-    postcard::from_bytes(bytes).map_err(|error| DiskError::Damaged(format!("a record of {what}: {error}")))
+    postcard::from_bytes(bytes).map_err(|error| DiskError::Invalid(format!("a record of {what}: {error}")))
 }

@@ -8,13 +8,35 @@ use liana_graph::{Map, ShardId};
 
 use super::keys::{Area, RawKey};
 
-/// After either, the store must be dropped: what it holds in memory is ahead of its disk.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DiskError {
+    /// The disk refused an operation. The store must be dropped, because its memory is ahead of its disk.
     #[error("the disk failed: {0}")]
     Failed(String),
+    /// A read met rows that fail their checksum or are missing. Only the shard that owns them is affected.
     #[error("the data on disk is damaged: {0}")]
     Damaged(String),
+    /// Data that passed its checksum makes no sense to this program. Every replica would meet the same error,
+    /// so the node must stop and change nothing.
+    #[error("the data on disk cannot be understood: {0}")]
+    Invalid(String),
+}
+
+/// Damage that an engine finds while it opens, and cannot narrow down to a range of keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StoreDamage {
+    /// Batches that were synced are missing. What remains is exactly the state after an earlier batch.
+    RolledBack = 1,
+    /// The rows were salvaged, so any of them may be stale or missing.
+    Salvaged = 2,
+}
+
+impl StoreDamage {
+    /// The row by which an engine reports the damage. The engine must make this row durable before it discards
+    /// its own evidence. The store deletes the row in the batch that marks its replicas.
+    pub fn row(self) -> (Space, RawKey) {
+        (Space::Log, super::keys::store_damage(self as u8))
+    }
 }
 
 pub type Result<T> = std::result::Result<T, DiskError>;
@@ -59,6 +81,15 @@ pub trait Engine: Read {
 
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;
+
+    /// The ranges of keys that are known to be unreadable. The store asks on every tick, so this must be cheap.
+    ///
+    /// A read of a damaged row fails with [`DiskError::Damaged`], and by then its range is listed here. The row
+    /// never reads as absent or as an older value, even after a restart. Rows outside these ranges can be read,
+    /// and writes go on working. A batch that clears a range makes that range readable again.
+    fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
+        Vec::new()
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -166,6 +166,11 @@ pub fn adopted_shape() -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes()])
 }
 
+/// In the log space, after every shard: see [`super::StoreDamage`].
+pub fn store_damage(kind: u8) -> RawKey {
+    join(&[&ShardId::MAX.to_be_bytes(), &[kind]])
+}
+
 /// In the log space: a replica's term, vote and the start of its log.
 pub fn log_header(shard: ShardId) -> RawKey {
     join(&[&shard.to_be_bytes()])

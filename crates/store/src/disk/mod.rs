@@ -6,6 +6,6 @@ pub(crate) mod keys;
 mod memory;
 
 pub(crate) use draft::{Draft, decode};
-pub use engine::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+pub use engine::{Batch, DiskError, Engine, Read, Result, Space, StoreDamage, Visit};
 pub use keys::{Area, RawKey, replica as keys_of_replica};
 pub use memory::MemoryEngine;

@@ -1,0 +1,152 @@
+//! Names for a shard's history, so that two copies can tell whether they come from the same one.
+//!
+//! A Raft term and index identify an entry only while the voters remember what they did. If the voters all go
+//! back to old disks, they elect the same term again and write different entries at the same indexes. If they
+//! all come back empty, they would begin again at index 1. Two identifiers close those gaps:
+//!
+//! - A [`HistoryId`] is created only by an operator, with `liana bootstrap` or `liana recover`.
+//! - Each primary draws a random *nonce* for its term, and puts it in every entry that it proposes. A replica
+//!   keeps a [`FailoverLog`] of the recent terms' nonces, as Couchbase does for each vBucket.
+//!
+//! Anyone who has seen a shard at some [`Position`] can then ask a replica whether its history passes through
+//! that position. If it does not, committed writes have been lost.
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Version;
+use crate::cluster::LogPosition;
+
+/// A position in an older term than these cannot be checked.
+const TERMS_KEPT: usize = 256;
+
+/// Identifies one history of a shard. A higher id supersedes a lower one, and the default means "no history".
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct HistoryId(pub u64);
+
+impl HistoryId {
+    pub const NONE: HistoryId = HistoryId(0);
+
+    /// An id above `self`. It comes from the clock, so that it is also above any id that nobody remembers.
+    pub fn successor(self, wall_us: u64) -> HistoryId {
+        HistoryId(wall_us.max(self.0.saturating_add(1)))
+    }
+}
+
+impl fmt::Display for HistoryId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{:x}", self.0)
+    }
+}
+
+/// A committed point in a shard's history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub history: HistoryId,
+    /// The nonce of the primary that proposed the entry which set `version`.
+    pub nonce: u32,
+    /// The last entry applied.
+    pub entry: LogPosition,
+    /// The shard's watermark after that entry.
+    pub version: Version,
+}
+
+/// How a position that someone else has seen relates to a replica's own history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relation {
+    /// The replica has passed through the position, or is at it.
+    Reached,
+    /// The replica has not come that far, so it cannot judge the position yet.
+    NotReached,
+    /// The replica has gone past the position without passing through it. Committed writes have been lost.
+    Diverged,
+    /// The position belongs to an earlier history, or to a term that the replica no longer remembers.
+    Obsolete,
+}
+
+/// The last version that each recent primary committed, oldest first. The present term is not in it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailoverLog {
+    ended: VecDeque<(u32, Version)>,
+    /// The terms that ended at or before this version have been dropped.
+    forgotten: Version,
+}
+
+impl FailoverLog {
+    /// Records that the primary with this nonce committed nothing after `version`.
+    pub fn end_term(&mut self, nonce: u32, version: Version) {
+        self.ended.push_back((nonce, version));
+        if self.ended.len() > TERMS_KEPT {
+            self.forgotten = self.ended.pop_front().map_or(self.forgotten, |(_, last)| last);
+        }
+    }
+
+    /// Judges the position `other` for a replica that has this failover log and stands at `own`.
+    pub fn relation(&self, own: &Position, other: &Position) -> Relation {
+        if other.history != own.history {
+            return if other.history < own.history { Relation::Obsolete } else { Relation::NotReached };
+        }
+        if other.version == 0 {
+            return Relation::Reached;
+        }
+        if other.nonce == own.nonce {
+            return if other.version <= own.version { Relation::Reached } else { Relation::NotReached };
+        }
+        match self.ended.iter().find(|(nonce, _)| *nonce == other.nonce) {
+            Some(&(_, last)) if other.version <= last => Relation::Reached,
+            Some(_) => Relation::Diverged,
+            None if other.version <= self.forgotten => Relation::Obsolete,
+            // Versions and log positions both rise along a history, so passing either one is proof.
+            None if own.version >= other.version || own.entry >= other.entry => Relation::Diverged,
+            None => Relation::NotReached,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn position(nonce: u32, (term, index): (u64, u64), version: Version) -> Position {
+        Position { history: HistoryId(5), nonce, entry: LogPosition { term, index }, version }
+    }
+
+    /// The primary with nonce 1 committed up to version 100, and the one with nonce 2 has reached 300.
+    fn relation_to(other: Position) -> Relation {
+        let mut log = FailoverLog::default();
+        log.end_term(1, 100);
+        log.relation(&position(2, (2, 30), 300), &other)
+    }
+
+    #[test]
+    fn positions_on_the_same_history_are_reached_or_still_to_come() {
+        assert_eq!(relation_to(position(1, (1, 10), 100)), Relation::Reached);
+        assert_eq!(relation_to(position(2, (2, 30), 300)), Relation::Reached);
+        assert_eq!(relation_to(position(2, (2, 31), 310)), Relation::NotReached);
+        assert_eq!(relation_to(position(3, (3, 40), 400)), Relation::NotReached);
+    }
+
+    #[test]
+    fn a_position_beyond_the_end_of_a_finished_term_shows_a_loss() {
+        assert_eq!(relation_to(position(1, (1, 11), 110)), Relation::Diverged);
+    }
+
+    #[test]
+    fn a_term_that_was_elected_twice_shows_a_loss_even_if_the_lost_one_had_a_fast_clock() {
+        assert_eq!(relation_to(position(9, (2, 90), 250)), Relation::Diverged);
+        assert_eq!(relation_to(position(9, (2, 25), 9_000_000)), Relation::Diverged);
+    }
+
+    #[test]
+    fn a_position_from_before_a_recovery_or_from_a_forgotten_term_is_no_evidence() {
+        let before_recovery = Position { history: HistoryId(4), ..position(9, (2, 90), 250) };
+        assert_eq!(relation_to(before_recovery), Relation::Obsolete);
+
+        let mut log = FailoverLog::default();
+        (1..=1000).for_each(|nonce| log.end_term(nonce, nonce.into()));
+        let own = position(1001, (1001, 2000), 2000);
+        assert_eq!(log.relation(&own, &position(7, (7, 7), 7)), Relation::Obsolete);
+    }
+}

@@ -1,0 +1,93 @@
+//! What an operator and a leader node say to each other about a shard that is lost.
+
+use serde::{Deserialize, Serialize};
+
+use crate::history::{HistoryId, Position};
+use crate::{Id, ShardId, Version};
+
+/// Tells apart the copies of one shard on one node.
+pub type CopyNumber = u8;
+
+/// Why a shard refuses to serve, as one replica sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    /// Too many voters are empty, damaged or rolled back for the others to form a majority. This is also the
+    /// state of a new cluster before `liana bootstrap`.
+    Majority,
+    /// A node has seen committed writes that the voters no longer have.
+    Divergence,
+}
+
+/// What a node has done with a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CopyState {
+    /// The replica's working copy, with no known damage.
+    Live,
+    /// The replica's working copy, which is known to lack writes that the replica once acknowledged.
+    Rebuilding,
+    /// Set aside because part of it cannot be read. The node deletes it once the replica has been rebuilt.
+    Damaged,
+    /// Set aside because an operator started a new history from another copy. Only an operator deletes it.
+    Superseded,
+}
+
+/// One copy of a shard that survives on a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub shard: ShardId,
+    pub number: CopyNumber,
+    pub state: CopyState,
+    /// How far the copy has applied its log. Only the history is set if that cannot be read.
+    pub position: Position,
+    /// The Unix time, in microseconds, of the last entry that it applied.
+    pub wall_us: u64,
+    /// How many more entries its log holds. A recovery applies them too.
+    pub unapplied: u64,
+    /// The highest term that it has heard of.
+    pub term: u64,
+    pub unreadable: Vec<Unreadable>,
+}
+
+/// A part of a copy that cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unreadable {
+    /// The shard's objects and lists with ids in this range, both ends included.
+    Items { first: Id, last: Id },
+    /// Some links of the shard's long lists with ids in this range.
+    Links { first: Id, last: Id },
+    /// Counters, `ONCE` keys, or inverse writes that were still to be delivered.
+    Bookkeeping,
+    /// Part of the log, which may hold the newest writes.
+    Log,
+}
+
+/// An operator's order to start a new history of a shard from one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub shard: ShardId,
+    pub copy: CopyNumber,
+    /// The highest history, term and version that any node has reported for the shard. The new history starts
+    /// above all three, so old tokens stay valid.
+    pub above_history: HistoryId,
+    pub above_term: u64,
+    pub above_version: Version,
+}
+
+/// Why a node refused an operator's order. Nothing has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Declined {
+    #[error("the node already has a history")]
+    HasHistory,
+    #[error("the node has no such copy")]
+    NoSuchCopy,
+    #[error("the shard is working, so it needs no recovery")]
+    ShardIsWorking,
+    #[error("the copy may be the last one, because the shard has not been rebuilt on this node")]
+    MayBeLastCopy,
+    #[error("the node cannot write to its disk")]
+    ReadOnly,
+}

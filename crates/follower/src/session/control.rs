@@ -11,7 +11,7 @@ const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 impl Session {
     pub(super) fn control(&mut self, control: Control, view: &View) {
-        if let Err(error) = self.settle_terms(&control) {
+        if let Err(error) = self.block.follow(&control).and_then(|()| self.settle_terms(&control)) {
             self.reply().error(&error);
             return;
         }
@@ -21,6 +21,8 @@ impl Session {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
             Control::Auth(_) | Control::Courtesy | Control::Tickets | Control::Quit => _ = reply.status("OK"),
+            Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
+            Control::Queued => _ = reply.status("QUEUED"),
             Control::Command { docs: true } => _ = reply.map(0),
             Control::Command { docs: false } => _ = reply.array(0),
             Control::Hello(..) => hello(reply, client, protocol),

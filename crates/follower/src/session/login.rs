@@ -20,6 +20,9 @@ impl Session {
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
         self.check_known(words[0]).map_err(ParseError::Invalid)?;
+        if self.block.drops(words[0]) {
+            return Ok(Request::Control(Control::Queued));
+        }
         let request = Request::parse(words, &view.catalog, &view.topology, read)?;
         self.check_allowed(&request).map_err(ParseError::Invalid)?;
         Ok(request)

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod batch;
+mod block;
 mod catalog;
 mod commands;
 mod control;

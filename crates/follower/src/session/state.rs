@@ -8,6 +8,7 @@ use liana_wire::client::{Access, Error, Protocol, Reply};
 
 use super::ahead::Ahead;
 use super::batch::Batch;
+use super::block::Block;
 use super::output::Output;
 use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
@@ -116,6 +117,7 @@ pub struct Session {
     /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<Hole>,
     pub(super) catalog_check: CatalogCheck,
+    pub(super) block: Block,
 }
 
 impl Session {
@@ -147,6 +149,7 @@ impl Session {
             shown: Shown::default(),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
+            block: Block::default(),
         }
     }
 

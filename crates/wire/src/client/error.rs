@@ -13,6 +13,7 @@ pub enum Code {
     NoAuth,
     WrongPass,
     NoPerm,
+    ExecAbort,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +41,7 @@ impl Code {
             Code::NoAuth => "NOAUTH",
             Code::WrongPass => "WRONGPASS",
             Code::NoPerm => "NOPERM",
+            Code::ExecAbort => "EXECABORT",
         }
     }
 

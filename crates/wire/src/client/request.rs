@@ -38,6 +38,11 @@ pub enum Control<'w> {
     },
     Info,
     Quit,
+    Multi,
+    Exec,
+    Discard,
+    /// Stands for any command inside a `MULTI` block. The parser never gives it.
+    Queued,
     LinkTypes,
     Topology,
     Slots(RegionId),
@@ -83,6 +88,7 @@ impl<'w> Request<'w> {
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
                 Access::Read
             }
+            Request::Control(Multi | Exec | Discard | Queued) => Access::Read,
             Request::Write(write) if matches!(write.operation, Add { .. } | Object { .. } | Link { .. }) => {
                 Access::Write
             }
@@ -112,6 +118,10 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
             Control::Info
         }
         b"QUIT" => Control::Quit,
+        b"MULTI" => Control::Multi,
+        b"EXEC" => Control::Exec,
+        b"DISCARD" => Control::Discard,
+        b"WATCH" => return Err(invalid("there is no WATCH; give the write an IFVERSION instead")),
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
         b"SLOTS" => Control::Slots(write::region(arguments)?),

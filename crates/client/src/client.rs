@@ -46,6 +46,17 @@ impl Client {
         Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref()))
     }
 
+    /// As [`Client::put_object`], but fails with [`Error::Conflict`](crate::Error::Conflict) if the id has an
+    /// object of another type.
+    pub fn put_object_keeping_type(
+        &self,
+        id: Id,
+        kind: &str,
+        data: impl AsRef<[u8]>,
+    ) -> Write<'_, EditObject> {
+        Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref(), "KEEPTYPE"))
+    }
+
     /// Replaces an object's data. The result is whether it was found.
     pub fn update_object(&self, id: Id, data: impl AsRef<[u8]>) -> Write<'_, EditObject> {
         Write::new(&self.pool, id, ("OBJ.UPDATE", id, data.as_ref()))

@@ -10,7 +10,7 @@ pub enum Error {
     /// `ERR`: bad input.
     #[error("{0}")]
     Invalid(String),
-    /// `CONFLICT`: the object is not at the version that the write asked for.
+    /// `CONFLICT`: the object is not at the version, or of the type, that the write asked for.
     #[error("{0}")]
     Conflict(String),
     /// `UNAVAILABLE`, or no follower can be reached.

@@ -149,11 +149,11 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
     }
 }
 
-/// An error speaks of one attempt, and an earlier one may yet take effect. But not after a conflict, unless
-/// the write wants an absent object: any other version never comes back.
+/// An error speaks of one attempt, and an earlier one may yet take effect. But not after a conflict over a
+/// version other than 0, since such a version never comes back.
 fn judge(Failure { error, in_doubt }: Failure, once: String, if_version: Option<Version>) -> Error {
     match error {
-        Error::Conflict(_) if if_version != Some(0) => error,
+        Error::Conflict(_) if if_version.is_some_and(|version| version != 0) => error,
         Error::Unknown { reason, .. } => Error::Unknown { reason, once },
         _ if in_doubt => Error::Unknown { reason: error.to_string(), once },
         _ => error,

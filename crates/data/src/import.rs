@@ -1,4 +1,5 @@
-//! `liana import`. Each row replaces what it names, so a second run does no harm.
+//! `liana import`. Each row replaces what it names, so a second run does no harm. An object of another type
+//! is replaced only on request: SQL tables each number their rows from 1, while all objects share one set of ids.
 
 use std::path::PathBuf;
 
@@ -25,6 +26,9 @@ pub struct Args {
     /// First define the link type, with no inverse
     #[arg(long, conflicts_with_all = ["objects", "inverse"])]
     no_inverse: bool,
+    /// Replace objects of other types that have the same ids. Without this, the first such row stops the import
+    #[arg(long, conflicts_with = "links")]
+    replace_other_types: bool,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -60,9 +64,9 @@ pub fn run(args: Args) -> Result<()> {
                 reader.name(),
                 reader.describe()
             ));
-            let loaded =
-                load(reader, Loader::new(&cluster.client, args.in_flight), &args, &mut tally, &progress)
-                    .await;
+            let loader =
+                Loader::new(&cluster.client, args.in_flight).keeping_types(!args.replace_other_types);
+            let loaded = load(reader, loader, &args, &mut tally, &progress).await;
             loaded.context("the import stopped, and can be run again")?;
         }
         let (time, Tally { new, replaced, bad }) = (progress.finish(), tally);
@@ -104,6 +108,10 @@ async fn load(
                 tally.bad += 1;
                 progress.warn(format!("{name}:{line}: {reason}"));
             }
+            Err(Error::Conflict(reason)) => bail!(
+                "{name}:{line}: this row's id is taken, and {reason}. Objects of all types share one set of ids, so \
+                 give each table ids of its own, such as by adding an offset; or give --replace-other-types"
+            ),
             Err(error) => return Err(error).context(format!("{name}:{line}")),
         }
         progress.add_rows(1);

@@ -85,7 +85,12 @@ pub enum Chore {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ObjectEdit {
-    Put { kind: String, data: Bytes },
+    /// With `keep_type`, it is refused if it would replace an object of another type.
+    Put {
+        kind: String,
+        data: Bytes,
+        keep_type: bool,
+    },
     Update(Bytes),
     Merge(Bytes),
     Delete,
@@ -128,6 +133,8 @@ pub enum Outcome {
     Done(Receipt),
     /// `IFVERSION` did not match this, the object's version.
     Conflict(Version),
+    /// The write would have replaced an object of this other type, and was asked not to.
+    OtherType(String),
     Invalid(String),
     /// Did not take effect, and never will. It is safe to send again.
     Refused(Refusal),

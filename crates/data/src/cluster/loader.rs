@@ -30,6 +30,7 @@ pub struct Loader<T> {
     client: Client,
     window: Window,
     most: usize,
+    keeps_types: bool,
     /// Each gives its name, its size and when it was sent.
     sent: JoinSet<(Name, usize, Instant, Outcome<T>)>,
     /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
@@ -44,7 +45,13 @@ impl<T: Send + 'static> Loader<T> {
     pub fn new(client: &Client, limit: InFlight) -> Self {
         let (client, most) = (client.clone(), limit.in_flight as usize);
         let window = Window::new(Instant::now());
-        Loader { client, window, most, sent: JoinSet::new(), behind: HashMap::new(), rows: 0, bytes: 0 }
+        let (sent, behind) = (JoinSet::new(), HashMap::new());
+        Loader { client, window, most, keeps_types: false, sent, behind, rows: 0, bytes: 0 }
+    }
+
+    /// Whether a row that would replace an object of another type fails with a conflict.
+    pub fn keeping_types(self, keeps_types: bool) -> Self {
+        Loader { keeps_types, ..self }
     }
 
     /// No row may be pushed until this gives `None`.
@@ -80,7 +87,9 @@ impl<T: Send + 'static> Loader<T> {
 
     fn send(&mut self, (kind, row, note): Write<T>) {
         let (client, name, bytes, now) = (self.client.clone(), name(&row), row.data().len(), Instant::now());
-        self.sent.spawn(async move { (name, bytes, now, (note, write(&client, &kind, row).await)) });
+        let keeps_types = self.keeps_types;
+        self.sent
+            .spawn(async move { (name, bytes, now, (note, write(&client, &kind, row, keeps_types).await)) });
     }
 }
 
@@ -91,8 +100,9 @@ fn name(row: &Row) -> Name {
     }
 }
 
-async fn write(client: &Client, kind: &str, row: Row) -> liana_client::Result<bool> {
+async fn write(client: &Client, kind: &str, row: Row, keeps_types: bool) -> liana_client::Result<bool> {
     let written = match row {
+        Row::Object { id, data } if keeps_types => client.put_object_keeping_type(id, kind, data).await,
         Row::Object { id, data } => client.put_object(id, kind, data).await,
         Row::Link { id1, id2, time, data } => {
             time.into_iter()

@@ -116,6 +116,9 @@ impl Lane {
             Outcome::Conflict(version) => {
                 write.fail(&Code::Conflict.because(format!("the object's version is {version}")), uplink)
             }
+            Outcome::OtherType(kind) => {
+                write.fail(&Code::Conflict.because(format!("the object's type is '{kind}'")), uplink)
+            }
             Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), uplink),
             Outcome::Unknown | Outcome::Mirrored { .. } => write.give_up(uplink),
         }

@@ -80,3 +80,24 @@ async fn import_reads_what_export_writes_whatever_the_bytes() -> liana_client::R
     }
     Ok(())
 }
+
+#[test]
+fn a_second_table_with_the_same_ids_replaces_the_first_only_on_request() {
+    let site = Site::new();
+    let _server = site.serve("");
+    let import = |kind: &str, data: &str| {
+        fs::write(site.path("rows.csv"), format!("id,data\n1,{data}\n2,{data}\n")).unwrap();
+        format!("import --connect {} --objects {kind} rows.csv", site.address())
+    };
+    let mut db = Client::connect(&site.address());
+    let mut stored = || [1, 2].map(|id| db.data(format!("{id} FRESH")).unwrap());
+    site.run(&import("user", "alice"));
+    site.run(&import("user", "bob"));
+
+    let said = site.fail(&import("post", "hello"));
+    assert!(said.contains("type is 'user'") && said.contains("--replace-other-types"), "{said}");
+    assert_eq!(stored(), ["bob", "bob"]);
+
+    site.run(&format!("{} --replace-other-types", import("post", "hello")));
+    assert_eq!(stored(), ["hello", "hello"]);
+}

@@ -112,7 +112,7 @@ pub(super) fn words_of_write(operation: &Operation) -> Words {
             words.data("LINK.DEFINE").data(name).option("INVERSE", inverse.as_ref())
         }
         Operation::Object { id, if_version, edit } => match edit {
-            ObjectEdit::Put { kind, data } => words.data("OBJ.PUT").word(id).data(kind).data(data),
+            ObjectEdit::Put { kind, data, .. } => words.data("OBJ.PUT").word(id).data(kind).data(data),
             ObjectEdit::Update(data) => words.data("OBJ.UPDATE").word(id).data(data),
             ObjectEdit::Merge(patch) => words.data("OBJ.MERGE").word(id).data(patch),
             ObjectEdit::Delete => words.data("OBJ.DEL").word(id),

@@ -127,7 +127,7 @@ impl Model {
             return None;
         }
         let (result, value) = match (edit, old.value) {
-            (ObjectEdit::Put { kind, data }, _) => (!exists, Value::Object { kind, data }),
+            (ObjectEdit::Put { kind, data, .. }, _) => (!exists, Value::Object { kind, data }),
             (ObjectEdit::Update(data), Value::Object { kind, .. }) => (true, Value::Object { kind, data }),
             // Each patch that the workload sends adds one new member.
             (ObjectEdit::Merge(patch), Value::Object { kind, data }) => (

@@ -42,7 +42,7 @@ impl Commands {
         Operation::Object {
             id,
             if_version: None,
-            edit: ObjectEdit::Put { kind: "post".into(), data: self.data() },
+            edit: ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
         }
     }
 
@@ -118,7 +118,7 @@ impl Commands {
             0 => ObjectEdit::Delete,
             1 => ObjectEdit::Update(self.data()),
             2 => ObjectEdit::Merge(self.data()),
-            _ => ObjectEdit::Put { kind: "post".into(), data: self.data() },
+            _ => ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
         };
         Operation::Object { id, if_version, edit }
     }

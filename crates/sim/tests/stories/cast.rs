@@ -37,7 +37,7 @@ pub fn begin(plan: Plan) -> Checked<(Cluster, Id)> {
 }
 
 pub fn put(id: Id, data: impl ToString) -> Operation {
-    let edit = ObjectEdit::Put { kind: "post".into(), data: data.to_string().into() };
+    let edit = ObjectEdit::Put { kind: "post".into(), data: data.to_string().into(), keep_type: false };
     Operation::Object { id, if_version: None, edit }
 }
 

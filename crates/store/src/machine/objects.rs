@@ -35,7 +35,10 @@ impl Writer<'_> {
             return Ok(Outcome::Conflict(present));
         }
         let (result, version) = match (edit, old) {
-            (ObjectEdit::Put { kind, data }, _) => {
+            (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
+                return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
+            }
+            (ObjectEdit::Put { kind, data, .. }, _) => {
                 (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
             }
             (_, None) => (false, 0),

@@ -51,7 +51,8 @@ fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let id = arguments.number("the id")?;
     let edit = match name {
         b"OBJ.PUT" => {
-            ObjectEdit::Put { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
+            let kind = arguments.name("the type")?.into();
+            ObjectEdit::Put { kind, data: object_data(arguments)?, keep_type: false }
         }
         b"OBJ.UPDATE" => ObjectEdit::Update(object_data(arguments)?),
         b"OBJ.MERGE" => match arguments.data("the patch", 2 * object::MAX_DATA)? {
@@ -100,6 +101,11 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"NEAR", Operation::Add { .. }) => place = Some(Place::Near(arguments.number("the id")?)),
             (b"IFVERSION", Operation::Object { if_version, .. }) => {
                 set_once(if_version, arguments.number("the version")?, word)?;
+            }
+            (b"KEEPTYPE", Operation::Object { edit: ObjectEdit::Put { keep_type, .. }, .. })
+                if !*keep_type =>
+            {
+                *keep_type = true;
             }
             (b"TIME", Operation::Link { edit: LinkEdit::Add { time, .. }, .. }) => {
                 set_once(time, arguments.number("the time")?, word)?;

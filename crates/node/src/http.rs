@@ -40,7 +40,7 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
     if let Some(identity) = &plan.options.identity {
         router = liana_web::protect(router, identity.users.clone());
     }
-    crate::net::serve_http(listener, router, &plan.options).await
+    crate::net::serve_http(listener, router, plan).await
 }
 
 async fn metrics(node: Node) -> impl IntoResponse {

@@ -11,6 +11,7 @@
 //! ```
 
 mod clock;
+mod descriptors;
 mod disk;
 mod follower;
 mod http;

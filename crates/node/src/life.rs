@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
 use crate::disk::DataFolder;
@@ -71,6 +72,28 @@ impl Life {
             if !self.leader_is_busy.load(Relaxed) && metrics.connections.get() == 0 {
                 return;
             }
+        }
+    }
+}
+
+/// SIGINT and SIGTERM, which mean the same.
+pub struct StopSignals {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl StopSignals {
+    pub fn listen() -> std::io::Result<StopSignals> {
+        Ok(StopSignals {
+            interrupt: signal(SignalKind::interrupt())?,
+            terminate: signal(SignalKind::terminate())?,
+        })
+    }
+
+    pub async fn next(&mut self) {
+        tokio::select! {
+            _ = self.interrupt.recv() => {}
+            _ = self.terminate.recv() => {}
         }
     }
 }

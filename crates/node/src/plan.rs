@@ -10,6 +10,7 @@ use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 use liana_keys::Identity;
 
+use crate::descriptors::Connections;
 use crate::life::Life;
 use crate::metrics::Metrics;
 
@@ -34,6 +35,7 @@ pub struct Options {
 /// What a follower's clients may cost it.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// As asked for. The file limit may allow fewer.
     pub clients: usize,
     /// In bytes, as are the next two.
     pub request: usize,
@@ -51,6 +53,7 @@ pub struct Plan {
     pub topology: Arc<Topology>,
     pub me: NodeId,
     pub options: Options,
+    pub connections: Connections,
     pub metrics: Arc<Metrics>,
     pub stop: Arc<AtomicBool>,
     pub life: Arc<Life>,

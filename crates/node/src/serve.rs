@@ -9,12 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use liana_graph::NodeId;
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::JoinSet;
 
+use crate::descriptors::Connections;
 use crate::disk::DataFolder;
-use crate::life::Life;
+use crate::life::{Life, StopSignals};
 use crate::metrics::Metrics;
 use crate::net::listen;
 use crate::plan::{Options, Plan};
@@ -99,10 +98,10 @@ fn run(
     options: Options,
     greeting: Option<String>,
 ) -> Result<()> {
-    let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0)?);
-    let limit = getrlimit(Resource::Nofile);
-    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
+    let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
+    let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0)?);
+    connections.log_if_fewer_than(options.limits.clients);
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());
     let web_door = roles.contains(&Role::Follower).then(|| door.clone());
@@ -111,13 +110,14 @@ fn run(
         topology: topology.clone(),
         me: tiers[0].0,
         options,
+        connections,
         metrics: metrics.clone(),
         stop: stop.clone(),
         life: Arc::new(Life::new(topology)),
     };
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let (mut interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let signals = StopSignals::listen()?;
         let mut running = JoinSet::new();
         for ((me, listener), role) in tiers.into_iter().zip(roles) {
             let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
@@ -128,8 +128,7 @@ fn run(
         }
         tokio::spawn(greet_when_ready(metrics.clone(), greeting));
         let result = tokio::select! {
-            _ = interrupt.recv() => Ok(()),
-            () = leave_when_due(&plan, &folder, terminate) => Ok(()),
+            () = leave_when_due(&plan, &folder, signals) => Ok(()),
             failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };
@@ -138,13 +137,17 @@ fn run(
     })
 }
 
-/// Leaves in good order, on SIGTERM or on being removed from the cluster.
-async fn leave_when_due(plan: &Plan, folder: &DataFolder, mut terminate: Signal) {
+/// Leaves in good order, on a signal or on being removed from the cluster. A further signal cuts that short.
+async fn leave_when_due(plan: &Plan, folder: &DataFolder, mut signals: StopSignals) {
     tokio::select! {
-        _ = terminate.recv() => {}
+        () = signals.next() => {}
         () = plan.life.follow_shapes(plan.me, folder) => {}
     }
-    plan.life.leave(&plan.metrics).await
+    tracing::info!("stopping; a further signal stops the node at once");
+    tokio::select! {
+        () = plan.life.leave(&plan.metrics) => {}
+        () = signals.next() => {}
+    }
 }
 
 async fn greet_when_ready(metrics: Arc<Metrics>, greeting: Option<String>) {

@@ -128,7 +128,8 @@ impl Processes {
 impl Drop for Processes {
     fn drop(&mut self) {
         let all = self.all();
-        // Not SIGTERM: there is nobody left to hand over to.
+        // Two signals stop a node at once, since there is nobody to hand over to. Two of a kind could arrive as one.
+        self.signal(&all, Signal::TERM);
         self.signal(&all, Signal::INT);
         self.resume(&all);
         let deadline = Instant::now() + GRACE;

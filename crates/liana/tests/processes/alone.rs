@@ -1,8 +1,12 @@
 //! `liana serve`, with every tier in one process.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
 use rustix::process::Signal;
 
 use crate::harness::{Client, Link, List, Site, reads, store_reads};
+use crate::limits::last_words;
 
 #[test]
 fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
@@ -69,4 +73,40 @@ fn metrics_count_each_item_as_a_hit_or_a_miss_and_only_misses_reach_the_store() 
     assert_eq!(counts(), [hits, misses + 3, stored + 3]);
     db.call::<()>("READ OBJ 1 OBJ 2 COUNT 3 likes");
     assert_eq!(counts(), [hits + 3, misses + 3, stored + 3]);
+}
+
+#[test]
+fn a_multi_block_is_refused_whole_and_the_connection_goes_on() {
+    let site = Site::new();
+    let _server = site.serve("");
+    let mut db = Client::connect(&site.address());
+    assert_eq!(db.refusal("WATCH 1"), "ERR");
+    assert_eq!(db.refusal("EXEC"), "ERR");
+
+    db.call::<()>("MULTI");
+    assert_eq!(db.call::<String>("OBJ.PUT 1 note first"), "QUEUED");
+    assert_eq!(db.refusal("MULTI"), "ERR");
+    assert_eq!(db.call::<String>("LINK.DEFINE likes"), "QUEUED");
+    assert_eq!(db.refusal("EXEC"), "EXECABORT");
+
+    db.pipeline::<String>(["multi", "OBJ.PUT 2 note second", "discard"].map(String::from));
+    db.write("OBJ.PUT 3 note third");
+    assert_eq!([1, 2, 3].map(|id| db.data(format!("{id} FRESH"))), [None, None, Some("third".into())]);
+    assert_eq!(db.refusal("LINK.COUNT 1 likes"), "ERR");
+}
+
+#[test]
+fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_taken() {
+    const WRITES: usize = 500;
+    let site = Site::new();
+    for signal in [Signal::INT, Signal::TERM] {
+        let mut server = site.serve("");
+        let mut socket = TcpStream::connect(site.address()).unwrap();
+        // One small segment is read in one piece, so the first reply shows that the server has taken all of it.
+        socket.write_all(format!("PING\r\n{}", "OBJ.PUT 1 note x\r\n".repeat(WRITES)).as_bytes()).unwrap();
+        socket.read_exact(&mut [0; 7]).unwrap();
+        assert!(server.stop(signal).success());
+        assert_eq!(last_words(socket).matches("*3\r\n").count(), WRITES);
+        assert!(server.output().contains("stopping"));
+    }
 }

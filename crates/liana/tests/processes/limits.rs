@@ -4,9 +4,10 @@ use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
+use liana_graph::cluster::Topology;
 use rustix::process::Pid;
 
-use crate::harness::{Client, Dev, List, Site, eventually};
+use crate::harness::{Client, Dev, List, Process, Site, eventually};
 
 const ITEM: &str = r#"{"read":"object","id":"1"}"#;
 
@@ -44,6 +45,23 @@ fn a_connection_too_many_is_refused_until_another_closes() {
     assert!(last_words(connect(&site.address())).starts_with("-OVERLOADED"));
     drop(clients);
     eventually("there is room", || Client::connect(&site.address()).attempt::<()>("PING").is_ok());
+}
+
+#[test]
+fn idle_connections_on_every_port_leave_the_store_the_files_that_it_needs() {
+    const FILE_LIMIT: u32 = 256;
+    let site = Site::new();
+    let serve = format!("serve --data data --port {}", site.port);
+    let _server = Process::spawn_with_file_limit(&site.path("."), &serve, FILE_LIMIT).ready();
+    let mut db = Client::connect(&site.address());
+    let shape = Topology::decode(&db.call::<Vec<u8>>("SHAPE.GET")).unwrap();
+    let peer_port = shape.node(0).peer.clone().unwrap();
+
+    for address in [site.address(), db.http_of("follower").remove(0), peer_port] {
+        let _idle: Vec<_> = (0..FILE_LIMIT).map(|_| connect(&address)).collect();
+        // Enough to make RocksDB start several new logs and tables.
+        (0..12).for_each(|id| _ = db.write(&format!("OBJ.PUT {id} large {}", "x".repeat(1 << 20))));
+    }
 }
 
 #[test]

@@ -56,6 +56,7 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     options.set_allow_concurrent_memtable_write(false);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(3);
+    options.set_max_open_files(crate::descriptors::open_tables());
     Ok(options)
 }
 

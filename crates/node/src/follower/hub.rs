@@ -98,7 +98,7 @@ impl<'a> Hub<'a> {
             if self.plan.life.is_leaving() {
                 continue;
             }
-            if connections.get() as usize >= self.plan.options.limits.clients {
+            if connections.get() as usize >= self.plan.connections.clients {
                 _ = stream.write(b"-OVERLOADED this follower has too many connections\r\n");
                 continue;
             }

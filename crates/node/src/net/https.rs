@@ -14,21 +14,17 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::plan::Options;
+use crate::plan::Plan;
 
-const MAX_CONNECTIONS: usize = 2048;
 /// For a handshake, for the head of the next request, for more of a body, and for the last answer of a connection.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// A connection is then asked to close, so that one which only trickles gives its place back.
 const LIFETIME: Duration = Duration::from_secs(300);
 
-pub async fn serve_http(
-    listener: std::net::TcpListener,
-    router: Router,
-    options: &Options,
-) -> io::Result<()> {
+pub async fn serve_http(listener: std::net::TcpListener, router: Router, plan: &Plan) -> io::Result<()> {
+    let options = &plan.options;
     let listener = TcpListener::from_std(listener)?;
-    let places = Arc::new(Semaphore::new(options.limits.clients.min(MAX_CONNECTIONS)));
+    let places = Arc::new(Semaphore::new(plan.connections.http));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
     let patience = options.limits.idle.min(PATIENCE);
     let router = liana_web::ration(router, options.limits.memory, patience);

@@ -19,9 +19,19 @@ pub struct Process {
 
 impl Process {
     pub fn spawn(folder: &Path, arguments: &str, environment: &[(&str, &str)]) -> Process {
+        Process::run(Command::new(env!("CARGO_BIN_EXE_liana")), folder, arguments, environment)
+    }
+
+    /// The process can have no more than this many files open.
+    pub fn spawn_with_file_limit(folder: &Path, arguments: &str, limit: u32) -> Process {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" \"$@\""), env!("CARGO_BIN_EXE_liana")]);
+        Process::run(shell, folder, arguments, &[])
+    }
+
+    fn run(mut command: Command, folder: &Path, arguments: &str, environment: &[(&str, &str)]) -> Process {
         let output = NamedTempFile::new().unwrap();
         let share = || output.as_file().try_clone().unwrap();
-        let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
         command.args(arguments.split_whitespace()).current_dir(folder).envs(environment.iter().copied());
         command.envs(Some(("LD_PRELOAD", folder.join(shim::LIBRARY))).filter(|(_, path)| path.exists()));
         let child = command.stdin(Stdio::null()).stdout(share()).stderr(share()).spawn().unwrap();

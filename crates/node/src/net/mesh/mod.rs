@@ -42,6 +42,8 @@ pub struct Mesh {
     listener: Option<TcpListener>,
     resolver: Resolver,
     connections: Slab<Connection>,
+    /// How many of them the file limit has room for.
+    room: usize,
     /// Each peer's link, or this end's attempt at one.
     by_peer: BTreeMap<NodeId, usize>,
     dialled_at: BTreeMap<NodeId, Millis>,
@@ -74,6 +76,7 @@ impl Mesh {
             listener,
             resolver: Resolver::default(),
             connections: Slab::new(),
+            room: plan.connections.peers,
             by_peer: BTreeMap::new(),
             dialled_at: BTreeMap::new(),
             stirred: BTreeSet::new(),

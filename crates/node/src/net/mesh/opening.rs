@@ -14,15 +14,28 @@ use crate::net::socket::Socket;
 use crate::net::tls::Tls;
 use crate::spacing::Spacing;
 
-/// Connections that have not yet said who they are.
-const MAX_STRANGERS: usize = 4096;
+/// Connections that have not yet said who they are. A few are let in even if the links take all the room.
+const FEWEST_STRANGERS: usize = 4;
+const MOST_STRANGERS: usize = 4096;
 
 impl Mesh {
+    /// An accept that fails is tried again on the next tick.
     pub(super) fn accept(&mut self, now: Now) {
         while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
-            if self.connections.len() < self.by_peer.len() + MAX_STRANGERS {
-                self.add(stream, None, now);
+            let links = self.by_peer.len();
+            let room = self.room.saturating_sub(links).clamp(FEWEST_STRANGERS, MOST_STRANGERS);
+            if self.connections.len() >= links + room {
+                self.close_oldest_stranger();
             }
+            self.add(stream, None, now);
+        }
+    }
+
+    /// A real peer greets at once, so idle connections cannot keep it out.
+    fn close_oldest_stranger(&mut self) {
+        let strangers = self.connections.iter().filter(|(_, connection)| connection.peer.is_none());
+        if let Some((key, _)) = strangers.min_by_key(|(_, connection)| connection.opened_at) {
+            self.close(key, "too many connections have not greeted");
         }
     }
 

@@ -1,0 +1,92 @@
+//! Divides the process's file descriptors between the store and the connections.
+//!
+//! RocksDB needs a new descriptor whenever it starts a log or a table, and stops all writes if it cannot have one.
+//! Anyone who can reach a port can make the node use a descriptor. So each use has a fixed share of the file limit,
+//! and the shares add up to no more than that limit.
+
+use anyhow::{Result, ensure};
+use liana_graph::cluster::Role;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// For the standard streams, the listeners, the event loops, and files that are open for a moment.
+const FIXED: usize = 48;
+const FOR_EACH_THREAD: usize = 4;
+/// An HTTP connection also holds a socket pair to the follower while it has a request.
+const FOR_EACH_HTTP: usize = 3;
+const MOST_HTTP: usize = 2048;
+const FEWEST_SOCKETS: usize = 64;
+
+/// The most connections of each kind that may be open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Connections {
+    pub clients: usize,
+    pub http: usize,
+    /// Links to other nodes, and connections to the peer port that have not yet greeted.
+    pub peers: usize,
+}
+
+impl Connections {
+    /// Raises the process's file limit as far as it may, and divides it.
+    pub fn fitting_the_process(roles: &[Role], threads: usize, max_clients: usize) -> Result<Connections> {
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        Connections::fitting(file_limit(), roles, threads, max_clients)
+    }
+
+    pub fn log_if_fewer_than(&self, max_clients: usize) {
+        if (1..max_clients).contains(&self.clients) {
+            let (limit, clients) = (file_limit(), self.clients);
+            tracing::info!(
+                "the file limit of {limit} leaves room for {clients} clients; ulimit -n raises it"
+            );
+        }
+    }
+
+    fn fitting(limit: usize, roles: &[Role], threads: usize, max_clients: usize) -> Result<Connections> {
+        let store = if roles.contains(&Role::Leader) { store_share(limit) } else { 0 };
+        let sockets = limit.saturating_sub(store + FIXED + FOR_EACH_THREAD * threads);
+        ensure!(sockets >= FEWEST_SOCKETS, "the file limit of {limit} is too low; raise it with ulimit -n");
+        let http = (sockets / 4 / FOR_EACH_HTTP).min(MOST_HTTP).min(max_clients);
+        let rest = sockets - http * FOR_EACH_HTTP;
+        let peers = if roles.contains(&Role::Follower) { sockets / 8 } else { rest };
+        Ok(Connections { clients: (rest - peers).min(max_clients), http, peers })
+    }
+}
+
+/// The most tables that RocksDB may keep open. The rest of its share is for its logs and its running compactions.
+pub fn open_tables() -> i32 {
+    (store_share(file_limit()) / 4 * 3) as i32
+}
+
+fn store_share(limit: usize) -> usize {
+    limit / 2
+}
+
+fn file_limit() -> usize {
+    const ENOUGH: u64 = 1 << 24;
+    getrlimit(Resource::Nofile).current.map_or(ENOUGH, |limit| limit.min(ENOUGH)) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shares_never_add_up_to_more_than_the_limit() {
+        for roles in [&[Role::Leader][..], &[Role::Follower], &[Role::Leader, Role::Follower]] {
+            for limit in [256, 1024, 20_000, 1 << 20] {
+                let Connections { clients, http, peers } =
+                    Connections::fitting(limit, roles, 2, 20_000).unwrap();
+                let store = if roles[0] == Role::Leader { store_share(limit) } else { 0 };
+                assert!(FIXED + store + clients + FOR_EACH_HTTP * http + peers <= limit);
+                assert!(http > 0 && peers > 0 && (clients > 0) == roles.contains(&Role::Follower));
+            }
+        }
+    }
+
+    #[test]
+    fn a_high_limit_leaves_the_flag_in_force_and_a_tiny_one_is_refused() {
+        assert_eq!(Connections::fitting(1 << 20, &[Role::Follower], 8, 20_000).unwrap().clients, 20_000);
+        assert!(Connections::fitting(128, &[Role::Leader], 1, 20_000).is_err());
+    }
+}

@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test defects fuzz bench
+.PHONY: build demo test defects fuzz trials bench
 
 build:
 	@scripts/install.sh build
@@ -30,6 +30,11 @@ defects:
 
 fuzz: build
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done
+
+# 1,000 trials of damage to files, and 300 power cuts
+trials: build
+	target/release/liana-trials damage --trials 1000
+	target/release/liana-trials power --trials 100
 
 bench: build
 	@scripts/bench.sh

@@ -50,6 +50,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [The Rust client](rust-client.md): two connections to each follower.
 - [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.
 - [Importing through the front door](import.md): ordinary writes, and no bulk path.
+- [Four defects at the edges](four-small-defects.md): `MULTI`, imports with clashing ids, the file limit, and Ctrl-C.
 - [Copying and checking a cluster that keeps changing](backup-and-check.md): one place in the log, on every replica.
 - [Watching without slowing a hit](watching-for-free.md): latencies and hot items, from samples.
 - [An auditor with no excuses](auditor.md): comparing a cache with its source, with no race.

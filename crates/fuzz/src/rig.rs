@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liana_follower::{ClientId, Desk, Follower, Interest, Session, Terms, View};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+use liana_graph::history::HistoryId;
 use liana_graph::{NodeId, Now};
 use liana_leader::{Leader, Settings};
 use liana_store::disk::{self, MemoryEngine};
@@ -53,6 +54,9 @@ impl Rig {
             serial: last.into(),
         };
         rig.desk.now = now;
+        for (leader, _) in &mut rig.leaders {
+            leader.bootstrap(HistoryId(2)).unwrap().unwrap();
+        }
         (0..last).for_each(|leader| rig.relink(leader));
         while !rig.follower.is_ready(&rig.view, rig.desk.now) {
             rig.tick();
@@ -93,7 +97,7 @@ impl Rig {
         }
     }
 
-    /// Starts a leader again with an empty disk, as a node does when it finds its data damaged.
+    /// Starts a leader again with an empty disk, as an operator would after a lie has stopped it.
     pub fn wipe(&mut self, leader: NodeId) {
         self.serial += 1;
         self.leaders[usize::from(leader)] = open(&self.topology, leader, self.serial);

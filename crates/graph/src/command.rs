@@ -18,6 +18,9 @@ pub enum Command {
     /// Duties that the shard `from` owes to this one, numbered from `first`.
     Mirror {
         from: ShardId,
+        /// The sender will never send this number or a lower one again. The receiver already has them all, unless
+        /// an operator has recovered one of the two shards.
+        confirmed: u64,
         first: u64,
         duties: Vec<Duty>,
     },

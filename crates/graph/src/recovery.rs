@@ -62,6 +62,8 @@ pub enum Unreadable {
     Bookkeeping,
     /// Part of the log, which may hold the newest writes.
     Log,
+    /// The node could not verify the copy, so any part of it may be missing.
+    Unverified,
 }
 
 /// An operator's order to start a new history of a shard from one copy.
@@ -88,6 +90,8 @@ pub enum Declined {
     ShardIsWorking,
     #[error("the copy may be the last one, because the shard has not been rebuilt on this node")]
     MayBeLastCopy,
+    #[error("the order names a term or a version that no shard can have reached")]
+    OutOfRange,
     #[error("the node cannot write to its disk")]
     ReadOnly,
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use liana_graph::command::{Command, Outcome, Receipt};
 use liana_graph::{Millis, Now, ShardId, Version};
-use liana_store::disk::Result;
+use liana_store::disk::{DiskError, Result};
 use liana_store::{Account, Ticket, Waiting};
 use liana_wire::peer::{Health, Message, Proposal};
 
@@ -49,6 +49,19 @@ impl Mirrors {
         self.channels.entry((shard, write.to)).or_default().writers.push_back((ticket, write, now.steady));
     }
 
+    /// The shard's replica has been replaced, so its sequence numbers may no longer mean what they did.
+    pub fn abandon(&mut self, shard: ShardId, router: &mut Router) {
+        self.channels.retain(|pair, channel| {
+            if pair.0 == shard {
+                channel
+                    .writers
+                    .iter()
+                    .for_each(|(ticket, ..)| router.answer(shard, *ticket, Outcome::Unknown));
+            }
+            pair.0 != shard
+        });
+    }
+
     pub fn tick(&mut self, beat: bool, router: &mut Router, now: Now) {
         if beat {
             self.adopt_unsettled(router);
@@ -83,7 +96,11 @@ impl Mirrors {
         }
         for pair in std::mem::take(&mut self.due) {
             if let Some(channel) = self.channels.get_mut(&pair).filter(|channel| !channel.resting) {
-                channel.send(pair, router, now)?;
+                match channel.send(pair, router, now) {
+                    // The store sets the replica aside on its next tick, and the next primary delivers these.
+                    Err(DiskError::Damaged(_)) => channel.restart(),
+                    result => result?,
+                }
             }
         }
         Ok(())
@@ -123,7 +140,7 @@ impl Channel {
         }
         // The outcome finds its way back to this channel, and this attempt, by the request's number.
         let request = u64::from(self.attempt) << 16 | u64::from(pair.0);
-        let command = Command::Mirror { from: pair.0, first, duties };
+        let command = Command::Mirror { from: pair.0, confirmed: self.confirmed, first, duties };
         self.route(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, router, now);
         Ok(())
     }

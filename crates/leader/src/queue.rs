@@ -51,8 +51,10 @@ impl ReadQueue {
                 self.reading[usize::from(job.is_slow())] -= 1;
                 continue;
             };
-            if let Task::Consult { as_of, .. } = &mut job.task {
-                *as_of = (replica.watermark().version, replica.applied());
+            if let Task::Consult { as_of, .. } = &mut job.task
+                && replica.loss(now).is_none()
+            {
+                *as_of = (replica.watermark().version, replica.position());
             }
             let area = replica.area();
             match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {

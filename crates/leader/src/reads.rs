@@ -1,10 +1,10 @@
 //! Reads of the store, packed up to be run away from the leader's own thread.
 
 use bytes::Bytes;
-use liana_graph::cluster::LogPosition;
+use liana_graph::history::Position;
 use liana_graph::query::Query;
 use liana_graph::{Id, Key, NodeId, ShardId, Version};
-use liana_store::disk::{Area, Result};
+use liana_store::disk::{Area, DiskError, Result};
 use liana_store::{Item, Reader};
 use smallvec::{SmallVec, smallvec};
 
@@ -49,7 +49,7 @@ pub(crate) enum Task {
         follower: NodeId,
         request: u64,
         queries: Vec<Query>,
-        as_of: (Version, LogPosition),
+        as_of: (Version, Position),
     },
     Roster(Stretch),
 }
@@ -119,14 +119,28 @@ impl ItemReads {
             if bytes > BATCH_BYTES {
                 break;
             }
-            let items = self.reader.items(jobs.iter().map(|(area, job)| (*area, job.key)))?;
+            let Some(items) =
+                unless_damaged(self.reader.items(jobs.iter().map(|(area, job)| (*area, job.key))))?
+            else {
+                found.resize(found.len() + jobs.len(), None);
+                continue;
+            };
             for ((_, job), item) in jobs.iter().zip(items) {
-                let states = (bytes <= BATCH_BYTES).then(|| job.run(item)).transpose()?;
+                let states = if bytes <= BATCH_BYTES { unless_damaged(job.run(item))? } else { None };
                 bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
                 found.push(states);
             }
         }
         found.resize(self.jobs.len(), None);
         Ok(ItemsFound { jobs: self.jobs, found })
+    }
+}
+
+/// A read that meets damage is shed. The engine has noted the damage, and the store sets the replica aside on its
+/// next tick. The follower then asks another replica, or asks again if its item was only read alongside.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(DiskError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
     }
 }

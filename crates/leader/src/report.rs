@@ -15,6 +15,12 @@ pub struct Stats {
     pub replicas: usize,
     pub replicas_current: usize,
     pub replicas_leading: usize,
+    pub replicas_lost: usize,
+    pub replicas_rebuilding: usize,
+    pub copies_set_aside: usize,
+    /// How many replicas have been found damaged since the start, and how many of them have been repaired.
+    pub damage_found: u64,
+    pub damage_repaired: u64,
     pub snapshots_installed: u64,
     pub snapshots_sending: usize,
 }
@@ -27,7 +33,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
         group: topology.group(shard).replicas().count(),
         condition: match replica.health(now) {
             Health::Current => Condition::Current,
-            Health::Behind | Health::InDoubt => Condition::CatchingUp,
+            Health::Behind | Health::InDoubt | Health::Lost => Condition::CatchingUp,
             Health::ReadOnly => Condition::ReadOnly,
         },
         leads: replica.lead().filter(|_| replica.leads()).map(|lead| lead.term),

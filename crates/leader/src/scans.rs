@@ -10,6 +10,8 @@ use liana_store::disk::Result;
 use liana_store::{Pinned, Store};
 use liana_wire::peer::{Links, Message};
 
+use crate::reads::unless_damaged;
+
 const LAPSE_AFTER: Millis = 60_000;
 const PINS_PER_SHARD: usize = 8;
 /// With this many pages unfinished, more are shed. So scans leave room for followers' own slow reads.
@@ -34,7 +36,8 @@ pub struct PageRead {
 pub struct PageFound {
     follower: NodeId,
     request: u64,
-    page: Page,
+    /// `None` if the read met damage.
+    page: Option<Page>,
 }
 
 impl Scans {
@@ -45,6 +48,10 @@ impl Scans {
             idlest.map(|key| self.pins.remove(&key));
         }
         self.pins.insert((shard, pin), (pinned, now.steady));
+    }
+
+    pub fn release(&mut self, shard: ShardId) {
+        self.pins.retain(|&(pinned_shard, _), _| pinned_shard != shard);
     }
 
     pub fn tick(&mut self, now: Now) {
@@ -76,15 +83,15 @@ impl Scans {
     pub fn finish(&mut self, PageFound { follower, request, page }: PageFound, links: &mut Links) {
         self.reading -= 1;
         if links.is_up(follower) {
-            links.send(follower, &Message::Scanned { request, page: Ok(page) });
+            links.send(follower, &Message::Scanned { request, page: page.ok_or(NoPage::Gone) });
         }
     }
 }
 
 impl PageRead {
     pub fn run(self) -> Result<PageFound> {
-        let mut page = self.pinned.page(self.scan.cursor)?;
-        if self.scan.digest {
+        let mut page = unless_damaged(self.pinned.page(self.scan.cursor))?;
+        if let Some(page) = page.as_mut().filter(|_| self.scan.digest) {
             page.items.clear();
         }
         Ok(PageFound { follower: self.follower, request: self.request, page })

@@ -39,6 +39,7 @@ impl Cluster {
 
     pub fn boot(&mut self) -> Checked {
         self.world.heal()?;
+        self.world.bootstrap();
         self.await_well()?;
         let follower = self.world.tier(Role::Follower)[0];
         for definition in definitions() {

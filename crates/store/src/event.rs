@@ -27,6 +27,14 @@ pub enum Event {
     Replaced {
         shard: ShardId,
     },
+    /// The replica has started again from another copy, or is gone. Nothing known of the old copy holds any more.
+    Reset {
+        shard: ShardId,
+    },
+    /// The replica has found that its shard is lost, and must serve nobody.
+    Lost {
+        shard: ShardId,
+    },
     Decided {
         shard: ShardId,
         ticket: Ticket,

@@ -4,11 +4,13 @@
 //! then calls [`Store::flush`], which makes one write to the engine and returns what happened.
 //!
 //! - [`disk`]: the engine, and where everything lies in it.
+//! - `copies`: the live copy of each shard, and the damaged or superseded ones that are set aside.
 //! - `machine`: applies committed entries.
 //! - `replica`: Raft, and what must be added to it: doubt, ticks, handover, snapshots and regrouping.
 
 pub mod disk;
 
+mod copies;
 mod event;
 mod machine;
 mod reader;
@@ -23,4 +25,4 @@ pub use reader::{Item, Reader};
 pub use replica::{Replica, TICK};
 pub use scan::Pinned;
 pub use settings::{Settings, Start};
-pub use store::Store;
+pub use store::{DamageCount, OrderResult, Store};

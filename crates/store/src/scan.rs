@@ -72,9 +72,9 @@ impl Pinned {
         self.reader.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, head| {
             if room.is_left() {
                 room.spend(head.len());
-                heads.push((keys::key_of_item(key), Bytes::copy_from_slice(head)));
+                heads.push((keys::key_of_row(key), Bytes::copy_from_slice(head)));
             } else {
-                next = Some(Cursor::at(keys::key_of_item(key)));
+                next = Some(Cursor::at(keys::key_of_row(key)));
             }
             next.is_none()
         })?;

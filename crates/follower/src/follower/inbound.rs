@@ -50,6 +50,9 @@ impl Follower {
                 source.offered(from, watermark, health, own, now);
                 source.remind(from, watermark, &mut self.uplink.links);
                 source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
+                if source.is_lost() && source.peer().is_none() {
+                    view.forget(shard);
+                }
                 judge(shard, source, &self.uplink.links, view, now);
             }
             Message::Outcome { shard, request, outcome, .. }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use liana_graph::cluster::LogPosition;
+use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, Version};
 use liana_wire::peer::Message;
 
@@ -15,7 +15,7 @@ use crate::uplink::Uplink;
 use crate::view::View;
 
 /// The replica's watermark and last entry, and its answer.
-pub type Consulted<'a> = (Version, LogPosition, &'a [Bytes]);
+pub type Consulted<'a> = (Version, Position, &'a [Bytes]);
 
 /// By request, each with the replica that was asked.
 #[derive(Default)]

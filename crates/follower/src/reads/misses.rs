@@ -60,6 +60,11 @@ impl Misses {
 
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
+        let source = uplink.source(read.shard);
+        if source.peer().is_none() && source.is_lost() {
+            let reason = format!("shard {} is lost; an operator must run `liana recover`", read.shard);
+            return read.fail(&Code::Unavailable.because(reason), uplink);
+        }
         match verdict(&read, self.deferred.len(), view, uplink) {
             Verdict::Serve => {}
             Verdict::Hold => return self.deferred.push(read),

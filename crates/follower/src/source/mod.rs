@@ -13,6 +13,7 @@ mod suspense;
 use std::collections::BTreeMap;
 
 use liana_graph::cluster::Topology;
+use liana_graph::history::Position;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
@@ -98,6 +99,8 @@ pub struct Source {
     offers: BTreeMap<NodeId, Offer>,
     lag: Lag,
     reminder: Reminder,
+    /// The furthest position that any replica has shown this follower.
+    seen: Position,
     probed_at: Option<Millis>,
     /// Whether far replicas are left alone at first.
     sparing: bool,
@@ -126,6 +129,7 @@ impl Source {
             offers: BTreeMap::new(),
             lag: Lag::new(now),
             reminder: Reminder::default(),
+            seen: Position::default(),
             probed_at: None,
             sparing,
             waking: None,

@@ -28,10 +28,16 @@ impl Source {
         let healed_at = earlier.map_or(ends_cut.then_some(now.steady), |offer| offer.healed_at);
         let heard_at = now.steady;
         self.offers.insert(from, Offer { watermark, health, heard_at, since, healed_at, own, keeps_up });
-        if watermark > own && health != Health::InDoubt {
+        if watermark > own && health != Health::InDoubt && health != Health::Lost {
             let replica = self.replicas.iter().find(|replica| replica.node == from);
             self.lag.note_offer(from, replica.map_or(0, Replica::round_trip), watermark, own, now);
         }
+    }
+
+    /// Whether a replica says that the shard is lost, and none says that it is current.
+    pub fn is_lost(&self) -> bool {
+        let any = |health| self.offers.values().any(|offer| offer.health == health);
+        any(Health::Lost) && !any(Health::Current)
     }
 
     pub fn note_reached(&mut self, own: Version) {
@@ -54,13 +60,14 @@ impl Source {
         self.streams_opened += 1;
         let (shard, stream, holdings) = (self.shard, self.streams_opened, holdings.clone());
         self.stream = Stream::Opening { from, number: stream };
-        links.send(from, &Message::Subscribe { shard, stream, from: watermark, holdings });
+        links.send(from, &Message::Subscribe { shard, stream, from: watermark, seen: self.seen, holdings });
     }
 
     fn is_worth_taking(&self, offer: &Offer, replica: &Replica, watermark: Version, now: Now) -> bool {
         let (current, level) = (offer.health == Health::Current, offer.watermark >= watermark.max(1));
         match self.stream {
             Stream::Opening { .. } => false,
+            _ if offer.health == Health::Lost || self.is_lost() => false,
             _ if offer.health != Health::InDoubt && self.lag.calls_for(offer.watermark, now) => true,
             Stream::Absent if self.let_down && !level => false,
             Stream::Absent if self.waking.is_some() => {

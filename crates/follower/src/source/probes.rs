@@ -64,7 +64,7 @@ impl Source {
     pub fn meet(&mut self, peer: NodeId, links: &mut Links, now: Now) {
         let is_sought = || self.far_sought(links, now).iter().any(|replica| replica.node == peer);
         if self.stream == Stream::Absent && (self.replicas[0].node == peer || is_sought()) {
-            links.send(peer, &Message::Probe { shard: self.shard });
+            links.send(peer, &Message::Probe { shard: self.shard, seen: self.seen });
         }
     }
 
@@ -75,7 +75,7 @@ impl Source {
         for (place, &Replica { node, cost }) in self.replicas.iter().enumerate() {
             // It is dials that are spared, so once any far replica is sought, all that are linked are.
             if cost < nearer_than && (place < sought || (far > 0 && links.is_up(node))) {
-                links.send(node, &Message::Probe { shard: self.shard });
+                links.send(node, &Message::Probe { shard: self.shard, seen: self.seen });
                 self.probed_at = Some(now.steady);
             }
         }

@@ -4,6 +4,7 @@
 //! that is cut off, nobody else could tell it more. Until it is level it can give them no stream.
 
 use liana_graph::cluster::LogPosition;
+use liana_graph::history::Position;
 use liana_graph::{NodeId, Version};
 use liana_wire::peer::{Links, Message};
 
@@ -17,9 +18,12 @@ pub struct Reminder {
 }
 
 impl Source {
-    pub fn note_applied(&mut self, replica: NodeId, watermark: Version, committed: LogPosition) {
+    pub fn note_applied(&mut self, replica: NodeId, watermark: Version, position: Position) {
+        if (position.history, position.version) > (self.seen.history, self.seen.version) {
+            self.seen = position;
+        }
         if watermark > self.reminder.watermark && self.has_near(replica) {
-            self.reminder = Reminder { watermark, committed };
+            self.reminder = Reminder { watermark, committed: position.entry };
         }
     }
 

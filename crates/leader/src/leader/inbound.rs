@@ -15,7 +15,7 @@ impl Leader {
     pub(super) fn link_changed(&mut self, peer: NodeId, up: bool) {
         self.router.links.set_up(peer, up);
         gossip::greet(peer, &self.topology, &mut self.router.links);
-        self.router.store.link_changed(peer, up);
+        self.router.store.link_changed(peer, up, &mut self.router.links);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
             Role::Leader => {
@@ -29,10 +29,18 @@ impl Leader {
         let Router { store, links, .. } = &mut self.router;
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
-            Message::Probe { shard } => self.offer(from, shard, now),
+            Message::Probe { shard, seen } => {
+                store.observe(shard, seen)?;
+                self.offer(from, shard, now)
+            }
             Message::Remind { shard, committed } => store.remind(shard, committed),
-            Message::Subscribe { shard, stream, from: version, holdings } => {
-                self.streams.subscribe(shard, from, Applicant { number: stream, from: version, holdings });
+            Message::Subscribe { shard, stream, from: version, seen, holdings } => {
+                store.observe(shard, seen)?;
+                self.streams.subscribe(
+                    shard,
+                    from,
+                    Applicant { number: stream, from: version, seen, holdings },
+                );
                 self.admit_subscribers(shard, now);
             }
             Message::Await { shard, version } => {

@@ -1,6 +1,7 @@
 //! Joins the parts, and hands each input to the one that it concerns.
 
 mod inbound;
+mod operator;
 
 use std::sync::Arc;
 
@@ -161,6 +162,11 @@ impl Leader {
             replicas: replicas().count(),
             replicas_current: replicas().filter(|replica| replica.health(now) == Health::Current).count(),
             replicas_leading: replicas().filter(|replica| replica.leads()).count(),
+            replicas_lost: replicas().filter(|replica| replica.loss(now).is_some()).count(),
+            replicas_rebuilding: replicas().filter(|replica| replica.is_rebuilding()).count(),
+            copies_set_aside: replicas().map(|replica| replica.copies_set_aside()).sum(),
+            damage_found: self.store().damage().found,
+            damage_repaired: self.store().damage().repaired,
             snapshots_installed: self.snapshots_installed,
             snapshots_sending: replicas().filter(|replica| replica.is_transferring()).count(),
         }
@@ -211,6 +217,11 @@ impl Leader {
                 self.streams.restart(replica, &mut self.router.links);
                 self.admit_subscribers(shard, now);
             }
+            Event::Reset { shard } => {
+                self.mirrors.abandon(shard, &mut self.router);
+                self.stop_serving(shard);
+            }
+            Event::Lost { shard } => self.stop_serving(shard),
             Event::Pinned { shard, pin, pinned } => self.scans.keep(shard, pin, pinned, now),
             Event::Elected { shard } => self.announce_lead(shard),
             Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => {
@@ -220,6 +231,18 @@ impl Leader {
                 self.mirrors.hold(shard, ticket, write, now)
             }
         }
+    }
+
+    /// Closes the shard's stream, and drops all that was read from its replica.
+    fn stop_serving(&mut self, shard: ShardId) {
+        let Router { store, links, .. } = &mut self.router;
+        self.fills.distrust(shard);
+        self.scans.release(shard);
+        match store.replica(shard) {
+            Some(replica) => self.streams.restart(replica, links),
+            None => _ = self.streams.reshape(store, links),
+        }
+        self.announce_lead(shard);
     }
 
     fn admit_subscribers(&mut self, shard: ShardId, now: Now) {

@@ -75,7 +75,7 @@ impl Streams {
 
     /// Opens the stream to each applicant that the replica has caught up with.
     pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
-        self.with(replica.shard(), |stream| stream.admit(replica.health(now), lead, out));
+        self.with(replica.shard(), |stream| stream.admit(replica, lead, out, now));
     }
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use liana_cache::Cache;
 use liana_graph::change::{Change, Effect};
-use liana_graph::cluster::LogPosition;
+use liana_graph::history::Position;
 use liana_graph::holdings::Holdings;
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::{Key, Map, NodeId, ShardId, Version, Watermark};
@@ -19,7 +19,7 @@ pub struct Past {
     pub shard: ShardId,
     /// The replica's, as of the last change.
     pub watermark: Watermark,
-    pub applied: LogPosition,
+    pub applied: Position,
     pub health: Health,
     /// Every change after the version `after`.
     changes: VecDeque<Change>,
@@ -31,7 +31,7 @@ pub struct Past {
 
 impl Past {
     pub fn new(replica: &Replica, heat: u64) -> Past {
-        let (shard, watermark, applied) = (replica.shard(), replica.watermark(), replica.applied());
+        let (shard, watermark, applied) = (replica.shard(), replica.watermark(), replica.position());
         let (changes, after) = (VecDeque::new(), watermark.version);
         Past { shard, watermark, applied, health: Health::Behind, changes, after, bytes: 0, heat }
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
+use liana_graph::history::{Position, Relation};
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::{Key, Map, Millis, NodeId, Now, Version};
 use liana_store::Replica;
@@ -24,6 +25,8 @@ pub struct Applicant {
     /// The stream's number, and the follower's watermark.
     pub number: u64,
     pub from: Version,
+    /// Where that watermark lies. The stream resumes only if this replica has passed through it.
+    pub seen: Position,
     pub holdings: Holdings,
 }
 
@@ -80,15 +83,20 @@ impl Stream {
     }
 
     /// An empty replica admits nobody: it would say that everything is absent.
-    pub fn admit(&mut self, health: Health, lead: Option<Lead>, out: &mut Outlet) {
-        let (past, watermark) = (&self.past, self.past.watermark);
+    pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
+        let (past, watermark, health) = (&self.past, self.past.watermark, replica.health(now));
+        // A replica that has just been replaced has a stream of the old copy until the next flush.
+        if health == Health::Lost || past.applied.history != replica.history() {
+            return;
+        }
         for (follower, applicant) in std::mem::take(&mut self.applicants) {
             if watermark.version < applicant.from.max(1) {
                 self.applicants.insert(follower, applicant);
                 continue;
             }
-            let Applicant { number, from, mut holdings } = applicant;
-            let missed = past.reaches(from).then(|| past.merged(from, &holdings, 0, out.cache));
+            let Applicant { number, from, seen, mut holdings } = applicant;
+            let resumes = past.reaches(from) && replica.relation(&seen) == Relation::Reached;
+            let missed = resumes.then(|| past.merged(from, &holdings, 0, out.cache));
             if missed.is_none() {
                 holdings.clear();
             }
@@ -103,7 +111,7 @@ impl Stream {
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
         let (after, mut last) = (self.past.watermark.version, None);
         (self.past.watermark, self.past.health) = (replica.watermark(), replica.health(now));
-        self.past.applied = replica.applied();
+        self.past.applied = replica.position();
         for change in changes {
             let count = self.counts.entry(change.key).or_default();
             *count += 1;

@@ -85,7 +85,11 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         heat: Settings::HEAT,
         store: liana_store::Settings { start, ..Default::default() },
     };
-    let leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
+    let mut leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
+    // TEMPORARY, until `liana bootstrap` exists: an empty node bootstraps itself.
+    if leader.store().replicas().all(|replica| replica.history().0 == 0) && plan.topology.epoch() == 0 {
+        _ = leader.bootstrap(liana_graph::history::HistoryId(2))?;
+    }
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;

@@ -60,7 +60,9 @@ impl Model {
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::Mirror { from, first, duties } => self.mirror(from, shard, first, duties.len())?,
+                Command::Mirror { from, first, duties, .. } => {
+                    self.mirror(from, shard, first, duties.len())?
+                }
                 _ => {}
             }
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use liana_graph::NodeId;
+use liana_graph::history::HistoryId;
 use liana_store::Start;
 use liana_store::disk::MemoryEngine;
 
@@ -12,12 +13,24 @@ use super::plan::Pace;
 use super::state::World;
 use crate::violation::Checked;
 
+const FIRST_HISTORY: HistoryId = HistoryId(2);
+
 impl World {
     /// Does nothing to a node that is running.
     pub fn start(&mut self, node: NodeId) -> Checked {
         match self.is_running(node) || self.machine(node).scrapped {
             true => Ok(()),
             false => self.machines[usize::from(node)].start(Start::InDoubt, &self.plan, &mut self.outside),
+        }
+    }
+
+    /// What `liana bootstrap` does to a new cluster's running leaders.
+    pub fn bootstrap(&mut self) {
+        for machine in &mut self.machines {
+            if let Some(Process::Leader(process)) = &mut machine.process {
+                let order = process.leader.bootstrap(FIRST_HISTORY);
+                assert!(matches!(order, Ok(Ok(()))), "a new cluster refuses to bootstrap: {order:?}");
+            }
         }
     }
 

@@ -5,11 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_graph::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::engine::{Batch, DiskError, Engine, Result, Space};
-use super::keys::RawKey;
+use super::keys::{self, Area, RawKey};
 
 pub struct Draft {
     engine: Arc<dyn Engine>,
@@ -52,8 +53,23 @@ impl Draft {
     }
 
     pub fn clear(&mut self, space: Space, range: Range<RawKey>) {
-        self.batch.values.retain(|(other, key), _| *other != space || !range.contains(key));
+        self.forget(space, &range);
         self.batch.cleared.push((space, range));
+    }
+
+    pub fn clear_area(&mut self, area: Area) {
+        self.clear(Space::Graph, area.all());
+        self.clear(Space::Log, area.all());
+    }
+
+    pub fn clear_shard(&mut self, shard: ShardId) {
+        self.clear(Space::Graph, keys::replica(shard));
+        self.clear(Space::Log, keys::replica(shard));
+    }
+
+    /// Drops the pending puts and deletes in the range, so that the engine keeps what it has.
+    pub fn forget(&mut self, space: Space, range: &Range<RawKey>) {
+        self.batch.values.retain(|(other, key), _| *other != space || !range.contains(key));
     }
 
     /// How many keys it sets or deletes.

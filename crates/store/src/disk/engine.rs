@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_graph::{Map, ShardId};
+use liana_graph::Map;
 
 use super::keys::{Area, RawKey};
 
@@ -53,7 +53,7 @@ impl Space {
     pub fn table_prefix(self) -> usize {
         match self {
             Space::Graph => Area::PREFIX + 1,
-            Space::Log => size_of::<ShardId>(),
+            Space::Log => Area::PREFIX,
         }
     }
 }

@@ -1,11 +1,14 @@
 //! Every key in the engine. Numbers are big-endian, so that keys sort as the numbers do.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use liana_graph::command::Digest;
 use liana_graph::list::Position;
+use liana_graph::recovery::CopyNumber;
 use liana_graph::{Id, Key, ShardId};
 use smallvec::SmallVec;
+
+use super::readable::overlap;
 
 pub type RawKey = SmallVec<[u8; 32]>;
 
@@ -22,37 +25,33 @@ fn under(prefix: RawKey) -> Range<RawKey> {
     prefix..end
 }
 
-/// Where a shard's state lies in the graph space. A shard has two areas, so that a snapshot can be
-/// received into one while the other still answers reads.
+/// Where one [copy](crate::copies) of a shard lies: its state in the graph space, and its log in the log space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Area {
     pub(crate) shard: ShardId,
-    pub(crate) second: bool,
+    pub(crate) copy: CopyNumber,
 }
 
 #[derive(Clone, Copy)]
 enum Table {
     Progress,
+    Members,
+    FailoverLog,
+    Shape,
     Account,
     Duty,
     Once,
     Item,
     Row,
     Time,
-    Members,
-    Shape,
 }
 
 impl Area {
     pub(crate) const PREFIX: usize = 3;
 
-    pub(crate) fn other(self) -> Area {
-        Area { second: !self.second, ..self }
-    }
-
     /// `rest` is a key of any area, without its prefix.
     pub(crate) fn key(self, rest: &[u8]) -> RawKey {
-        join(&[&self.shard.to_be_bytes(), &[self.second.into()], rest])
+        join(&[&self.shard.to_be_bytes(), &[self.copy], rest])
     }
 
     /// It is inlined so that each part is copied with its length known.
@@ -60,7 +59,7 @@ impl Area {
     fn of(self, table: Table, parts: &[&[u8]]) -> RawKey {
         let (mut key, mut length) = ([0; 32], Area::PREFIX + 1);
         let [high, low] = self.shard.to_be_bytes();
-        key[..length].copy_from_slice(&[high, low, self.second.into(), table as u8]);
+        key[..length].copy_from_slice(&[high, low, self.copy, table as u8]);
         for part in parts {
             key[length..][..part.len()].copy_from_slice(part);
             length += part.len();
@@ -68,7 +67,8 @@ impl Area {
         RawKey::from_buf_and_len(key, length)
     }
 
-    pub(crate) fn all(self) -> Range<RawKey> {
+    /// Every key of the area, in either space.
+    pub fn all(self) -> Range<RawKey> {
         under(self.key(&[]))
     }
 
@@ -79,6 +79,10 @@ impl Area {
 
     pub(crate) fn members(self) -> RawKey {
         self.of(Table::Members, &[])
+    }
+
+    pub(crate) fn failover_log(self) -> RawKey {
+        self.of(Table::FailoverLog, &[])
     }
 
     /// The last shape that the catalog's shard has committed.
@@ -138,12 +142,62 @@ impl Area {
     }
 }
 
+/// The log space.
+impl Area {
+    /// The term, the vote and the start of the log.
+    pub(crate) fn log_header(self) -> RawKey {
+        self.key(&[])
+    }
+
+    pub(crate) fn log_entry(self, index: u64) -> RawKey {
+        self.key(&index.to_be_bytes())
+    }
+}
+
+/// Converts between ranges of keys and ranges of items, to tell what damage has touched.
+impl Area {
+    /// The objects and list heads whose rows may lie in the range.
+    pub(crate) fn items_in(self, range: &Range<RawKey>) -> Option<RangeInclusive<Key>> {
+        self.keys_in(Table::Item, range)
+    }
+
+    /// The long lists whose links may lie in the range.
+    pub(crate) fn long_lists_in(self, range: &Range<RawKey>) -> Vec<RangeInclusive<Key>> {
+        [Table::Row, Table::Time].into_iter().filter_map(|table| self.keys_in(table, range)).collect()
+    }
+
+    pub(crate) fn has_bookkeeping_in(self, range: &Range<RawKey>) -> bool {
+        overlap(range, &(self.progress()..self.of(Table::Item, &[]))).is_some()
+    }
+
+    pub(crate) fn heads_of(self, items: &RangeInclusive<Key>) -> Range<RawKey> {
+        self.rows_of(Table::Item, items)
+    }
+
+    pub(crate) fn link_rows_of(self, lists: &RangeInclusive<Key>) -> [Range<RawKey>; 2] {
+        [Table::Row, Table::Time].map(|table| self.rows_of(table, lists))
+    }
+
+    fn rows_of(self, table: Table, items: &RangeInclusive<Key>) -> Range<RawKey> {
+        let prefix = |key: &Key| self.of(table, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()]);
+        prefix(items.start())..under(prefix(items.end())).end
+    }
+
+    fn keys_in(self, table: Table, range: &Range<RawKey>) -> Option<RangeInclusive<Key>> {
+        let inside = overlap(range, &under(self.of(table, &[])))?;
+        Some(key_of_row(&inside.start)..=key_of_row(&inside.end))
+    }
+}
+
 pub fn id_of_time(key: &[u8]) -> Id {
     key.last_chunk().map_or(0, |bytes| Id::from_be_bytes(*bytes))
 }
 
-pub fn key_of_item(key: &[u8]) -> Key {
-    let [id @ .., high, low] = key.last_chunk::<10>().copied().unwrap_or_default();
+/// The item that a head, a link's row or a link's time belongs to. A shorter key is padded with zeros.
+pub fn key_of_row(key: &[u8]) -> Key {
+    let mut bytes = [0; 10];
+    bytes.iter_mut().zip(key.iter().skip(Area::PREFIX + 1)).for_each(|(to, from)| *to = *from);
+    let [id @ .., high, low] = bytes;
     Key::list(Id::from_be_bytes(id), u16::from_be_bytes([high, low]))
 }
 
@@ -161,9 +215,9 @@ pub fn replica(shard: ShardId) -> Range<RawKey> {
     under(join(&[&shard.to_be_bytes()]))
 }
 
-/// In the log space, after every shard: the last shape that the node has acted on.
-pub fn adopted_shape() -> RawKey {
-    join(&[&ShardId::MAX.to_be_bytes()])
+/// In the log space, after every shard: a range that holds only the key of the last shape that the node has acted on.
+pub fn adopted_shape() -> Range<RawKey> {
+    inventory(ShardId::MAX)
 }
 
 /// In the log space, after every shard: see [`super::StoreDamage`].
@@ -171,13 +225,9 @@ pub fn store_damage(kind: u8) -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[kind]])
 }
 
-/// In the log space: a replica's term, vote and the start of its log.
-pub fn log_header(shard: ShardId) -> RawKey {
-    join(&[&shard.to_be_bytes()])
-}
-
-pub fn log_entry(shard: ShardId, index: u64) -> RawKey {
-    join(&[&shard.to_be_bytes(), &index.to_be_bytes()])
+/// In the log space, before the shard's areas: a range that holds only the key of its inventory.
+pub fn inventory(shard: ShardId) -> Range<RawKey> {
+    join(&[&shard.to_be_bytes()])..Area { shard, copy: 0 }.log_header()
 }
 
 pub fn index_of_entry(key: &[u8]) -> u64 {

@@ -1,6 +1,7 @@
 //! An engine in memory, for tests and the simulator. Like a real one, it loses what was not synced.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -8,9 +9,41 @@ use imbl::OrdMap;
 
 use super::engine::{Batch, DiskError, Engine, Read, Result, Space, Visit};
 use super::keys::RawKey;
+use super::readable::overlap;
 
 #[derive(Clone, Default)]
-struct Image(OrdMap<(Space, RawKey), Bytes>);
+struct Image {
+    rows: OrdMap<(Space, RawKey), Bytes>,
+    bad_blocks: Vec<BadBlock>,
+}
+
+#[derive(Clone)]
+struct BadBlock {
+    space: Space,
+    range: Range<RawKey>,
+    /// As on a real disk, nobody knows of the damage until something reads it.
+    found: Arc<AtomicBool>,
+}
+
+impl BadBlock {
+    fn read(&self) -> DiskError {
+        self.found.store(true, Relaxed);
+        DiskError::Damaged("a block fails its checksum".into())
+    }
+
+    /// The parts that remain after a range has been cleared.
+    fn without(&self, space: Space, cleared: &Range<RawKey>) -> Vec<BadBlock> {
+        let Some(gone) = overlap(&self.range, cleared).filter(|_| space == self.space) else {
+            return vec![self.clone()];
+        };
+        let parts = [self.range.start.clone()..gone.start, gone.end..self.range.end.clone()];
+        parts
+            .into_iter()
+            .filter(|part| !part.is_empty())
+            .map(|range| BadBlock { range, ..self.clone() })
+            .collect()
+    }
+}
 
 #[derive(Default)]
 struct State {
@@ -46,6 +79,18 @@ impl MemoryEngine {
         self.state().full = full;
     }
 
+    /// Makes a range of keys unreadable, as a bad block would.
+    pub fn damage(&self, space: Space, range: Range<RawKey>) {
+        let (block, mut state) = (BadBlock { space, range, found: Arc::default() }, self.state());
+        state.durable.bad_blocks.push(block.clone());
+        state.visible.bad_blocks.push(block);
+    }
+
+    /// Finds the damage that no read has met yet.
+    pub fn scrub(&self) {
+        self.state().visible.bad_blocks.iter().for_each(|block| _ = block.read());
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no holder panics")
     }
@@ -54,14 +99,15 @@ impl MemoryEngine {
 impl Image {
     fn apply(&mut self, batch: &Batch) {
         for (space, range) in &batch.cleared {
+            self.bad_blocks = self.bad_blocks.iter().flat_map(|block| block.without(*space, range)).collect();
             let range = (*space, range.start.clone())..(*space, range.end.clone());
-            let doomed: Vec<_> = self.0.range(range).map(|(key, _)| key.clone()).collect();
-            doomed.iter().for_each(|key| drop(self.0.remove(key)));
+            let doomed: Vec<_> = self.rows.range(range).map(|(key, _)| key.clone()).collect();
+            doomed.iter().for_each(|key| drop(self.rows.remove(key)));
         }
         for (key, value) in &batch.values {
             match value {
-                Some(value) => self.0.insert(key.clone(), value.clone()),
-                None => self.0.remove(key),
+                Some(value) => self.rows.insert(key.clone(), value.clone()),
+                None => self.rows.remove(key),
             };
         }
     }
@@ -69,13 +115,23 @@ impl Image {
 
 impl Read for Image {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        Ok(self.0.get(&(space, RawKey::from_slice(key))).cloned())
+        let key = RawKey::from_slice(key);
+        match self.bad_blocks.iter().find(|block| block.space == space && block.range.contains(&key)) {
+            Some(block) => Err(block.read()),
+            None => Ok(self.rows.get(&(space, key)).cloned()),
+        }
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        let range = (space, RawKey::from_slice(range.start))..(space, RawKey::from_slice(range.end));
-        self.0.range(range).all(|((_, key), value)| visit(key, value));
-        Ok(())
+        let Range { start, end } = RawKey::from_slice(range.start)..RawKey::from_slice(range.end);
+        let is_in_the_way = |block: &&BadBlock| {
+            block.space == space && overlap(&block.range, &(start.clone()..end.clone())).is_some()
+        };
+        let bad_block = self.bad_blocks.iter().filter(is_in_the_way).min_by_key(|block| &block.range.start);
+        let end = bad_block.map_or(end, |block| block.range.start.clone().max(start.clone()));
+        let wants_more =
+            self.rows.range((space, start)..(space, end)).all(|((_, key), value)| visit(key, value));
+        bad_block.filter(|_| wants_more).map_or(Ok(()), |block| Err(block.read()))
     }
 }
 
@@ -102,5 +158,11 @@ impl Engine for MemoryEngine {
 
     fn snapshot(&self) -> Arc<dyn Read> {
         Arc::new(self.state().visible.clone())
+    }
+
+    fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
+        let state = self.state();
+        let found = state.visible.bad_blocks.iter().filter(|block| block.found.load(Relaxed));
+        found.map(|block| (block.space, block.range.clone())).collect()
     }
 }

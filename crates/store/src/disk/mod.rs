@@ -4,8 +4,10 @@ mod draft;
 mod engine;
 pub(crate) mod keys;
 mod memory;
+mod readable;
 
 pub(crate) use draft::{Draft, decode};
 pub use engine::{Batch, DiskError, Engine, Read, Result, Space, StoreDamage, Visit};
 pub use keys::{Area, RawKey, replica as keys_of_replica};
 pub use memory::MemoryEngine;
+pub(crate) use readable::{ReadableRows, overlap};

@@ -10,6 +10,9 @@ pub struct Members {
     pub epoch: u64,
     /// The group was all that this shape wanted of it.
     pub arrived: bool,
+    /// An operator has started a new history on one voter, and the others have yet to rejoin. Until they do, a
+    /// write would be on one disk alone, so the group takes none.
+    pub awaits_voters: bool,
     pub voters: Vec<NodeId>,
     /// While the voters are being changed, the former ones. Every decision then takes a majority of each set.
     pub outgoing: Vec<NodeId>,
@@ -19,6 +22,10 @@ pub struct Members {
 impl Members {
     pub fn first(group: &Group) -> Members {
         Members { voters: group.voters.clone(), learners: group.learners.clone(), ..Members::default() }
+    }
+
+    pub fn sole_survivor(voter: NodeId, epoch: u64) -> Members {
+        Members { epoch, awaits_voters: true, voters: vec![voter], ..Members::default() }
     }
 
     /// The outgoing voters that will not stay voters.

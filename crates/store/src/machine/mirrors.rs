@@ -15,12 +15,18 @@ impl Writer<'_> {
     }
 
     /// Skips the duties that are done already, and does none if some before `first` are missing.
-    pub fn mirror(&mut self, from: ShardId, first: u64, duties: Vec<Duty>) -> Result<Outcome> {
-        let mut through = self.accounts.get(&from).map_or(0, |account| account.received);
+    pub fn mirror(
+        &mut self,
+        from: ShardId,
+        confirmed: u64,
+        first: u64,
+        duties: Vec<Duty>,
+    ) -> Result<Outcome> {
+        let mut through = self.accounts.get(&from).map_or(0, |account| account.received).max(confirmed);
         let mut reports = Vec::new();
-        if let Some(done) = (through + 1).checked_sub(first) {
+        if let Some(done) = through.saturating_add(1).checked_sub(first) {
             for duty in duties.into_iter().skip(done as usize) {
-                through += 1;
+                through = through.saturating_add(1);
                 reports.extend(self.perform(duty)?.map(|version| (through, version)));
             }
             self.update_account(from, |account| account.received = through);
@@ -54,7 +60,9 @@ impl Writer<'_> {
     }
 
     fn update_account(&mut self, with: ShardId, update: impl FnOnce(&mut Account)) -> Account {
-        let account = self.accounts.entry(with).or_default();
+        let start = self.progress.outbox_start;
+        let account =
+            self.accounts.entry(with).or_insert(Account { issued: start, settled: start, received: 0 });
         update(account);
         self.draft.save(Space::Graph, self.area.account(with), account);
         *account

@@ -7,20 +7,24 @@ mod links;
 mod lists;
 mod members;
 mod mirrors;
+mod new_history;
 mod objects;
 mod once;
+mod salvage;
 mod writer;
 
 use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{LogPosition, Topology};
 use liana_graph::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
+use liana_graph::history::{FailoverLog, HistoryId, Position};
 use liana_graph::{Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
 pub use self::chores::is_pin;
 pub use self::members::Members;
+pub use self::new_history::NewHistory;
 pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
@@ -34,6 +38,10 @@ pub const MAX_EFFORT: usize = 16 << 20;
 pub struct Entry {
     /// The group from this entry on. It comes first, so that [`Entry::regroups`] need decode nothing.
     pub members: Option<Members>,
+    /// The nonce of the proposer's term, and the nonce in the entry before this one. They chain the entries, so a
+    /// replica never applies an entry on top of another history's.
+    pub nonce: u32,
+    pub follows: u32,
     pub wall_us: u64,
     /// The steady time since the proposer's last entry of this term.
     pub passed: Millis,
@@ -52,6 +60,7 @@ pub struct Machine {
     area: Area,
     progress: Progress,
     members: Members,
+    failover_log: FailoverLog,
     accounts: BTreeMap<ShardId, Account>,
     /// Of the last entry applied; see [`MAX_EFFORT`].
     pub effort: usize,
@@ -64,13 +73,22 @@ impl Machine {
             None => Members::first(topology.first_group(area.shard)),
         };
         let progress = engine.get(Space::Graph, &area.progress())?.map(|bytes| decode(&bytes)).transpose()?;
+        let failover_log = engine.get(Space::Graph, &area.failover_log())?;
+        let failover_log = failover_log.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default();
         let (range, mut accounts) = (area.accounts(), Vec::new());
         engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, value| {
             accounts.push(decode(value).map(|account| (keys::shard_of_account(key), account)));
             true
         })?;
         let accounts = accounts.into_iter().collect::<Result<_>>()?;
-        Ok(Machine { area, progress: progress.unwrap_or_default(), members, accounts, effort: 0 })
+        Ok(Machine {
+            area,
+            progress: progress.unwrap_or_default(),
+            members,
+            failover_log,
+            accounts,
+            effort: 0,
+        })
     }
 
     pub fn area(&self) -> Area {
@@ -80,6 +98,24 @@ impl Machine {
     /// The index and term of the last entry applied.
     pub fn applied(&self) -> (u64, u64) {
         (self.progress.index, self.progress.term)
+    }
+
+    pub fn position(&self) -> Position {
+        let Progress { history, nonce, index, term, watermark, .. } = self.progress;
+        Position { history, nonce, entry: LogPosition { term, index }, version: watermark.version }
+    }
+
+    /// The state records its history too, so that a copy can be identified without its inventory.
+    pub fn set_history(&mut self, history: HistoryId) {
+        self.progress.history = history;
+    }
+
+    pub fn failover_log(&self) -> &FailoverLog {
+        &self.failover_log
+    }
+
+    pub fn is_followed_by(&self, entry: &Entry) -> bool {
+        entry.follows == self.progress.nonce
     }
 
     pub fn watermark(&self) -> Watermark {
@@ -116,18 +152,12 @@ impl Machine {
                 draft.save(Space::Graph, self.area.members(), &members);
                 self.members = members;
             }
-            let members = &self.members;
-            let (area, progress, accounts) = (self.area, &mut self.progress, &mut self.accounts);
-            let mut writer = Writer {
-                area,
-                progress,
-                members,
-                accounts,
-                topology,
-                draft,
-                changes,
-                effort: &mut self.effort,
-            };
+            if entry.nonce != self.progress.nonce {
+                self.failover_log.end_term(self.progress.nonce, self.progress.watermark.version);
+                self.progress.nonce = entry.nonce;
+                draft.save(Space::Graph, self.area.failover_log(), &self.failover_log);
+            }
+            let mut writer = self.writer(topology, draft, changes);
             writer.advance_clocks(&entry);
             for command in entry.commands {
                 verdicts.push(writer.execute(command)?);
@@ -136,6 +166,16 @@ impl Machine {
         // In the same batch as the data, so that a crash keeps both or neither.
         draft.save(Space::Graph, self.area.progress(), &self.progress);
         Ok(verdicts)
+    }
+
+    fn writer<'a>(
+        &'a mut self,
+        topology: &'a Topology,
+        draft: &'a mut Draft,
+        changes: &'a mut Vec<Change>,
+    ) -> Writer<'a> {
+        let Machine { area, progress, members, accounts, effort, .. } = self;
+        Writer { area: *area, progress, members, accounts, topology, draft, changes, effort }
     }
 }
 
@@ -151,7 +191,9 @@ impl Writer<'_> {
     fn execute(&mut self, command: Command) -> Result<Verdict> {
         Ok(match command {
             Command::Write(write) => return self.write(write),
-            Command::Mirror { from, first, duties } => self.mirror(from, first, duties)?.into(),
+            Command::Mirror { from, confirmed, first, duties } => {
+                self.mirror(from, confirmed, first, duties)?.into()
+            }
             Command::Barrier => self.receipt(0, 0).into(),
             Command::Settle { to, through } => {
                 self.settle(to, through);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use liana_graph::change::Change;
 use liana_graph::cluster::Topology;
 use liana_graph::command::{Outcome, Receipt};
+use liana_graph::history::HistoryId;
 use liana_graph::{Id, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -13,15 +14,20 @@ use crate::disk::{Area, Draft};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
+    pub history: HistoryId,
+    /// The nonce of the primary that proposed the last entry with any content.
+    pub nonce: u32,
     pub index: u64,
     pub term: u64,
     pub watermark: Watermark,
     /// The last id that `OBJ.ADD` handed out.
     pub last_id: Id,
     pub shape_epoch: u64,
+    /// In this history, the sequence numbers of the inverse writes to each shard start after this one.
+    pub outbox_start: u64,
 }
 
-/// The duties between this shard and another. Each direction numbers them from 1.
+/// The duties between this shard and another. Each direction numbers them consecutively.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
     pub issued: u64,

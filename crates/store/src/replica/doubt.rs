@@ -3,8 +3,12 @@
 //! A replica that starts is *in doubt*: its disk may be old or empty, so it may have forgotten a vote or
 //! an acknowledgment, and it cannot tell. It follows the log like any other, but says in each message
 //! that it is in doubt. Its word then counts only when **every** voter says the same, for then the
-//! voters that forgot nothing, a majority, have said so too. That is also how a new cluster starts, and
-//! how one comes back from a power cut.
+//! voters that forgot nothing, a majority, have said so too. That is also how a cluster comes back from
+//! a power cut.
+//!
+//! That argument assumes that only a minority has forgotten anything. A replica that is empty, damaged or rolled
+//! back knows that it has, and says that it is *rebuilding*. Unless the voters that are not rebuilding form a
+//! majority, the assumption is known to be false, and not even unanimity counts.
 //!
 //! Doubt ends when the replica applies an entry that carries its boot nonce. That entry was proposed
 //! after it started, and committed without relying on it, so it now holds all that it ever promised.
@@ -18,6 +22,8 @@ use std::collections::BTreeMap;
 use liana_graph::NodeId;
 use liana_wire::peer::raft::{Kind, RaftMessage};
 
+use crate::machine::Members;
+
 /// A candidate's count of one round of votes or pre-votes.
 #[derive(Default)]
 pub struct Ballot {
@@ -26,19 +32,22 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// Takes a grant from one of the other `voters - 1`, and returns those that Raft may now count.
+    /// Takes a grant from another voter, and returns those that Raft may now count. `rebuilding` and `in_doubt`
+    /// describe the candidate.
     pub fn cast(
         &mut self,
-        from: NodeId,
-        grant: RaftMessage,
-        voters: usize,
+        (from, grant): (NodeId, RaftMessage),
+        members: &Members,
+        rebuilding: bool,
         in_doubt: bool,
     ) -> Vec<(NodeId, RaftMessage)> {
         if self.round.replace((grant.kind, grant.term)) != self.round {
             self.grants.clear();
         }
         self.grants.insert(from, grant.clone());
-        if self.grants.len() + 1 == voters {
+        let is_unanimous = self.grants.len() + 1 == members.electorate().count();
+        let is_intact = |voter| !self.grants.get(&voter).map_or(rebuilding, |grant| grant.rebuilding);
+        if is_unanimous && members.is_quorum(is_intact) {
             return self.grants.clone().into_iter().collect();
         }
         // Raft always counts the candidate's own vote, so one in doubt may be shown no other.
@@ -55,6 +64,7 @@ pub struct Doubted {
 #[derive(Clone, Copy)]
 struct Claim {
     nonce: u64,
+    rebuilding: bool,
     /// The highest index that the peer says it has. Raft is told of it only up to a ceiling.
     acknowledged: u64,
 }
@@ -70,7 +80,7 @@ impl Doubted {
         let known = if news { 0 } else { self.peers[&from].acknowledged };
         let acknowledges = message.kind == Kind::AppendResponse && message.reject.is_none();
         let acknowledged = if acknowledges { known.max(message.index) } else { known };
-        self.peers.insert(from, Claim { nonce, acknowledged });
+        self.peers.insert(from, Claim { nonce, rebuilding: message.rebuilding, acknowledged });
         news
     }
 
@@ -95,12 +105,17 @@ impl Doubted {
     }
 
     /// How far Raft may take each peer in doubt to have acknowledged: no further than what is committed
-    /// already, or what every voter has. `voters` gives the index that Raft holds for each.
-    pub fn credits(&self, committed: u64, voters: impl Iterator<Item = (NodeId, u64)>) -> Vec<(NodeId, u64)> {
-        let has = |(voter, matched): (NodeId, u64)| {
-            self.peers.get(&voter).map_or(matched, |c| c.acknowledged.max(matched))
-        };
-        let ceiling = committed.max(voters.map(has).min().unwrap_or(0));
+    /// already, or what every voter has. `matched` gives the index that Raft holds for a voter.
+    pub fn credits(
+        &self,
+        committed: u64,
+        members: &Members,
+        matched: impl Fn(NodeId) -> u64,
+    ) -> Vec<(NodeId, u64)> {
+        let has = |voter| self.peers.get(&voter).map_or(0, |claim| claim.acknowledged).max(matched(voter));
+        let is_intact = |voter| self.peers.get(&voter).is_none_or(|claim| !claim.rebuilding);
+        let unanimous = members.electorate().map(has).min().filter(|_| members.is_quorum(is_intact));
+        let ceiling = committed.max(unanimous.unwrap_or(0));
         self.peers.iter().map(|(&peer, claim)| (peer, claim.acknowledged.min(ceiling))).collect()
     }
 }

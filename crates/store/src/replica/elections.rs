@@ -4,6 +4,7 @@
 //! wait their turn by rank instead.
 
 use liana_graph::NodeId;
+use liana_graph::history::HistoryId;
 use liana_wire::peer::raft::RaftMessage;
 use raft::StateRole;
 
@@ -18,7 +19,7 @@ const MAX_RANK: usize = 9;
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
         let log = &self.raft.raft.raft_log;
-        if !self.leads() && !self.is_recent(log.last_term(), log.last_index()) {
+        if !self.leads() && !(self.is_recent(log.last_term(), log.last_index()) && self.could_win()) {
             // It only keeps time, so that a dead leader's lease runs out.
             self.raft.raft.election_elapsed += 1;
             return;
@@ -40,6 +41,12 @@ impl Replica {
         if let Some(office) = &mut self.office {
             office.hearing.tick(self.host.me, self.machine.members());
         }
+    }
+
+    /// Raft counts a candidate's own vote without asking, so a sole voter that has lost data must not stand.
+    fn could_win(&self) -> bool {
+        let is_intact = |voter| voter != self.host.me || !self.is_rebuilding();
+        self.history() != HistoryId::NONE && self.members().is_quorum(is_intact)
     }
 
     /// A sole voter wins the moment that it stands, and Raft panics if its log is not on disk by then. Among

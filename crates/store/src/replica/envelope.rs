@@ -1,6 +1,7 @@
 //! Converts between Raft's messages and the wire's.
 
 use liana_graph::NodeId;
+use liana_graph::history::HistoryId;
 use liana_wire::peer::raft::{Kind, RaftMessage};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
@@ -40,8 +41,16 @@ pub fn typed(mut entry: Entry) -> Entry {
     entry
 }
 
+/// What every Raft message says of its sender.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub history: HistoryId,
+    pub rebuilding: bool,
+    pub doubt: Option<u64>,
+}
+
 /// Returns `None` for the kinds that never cross the wire.
-pub fn wrap(message: Message, doubt: Option<u64>, stamp: Option<u64>) -> Option<RaftMessage> {
+pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<RaftMessage> {
     let kind = match KINDS.iter().find(|(_, other)| *other == message.msg_type)?.0 {
         Kind::Vote if message.context == CAMPAIGN_TRANSFER => Kind::HandoverVote,
         kind => kind,
@@ -49,7 +58,21 @@ pub fn wrap(message: Message, doubt: Option<u64>, stamp: Option<u64>) -> Option<
     let Message { term, log_term, index, commit, commit_term, .. } = message;
     let reject = message.reject.then_some(message.reject_hint);
     let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-    Some(RaftMessage { kind, doubt, stamp, term, log_term, index, commit, commit_term, entries, reject })
+    let Sender { history, rebuilding, doubt } = sender;
+    Some(RaftMessage {
+        kind,
+        doubt,
+        rebuilding,
+        history,
+        stamp,
+        term,
+        log_term,
+        index,
+        commit,
+        commit_term,
+        entries,
+        reject,
+    })
 }
 
 pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {

@@ -8,10 +8,10 @@ use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use raft::eraftpb::{self, MessageType};
 
-use super::envelope::{self, node_id, raft_id};
+use super::envelope::{self, Sender, node_id, raft_id};
 use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
-use crate::disk::{Result, decode};
+use crate::disk::{Draft, Result, decode};
 use crate::event::{Event, Ticket};
 use crate::machine::{Entry, MAX_EFFORT, Verdict, is_pin};
 use crate::reader::Reader;
@@ -25,24 +25,66 @@ impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
     pub(crate) fn flush(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
         if !self.is_gathering(context.now) {
-            self.log_proposals(context);
+            self.log_proposals(context)?;
         }
         if self.leads() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
+            self.catch_up(sync, context.draft);
         }
-        let needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
-        self.apply(context)?;
+        let mut needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
+        self.apply(sync, context)?;
         self.currency.applied(self.machine.applied().0);
+        if std::mem::take(&mut self.inventory_changed) {
+            self.inventory.save(context.draft);
+            needs_sync = true;
+        }
+        self.announce(context);
+        self.raft.store().take_failure().map(|()| needs_sync)
+    }
+
+    fn announce(&mut self, context: &mut Context) {
         if self.announced != self.lead() {
             self.announced = self.lead();
             context.events.push(Event::Elected { shard: self.shard });
         }
-        self.raft.store().take_failure().map(|()| needs_sync)
+        let is_lost = self.loss(context.now).is_some();
+        if is_lost && !self.announced_loss {
+            context.events.push(Event::Lost { shard: self.shard });
+        }
+        self.announced_loss = is_lost;
+    }
+
+    /// The replica now holds all that it ever acknowledged. If it was rebuilding, it says otherwise until the sync
+    /// numbered `sync` is done, because a power cut would bring the old inventory back.
+    fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
+        if self.is_rebuilding() {
+            self.inventory_mut().finish_rebuilding(draft);
+            self.inventory.save(draft);
+            self.trusted_after = Some(sync);
+        } else if self.trusted_after.is_none() {
+            self.in_doubt = false;
+        }
+    }
+
+    /// Answers every proposal that the replica still holds.
+    pub(crate) fn close(mut self, events: &mut Vec<Event>) {
+        let shard = self.shard;
+        let mut answer = |ticket, outcome: Outcome| {
+            events.push(Event::Decided { shard, ticket, verdict: outcome.into() });
+        };
+        for ticket in self.proposals.abandon() {
+            answer(ticket, Outcome::Unknown);
+        }
+        while let Some((_, bundle)) = self.proposals.next_bundle() {
+            for ticket in bundle.tickets.into_iter().flatten() {
+                answer(ticket, Outcome::Refused(Refusal::NoLeader));
+            }
+        }
     }
 
     /// Whether another flush would find work at once.
     pub(crate) fn is_busy(&self) -> bool {
-        self.raft.has_ready() || !self.backlog.is_empty()
+        self.raft.has_ready() || !(self.backlog.is_empty() || self.inventory.diverged)
     }
 
     pub(crate) fn has_arrears(&self) -> bool {
@@ -67,11 +109,18 @@ impl Replica {
             self.raft.on_persist_ready(ready);
             self.send_all(messages, links);
         }
+        if self.trusted_after.take_if(|needed| *needed <= sync).is_some() {
+            self.in_doubt = false;
+        }
         self.credit_doubted();
-        !self.unsynced.is_empty()
+        self.awaits_sync()
     }
 
-    fn log_proposals(&mut self, context: &mut Context) {
+    fn log_proposals(&mut self, context: &mut Context) -> Result<()> {
+        if let Some(office) = self.office.as_mut().filter(|office| office.last_entry_at.is_none()) {
+            let last = self.raft.store().last_unapplied().map(|entry| decode::<Entry>(&entry.data));
+            office.follows = last.transpose()?.map_or(self.machine.position().nonce, |entry| entry.nonce);
+        }
         while let Some((term, bundle)) = self.proposals.next_bundle() {
             if let Err(bundle) = self.log_entry(term, bundle, context.now) {
                 let refusal = Outcome::Refused(Refusal::NoLeader);
@@ -81,6 +130,7 @@ impl Replica {
         if let Some(term) = self.office.as_ref().filter(|office| office.tick_due).map(|office| office.term) {
             _ = self.log_entry(term, Bundle::default(), context.now);
         }
+        Ok(())
     }
 
     /// Gives the bundle back if this replica no longer leads in that term, or is handing over.
@@ -90,6 +140,8 @@ impl Replica {
         };
         let entry = Entry {
             members: office.regroup.take(),
+            nonce: office.nonce,
+            follows: office.follows,
             wall_us: now.wall_us,
             passed: office.last_entry_at.map_or(0, |at| now.since(at)),
             vouches: office.doubted.nonces(),
@@ -105,6 +157,7 @@ impl Replica {
         if entry.members.is_some() {
             office.regrouped_at = self.raft.raft.raft_log.last_index();
         }
+        office.follows = office.nonce;
         office.first_entry_at.get_or_insert(now.steady);
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
         self.proposals.logged((self.raft.raft.raft_log.last_index(), term), bundle);
@@ -154,11 +207,12 @@ impl Replica {
     }
 
     pub(crate) fn awaits_sync(&self) -> bool {
-        !self.unsynced.is_empty()
+        !self.unsynced.is_empty() || self.trusted_after.is_some()
     }
 
     fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &Context) -> Vec<(NodeId, RaftMessage)> {
         let doubt = self.in_doubt.then_some(self.nonce);
+        let sender = Sender { history: self.history(), rebuilding: self.is_rebuilding(), doubt };
         let mut wrapped = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(to) = node_id(message.to) else { continue };
@@ -171,7 +225,7 @@ impl Replica {
                     }
                     _ => Some(context.now.steady),
                 };
-                wrapped.extend(envelope::wrap(message, doubt, stamp).map(|message| (to, message)));
+                wrapped.extend(envelope::wrap(message, sender, stamp).map(|message| (to, message)));
             }
         }
         wrapped
@@ -187,21 +241,30 @@ impl Replica {
         }
     }
 
-    fn apply(&mut self, context: &mut Context) -> Result<()> {
+    fn apply(&mut self, sync: u64, context: &mut Context) -> Result<()> {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
         let mut effort = 0;
+        self.machine.set_history(self.history());
         while effort < MAX_EFFORT
+            && !self.inventory.diverged
             && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front()
         {
             let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
-            self.in_doubt &= entry.as_ref().is_none_or(|entry| !entry.vouches.contains(&self.nonce));
+            if entry.as_ref().is_some_and(|entry| !self.machine.is_followed_by(entry)) {
+                self.diverge();
+                break;
+            }
+            let carries_nonce = entry.as_ref().is_some_and(|entry| entry.vouches.contains(&self.nonce));
             let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
             let former = Entry::regroups(&data).then(|| self.members().clone());
             let verdicts =
                 self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
             effort += self.machine.effort + data.len();
             former.map_or(Ok(()), |former| self.regrouped(&former))?;
+            if carries_nonce {
+                self.catch_up(sync, context.draft);
+            }
             if pins {
                 self.pin(index, context)?;
             }
@@ -215,6 +278,12 @@ impl Replica {
         self.raft.mut_store().set_applied(self.machine.applied());
         self.tell_raft_applied();
         if self.watermark().version != follows {
+            self.review_evidence();
+            if self.inventory.diverged {
+                // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
+                self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
+                return Ok(());
+            }
             context.events.push(Event::Advanced { shard, changes });
         }
         context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {

@@ -1,8 +1,10 @@
 //! What a replica does with what it is sent.
 
-use liana_graph::cluster::{LogPosition, Role};
+use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Command, Refusal};
+use liana_graph::history::HistoryId;
 use liana_graph::{NodeId, Now};
+use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
 use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState, StateRole};
@@ -26,6 +28,9 @@ impl Replica {
         if matches!(command, Command::Write(_)) && office.handover.is_some() {
             return Err(Refusal::NoLeader);
         }
+        if self.members().awaits_voters && command != Command::Barrier {
+            return Err(Refusal::NoLeader);
+        }
         if self.proposals.is_full() {
             return Err(Refusal::Overloaded);
         }
@@ -36,16 +41,23 @@ impl Replica {
     pub(crate) fn receive(
         &mut self,
         from: NodeId,
-        message: GroupMessage,
+        mut message: GroupMessage,
         context: &mut Context,
     ) -> Result<()> {
-        // Any leader node is heard: a replica that is behind does not know who is in its group now.
-        if self.host.topology.node(from).role != Role::Leader {
-            return Ok(());
+        // A heartbeat commits entries without comparing logs. Its sender may remember a log that has been set aside.
+        if let GroupMessage::Raft(RaftMessage { kind: Kind::Heartbeat, commit, .. }) = &mut message
+            && self.is_rebuilding()
+        {
+            *commit = 0;
         }
+        // The store has moved this replica to the sender's history if that was later.
+        let is_obsolete = message.history().is_some_and(|it| it != HistoryId::NONE && it < self.history());
         // A replica that was deleted and begun again has forgotten the term, and must not follow a leader from before.
         let least = self.host.topology.placement(self.shard).arrived.term;
         match message {
+            _ if is_obsolete => {}
+            GroupMessage::Status(status) => self.hear_status(from, status),
+            _ if self.inventory.diverged => {}
             GroupMessage::Raft(message) if message.term < least => {}
             GroupMessage::Raft(message) if self.is_plausible(&message) => {
                 self.filter(from, message, context.now)
@@ -79,7 +91,9 @@ impl Replica {
 
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
     /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
-    pub(crate) fn link_changed(&mut self, peer: NodeId, up: bool) {
+    pub(crate) fn link_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
+        self.forget_status(peer);
+        self.send_status(|holder| holder == peer, links);
         if up && self.members().votes(peer) {
             self.meet_voter();
         }
@@ -176,8 +190,8 @@ impl Replica {
     fn count_grant(&mut self, from: NodeId, grant: RaftMessage) {
         let term = self.raft.raft.term + u64::from(grant.kind == Kind::PreVoteResponse);
         if grant.term == term && self.members().votes(from) {
-            let voters = self.members().electorate().count();
-            for (from, grant) in self.ballot.cast(from, grant, voters, self.in_doubt) {
+            let (members, rebuilding) = (self.machine.members(), self.is_rebuilding());
+            for (from, grant) in self.ballot.cast((from, grant), members, rebuilding, self.in_doubt) {
                 self.step(envelope::unwrap(grant, from, self.host.me));
             }
         }
@@ -201,8 +215,7 @@ impl Replica {
         let Some(office) = self.office.as_ref().filter(|office| !office.doubted.is_empty()) else { return };
         let raft = &self.raft.raft;
         let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        let voters = self.members().electorate().map(|voter| (voter, matched(voter)));
-        let mut credits = office.doubted.credits(raft.raft_log.committed, voters);
+        let mut credits = office.doubted.credits(raft.raft_log.committed, self.members(), matched);
         credits.retain(|&(peer, index)| index > matched(peer));
         let (msg_type, term, to) = (MessageType::MsgAppendResponse, raft.term, raft.id);
         for (peer, index) in credits {

@@ -5,13 +5,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_graph::ShardId;
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::envelope::typed;
-use crate::disk::{Area, DiskError, Draft, Engine, Result, Space, decode, keys};
+use crate::disk::{Area, DiskError, Draft, Engine, Read, Result, Space, decode, keys};
 
 /// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take
 /// in, while applying a log would hold up the fills of that node's other replicas.
@@ -23,11 +22,10 @@ struct Header {
     vote: u64,
     /// The index and term of the last entry that was truncated away.
     base: (u64, u64),
-    second_area: bool,
 }
 
 pub struct Log {
-    shard: ShardId,
+    area: Area,
     engine: Arc<dyn Engine>,
     /// The group when the log was opened.
     members: ConfState,
@@ -45,34 +43,25 @@ pub struct Log {
 }
 
 impl Log {
-    /// Where the replica's state lies.
-    pub fn area(engine: &dyn Engine, shard: ShardId) -> Result<Area> {
-        Ok(Area { shard, second: read_header(engine, shard)?.second_area })
-    }
-
-    pub fn open(
-        engine: Arc<dyn Engine>,
-        shard: ShardId,
-        members: ConfState,
-        applied: (u64, u64),
-    ) -> Result<Log> {
-        let header = read_header(&*engine, shard)?;
+    pub fn open(engine: Arc<dyn Engine>, area: Area, members: ConfState, applied: (u64, u64)) -> Result<Log> {
+        let header = read_header(&*engine, area)?;
         let (outline, unapplied, failure) = Default::default();
-        let mut log = Log { shard, engine, members, header, outline, end: 0, applied, unapplied, failure };
+        let mut log = Log { area, engine, members, header, outline, end: 0, applied, unapplied, failure };
         let mut in_order = true;
-        read_entries(&*log.engine.clone(), shard, header.base.0 + 1, u64::MAX, |entry| {
+        read_entries(&*log.engine.clone(), area, header.base.0 + 1, u64::MAX, |entry| {
             in_order = entry.index == log.last() + 1;
             log.push(entry);
             in_order
         })?;
         match in_order && (header.base.0..=log.last()).contains(&applied.0) {
             true => Ok(log),
-            false => Err(DiskError::Damaged(format!("the log of shard {shard} has a gap"))),
+            false => Err(DiskError::Invalid(format!("the log of shard {} has a gap", area.shard))),
         }
     }
 
-    pub fn exists(engine: &dyn Engine, shard: ShardId) -> Result<bool> {
-        Ok(engine.get(Space::Log, &keys::log_header(shard))?.is_some())
+    /// The last entry that has any content, unless it has been applied.
+    pub fn last_unapplied(&self) -> Option<&Entry> {
+        self.unapplied.iter().rev().find(|entry| !entry.data.is_empty())
     }
 
     /// The unapplied entries that change the group.
@@ -91,13 +80,13 @@ impl Log {
     /// Replaces whatever was at and after the first entry's index.
     pub fn append(&mut self, entries: Vec<Entry>, draft: &mut Draft) {
         while entries.first().is_some_and(|first| first.index <= self.last()) {
-            draft.delete(Space::Log, keys::log_entry(self.shard, self.last()));
+            draft.delete(Space::Log, self.area.log_entry(self.last()));
             self.end = self.outline.pop_back().map_or(self.end, |(_, start)| start);
             self.unapplied.pop_back();
         }
         for entry in entries {
             let value = [&entry.term.to_le_bytes()[..], &entry.data].concat();
-            draft.put(Space::Log, keys::log_entry(self.shard, entry.index), value);
+            draft.put(Space::Log, self.area.log_entry(entry.index), value);
             self.push(entry);
         }
     }
@@ -122,11 +111,11 @@ impl Log {
         self.clear(first..self.header.base.0 + 1, draft);
     }
 
-    /// Starts again from a snapshot, whose state is in `area`.
+    /// Starts again in `area`, after the snapshot that is there. The term and the vote are kept.
     pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
-        (self.header.base, self.header.second_area) = (applied, area.second);
+        (self.header.base, self.area) = (applied, area);
         (self.outline, self.unapplied, self.applied) = (VecDeque::new(), VecDeque::new(), applied);
-        self.clear(0..u64::MAX, draft);
+        self.save_header(draft);
     }
 
     pub fn take_failure(&self) -> Result<()> {
@@ -157,39 +146,54 @@ impl Log {
 
     fn clear(&self, indexes: std::ops::Range<u64>, draft: &mut Draft) {
         if !indexes.is_empty() {
-            draft.clear(
-                Space::Log,
-                keys::log_entry(self.shard, indexes.start)..keys::log_entry(self.shard, indexes.end),
-            );
+            draft.clear(Space::Log, self.area.log_entry(indexes.start)..self.area.log_entry(indexes.end));
             self.save_header(draft);
         }
     }
 
     fn save_header(&self, draft: &mut Draft) {
-        draft.save(Space::Log, keys::log_header(self.shard), &self.header);
+        draft.save(Space::Log, self.area.log_header(), &self.header);
     }
 }
 
-fn read_header(engine: &dyn Engine, shard: ShardId) -> Result<Header> {
-    engine.get(Space::Log, &keys::log_header(shard))?.map_or(Ok(Header::default()), |bytes| decode(&bytes))
+/// Writes an empty log that begins after the entry with this index and term.
+pub fn create(area: Area, base: (u64, u64), draft: &mut Draft) {
+    draft.save(Space::Log, area.log_header(), &Header { term: base.1, vote: raft::INVALID_ID, base });
+}
+
+pub fn read_term(engine: &dyn Read, area: Area) -> Result<u64> {
+    Ok(read_header(engine, area)?.term)
+}
+
+/// The entries after the index `applied`, up to the first that is missing.
+pub fn read_tail(engine: &dyn Read, area: Area, applied: u64) -> Result<Vec<Entry>> {
+    let mut tail = Vec::new();
+    read_entries(engine, area, applied + 1, u64::MAX, |entry| {
+        let is_next = entry.index == applied + 1 + tail.len() as u64;
+        if is_next {
+            tail.push(entry);
+        }
+        is_next
+    })?;
+    Ok(tail)
+}
+
+fn read_header(engine: &dyn Read, area: Area) -> Result<Header> {
+    engine.get(Space::Log, &area.log_header())?.map_or(Ok(Header::default()), |bytes| decode(&bytes))
 }
 
 fn read_entries(
-    engine: &dyn Engine,
-    shard: ShardId,
+    engine: &dyn Read,
+    area: Area,
     low: u64,
     high: u64,
     mut visit: impl FnMut(Entry) -> bool,
 ) -> Result<()> {
-    engine.scan(
-        Space::Log,
-        &keys::log_entry(shard, low)[..]..&keys::log_entry(shard, high)[..],
-        &mut |key, value| {
-            let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
-            let (index, term) = (keys::index_of_entry(key), u64::from_le_bytes(*term));
-            visit(Entry { index, term, data: Bytes::copy_from_slice(data), ..Entry::default() })
-        },
-    )
+    engine.scan(Space::Log, &area.log_entry(low)[..]..&area.log_entry(high)[..], &mut |key, value| {
+        let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        let (index, term) = (keys::index_of_entry(key), u64::from_le_bytes(*term));
+        visit(Entry { index, term, data: Bytes::copy_from_slice(data), ..Entry::default() })
+    })
 }
 
 impl Storage for Log {
@@ -220,7 +224,7 @@ impl Storage for Log {
         };
         let split = (self.applied.0 + 1).clamp(low, high);
         if low < split
-            && let Err(error) = read_entries(&*self.engine, self.shard, low, split, &mut take)
+            && let Err(error) = read_entries(&*self.engine, self.area, low, split, &mut take)
         {
             self.failure.replace(Some(error));
             return Err(StorageError::LogTemporarilyUnavailable.into());
@@ -271,7 +275,8 @@ mod tests {
     #[test]
     fn a_log_with_two_changes_of_the_group_knows_after_a_restart_that_the_first_is_committed() {
         let engine: Arc<dyn Engine> = Arc::new(MemoryEngine::default());
-        let open = || Log::open(engine.clone(), 0, ConfState::default(), (0, 0)).unwrap();
+        let open =
+            || Log::open(engine.clone(), Area { shard: 0, copy: 0 }, ConfState::default(), (0, 0)).unwrap();
         let entry = |index| {
             let entry =
                 machine::Entry { members: (index % 2 == 0).then(Members::default), ..Default::default() };

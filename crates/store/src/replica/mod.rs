@@ -10,7 +10,8 @@ mod handover;
 mod hearing;
 mod inbound;
 mod inspect;
-mod log;
+pub(crate) mod log;
+mod loss;
 mod membership;
 mod proposals;
 mod regroup;
@@ -19,7 +20,7 @@ mod state;
 mod timers;
 mod transfer;
 
-pub(crate) use log::Log;
+pub(crate) use envelope::MAX_COUNTER;
 pub use state::Replica;
 pub(crate) use state::{Context, Host};
 pub use timers::TICK;

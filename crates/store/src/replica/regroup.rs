@@ -27,7 +27,7 @@ impl Replica {
         office.commits[3] = self.raft.raft.raft_log.committed;
         let (applied, term) = self.machine.applied();
         let free = term == office.term && applied >= office.regrouped_at && office.handover.is_none();
-        if !free || self.host.topology.epoch() < self.members().epoch.max(1) {
+        if !free || self.host.topology.epoch() < self.members().epoch {
             return;
         }
         if !self.members().voters.contains(&self.host.me) {
@@ -53,10 +53,15 @@ impl Replica {
         let voters = &placement.target.voters;
         if !are_same(voters, &members.voters) {
             let learners = learners.into_iter().filter(|node| !voters.contains(node)).collect();
-            let joint =
-                Members { voters: voters.clone(), outgoing: members.voters.clone(), learners, ..stamped };
-            let ready = voters.iter().all(|&node| members.votes(node) || self.keeps_up(node));
+            let (voters, outgoing) = (voters.clone(), members.voters.clone());
+            // After a recovery any majority is better than one voter, and a voter may be gone for good.
+            let ready = members.awaits_voters
+                || voters.iter().all(|&node| members.votes(node) || self.keeps_up(node));
+            let joint = Members { voters, outgoing, learners, awaits_voters: false, ..stamped };
             return (ready && joint.is_quorum(|node| self.keeps_up(node))).then_some(joint);
+        }
+        if members.awaits_voters {
+            return Some(Members { awaits_voters: false, ..stamped });
         }
         let whole =
             placement.target.replicas().all(|node| placement.from.contains(&node) || self.keeps_up(node));
@@ -81,7 +86,7 @@ impl Replica {
         let members = self.machine.members();
         for change in membership::changes(old, members) {
             let damage =
-                |error| DiskError::Damaged(format!("shard {} has an impossible group: {error}", self.shard));
+                |error| DiskError::Invalid(format!("shard {} has an impossible group: {error}", self.shard));
             self.raft.apply_conf_change(&change).map_err(damage)?;
         }
         if let Some(office) = &mut self.office {
@@ -111,6 +116,7 @@ impl Replica {
         let logged =
             self.raft.store().regroupings().filter_map(|entry| decode::<Entry>(&entry.data).ok()?.members);
         !topology.placement(self.shard).holders().any(|node| node == self.host.me)
+            && !self.inventory.has_superseded_copy()
             && logged.map(|members| members.epoch).fold(self.members().epoch, u64::max) <= topology.epoch()
     }
 }

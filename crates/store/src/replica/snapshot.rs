@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use liana_graph::command::Outcome;
+use liana_graph::history::Relation;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::raft::{Chunk, GroupMessage};
 use raft::SnapshotStatus;
@@ -53,8 +54,13 @@ impl Replica {
         let (mut chunks, mut total) = (Vec::new(), 0);
         for (&to, transfer) in &mut office.transfers {
             if transfer.has_more() && has_room(to) && !context.links.is_congested(to) {
-                let (chunk, size) =
-                    transfer.next_chunk(engine, self.machine.area(), office.term, size, context.now)?;
+                let (chunk, size) = transfer.next_chunk(
+                    engine,
+                    self.machine.area(),
+                    (self.inventory.history, office.term),
+                    size,
+                    context.now,
+                )?;
                 chunks.push((to, chunk));
                 total += size;
                 *office.snapshot_bytes.entry(to).or_default() += size;
@@ -101,7 +107,7 @@ impl Replica {
     }
 
     pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: Chunk, context: &mut Context) -> Result<()> {
-        let Chunk { transfer, term, number, rows, last } = chunk;
+        let Chunk { transfer, term, number, rows, last, .. } = chunk;
         let expected = number == 0 || self.incoming == Some(Incoming { from, id: transfer, next: number });
         // While Raft holds a snapshot, the spare area is about to become the live one.
         let welcome = expected && term >= self.raft.raft.term.max(1) && self.raft.snap().is_none();
@@ -114,9 +120,13 @@ impl Replica {
             return Ok(());
         }
         self.incoming = Some(Incoming { from, id: transfer, next: number + 1 }).filter(|_| !last);
-        let (spare, engine) = (self.machine.area().other(), context.draft.engine());
+        let (spare, engine) = (self.inventory.spare(), context.draft.engine());
         engine.write(Arc::new(Batch {
-            cleared: (number == 0).then(|| (Space::Graph, spare.all())).into_iter().collect(),
+            cleared: if number == 0 {
+                vec![(Space::Graph, spare.all()), (Space::Log, spare.all())]
+            } else {
+                Vec::new()
+            },
             values: rows
                 .into_iter()
                 .map(|(key, value)| ((Space::Graph, spare.key(&key)), Some(value)))
@@ -126,6 +136,10 @@ impl Replica {
         // Raft panics at a huge index, and at a term of 0, which it takes to match an entry that it lacks.
         let is_plausible = |(index, of_term)| index < MAX_COUNTER && (1..=term).contains(&of_term);
         if let Some(whole) = whole.filter(|whole| is_plausible(whole.applied())) {
+            if whole.failover_log().relation(&whole.position(), &self.position()) == Relation::Diverged {
+                self.diverge();
+                return Ok(());
+            }
             let (msg_type, to) = (MessageType::MsgSnapshot, self.raft.raft.id);
             let mut message = Message { msg_type, from: raft_id(from), to, term, ..Message::default() };
             message.set_snapshot(snapshot_at(whole.applied(), membership::state(whole.members())));
@@ -136,11 +150,14 @@ impl Replica {
 
     /// Raft has accepted the snapshot in the spare area.
     pub(super) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
-        let old = self.machine.area();
+        let (old, new) = (self.inventory.live(), self.inventory.spare());
         self.backlog.clear();
-        self.machine = Machine::open(&**context.draft.engine(), old.other(), &self.host.topology)?;
-        self.raft.mut_store().restart(self.machine.applied(), old.other(), context.draft);
-        context.draft.clear(Space::Graph, old.all());
+        self.machine = Machine::open(&**context.draft.engine(), new, &self.host.topology)?;
+        self.raft.mut_store().restart(self.machine.applied(), new, context.draft);
+        self.inventory.switch_to_spare();
+        self.inventory.save(context.draft);
+        context.draft.clear_area(old);
+        self.review_evidence();
         context.events.push(Event::Replaced { shard: self.shard });
         let abandoned = self.proposals.abandon();
         self.conclude(abandoned, &Outcome::Unknown, context);

@@ -15,9 +15,11 @@ use super::doubt::{Ballot, Doubted};
 use super::envelope::{node_id, raft_id};
 use super::hearing::Hearing;
 use super::log::Log;
+use super::loss::Evidence;
 use super::membership;
 use super::proposals::Proposals;
 use super::transfer::{Incoming, Outgoing};
+use crate::copies::Inventory;
 use crate::disk::{Area, DiskError, Draft, Engine, Result};
 use crate::event::Event;
 use crate::machine::{Account, Machine, Members};
@@ -52,6 +54,10 @@ pub struct Context<'a> {
 #[derive(Default)]
 pub struct Office {
     pub term: u64,
+    /// Random, so that it tells this term from one of the same number that the voters have forgotten.
+    pub nonce: u32,
+    /// The nonce in the last entry of the log.
+    pub follows: u32,
     pub doubted: Doubted,
     pub hearing: Hearing,
     /// The last stamp from each peer, to be sent back to it.
@@ -98,7 +104,13 @@ pub struct Replica {
     pub(super) machine: Machine,
     /// Committed entries that the machine has not had time for yet.
     pub(super) backlog: VecDeque<Entry>,
+    pub(super) inventory: Inventory,
+    /// The inventory has changed since the last flush.
+    pub(super) inventory_changed: bool,
+    pub(super) evidence: Evidence,
     pub(super) in_doubt: bool,
+    /// The replica has been rebuilt, and its word counts once this sync has saved that fact.
+    pub(super) trusted_after: Option<u64>,
     /// New each time that the replica is opened, even within one start of the node.
     pub(super) nonce: u64,
     pub(super) ballot: Ballot,
@@ -113,12 +125,20 @@ pub struct Replica {
     pub(super) fit_since: Option<Millis>,
     pub(super) incoming: Option<Incoming>,
     pub(super) announced: Option<Lead>,
+    pub(super) announced_loss: bool,
 }
 
 impl Replica {
-    pub(crate) fn open(shard: ShardId, host: Arc<Host>, engine: &Arc<dyn Engine>) -> Result<Replica> {
-        let machine = Machine::open(&**engine, Log::area(&**engine, shard)?, &host.topology)?;
-        let log = Log::open(engine.clone(), shard, membership::state(machine.members()), machine.applied())?;
+    /// `nonce` must be random, and new each time that the replica is opened.
+    pub(crate) fn open(
+        inventory: Inventory,
+        host: Arc<Host>,
+        nonce: u64,
+        engine: &Arc<dyn Engine>,
+    ) -> Result<Replica> {
+        let (shard, area) = (inventory.shard(), inventory.live());
+        let machine = Machine::open(&**engine, area, &host.topology)?;
+        let log = Log::open(engine.clone(), area, membership::state(machine.members()), machine.applied())?;
         let config = Config {
             applied: machine.applied().0,
             election_tick: LEASE_TICKS,
@@ -132,14 +152,20 @@ impl Replica {
             ..Config::new(raft_id(host.me))
         };
         let mut raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
-            .map_err(|error| DiskError::Damaged(format!("shard {shard}: {error}")))?;
+            .map_err(|error| DiskError::Invalid(format!("shard {shard}: {error}")))?;
         // It knows of no leader, so it has no lease to wait out. If there is one, the others refuse its pre-vote.
         raft.raft.election_elapsed = LEASE_TICKS;
         Ok(Replica {
             shard,
             raft,
-            in_doubt: host.settings.start != Start::Trusted || machine.applied().0 == 0,
-            nonce: host.nonce.wrapping_add(host.topology.epoch()),
+            in_doubt: host.settings.start != Start::Trusted
+                || machine.applied().0 == 0
+                || inventory.rebuilding,
+            trusted_after: None,
+            inventory,
+            inventory_changed: false,
+            evidence: Evidence::default(),
+            nonce,
             host,
             machine,
             backlog: VecDeque::new(),
@@ -153,6 +179,7 @@ impl Replica {
             fit_since: None,
             incoming: None,
             announced: None,
+            announced_loss: false,
         })
     }
 
@@ -180,6 +207,7 @@ impl Replica {
 
     pub fn health(&self, now: Now) -> Health {
         match self.host.settings.start {
+            _ if self.loss(now).is_some() => Health::Lost,
             Start::ReadOnly => Health::ReadOnly,
             _ if self.in_doubt => Health::InDoubt,
             _ if self.currency.is_current(now) => Health::Current,
@@ -201,6 +229,26 @@ impl Replica {
         self.machine.members()
     }
 
+    /// How many copies of the shard this node has set aside.
+    pub fn copies_set_aside(&self) -> usize {
+        self.inventory.set_aside().len()
+    }
+
+    pub(crate) fn inventory(&self) -> &Inventory {
+        &self.inventory
+    }
+
+    /// The next flush saves the inventory, and asks for a sync.
+    pub(crate) fn inventory_mut(&mut self) -> &mut Inventory {
+        self.inventory_changed = true;
+        &mut self.inventory
+    }
+
+    /// Whether the live copy has never had an entry.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.raft.raft.raft_log.last_index() == 0
+    }
+
     pub(crate) fn shape_epoch(&self) -> u64 {
         self.machine.shape_epoch()
     }
@@ -218,9 +266,21 @@ impl Replica {
         let term = self.leads().then_some(self.raft.raft.term);
         if term != self.office.as_ref().map(|office| office.term) {
             let commits = [self.raft.raft.raft_log.last_index(); 4];
-            self.office = term.map(|term| Office { term, tick_due: true, commits, ..Office::default() });
+            self.office = term.map(|term| Office {
+                term,
+                nonce: term_nonce(self.nonce, term),
+                tick_due: true,
+                commits,
+                ..Office::default()
+            });
             // One in doubt can only have won every vote, so no voter knows of anything that it lacks.
-            self.in_doubt &= term.is_none();
+            // If it was rebuilding, the next flush records that first.
+            self.in_doubt &= term.is_none() || self.is_rebuilding();
         }
     }
+}
+
+/// Differs from term to term, and from one start of a replica to the next. 0 stands for "no entry yet".
+fn term_nonce(boot_nonce: u64, term: u64) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64_with_seed(&term.to_le_bytes(), boot_nonce) as u32).max(1)
 }

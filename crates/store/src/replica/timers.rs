@@ -1,6 +1,7 @@
 //! What a replica does as time passes: ticks, and truncation.
 
 use liana_graph::{Millis, Now};
+use liana_wire::peer::Health;
 use raft::ProgressState;
 
 use super::envelope::raft_id;
@@ -19,6 +20,12 @@ const CATCH_UP_FACTOR: usize = 8;
 impl Replica {
     /// All of a node's replicas `beat` on the same tick, so their entries share packets and one sync.
     pub(crate) fn tick(&mut self, beat: bool, context: &mut Context) {
+        if beat && self.health(context.now) != Health::Current {
+            self.send_status(|_| true, context.links);
+        }
+        if self.inventory.diverged {
+            return;
+        }
         self.tick_raft();
         if self.host.stopping {
             self.abdicate(context.now);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_graph::history::HistoryId;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::raft::Chunk;
 
@@ -48,7 +49,7 @@ impl Outgoing {
         &mut self,
         engine: &dyn Engine,
         area: Area,
-        term: u64,
+        (history, term): (HistoryId, u64),
         bytes: usize,
         now: Now,
     ) -> Result<(Chunk, usize)> {
@@ -69,7 +70,14 @@ impl Outgoing {
         }
         self.sent += 1;
         Ok((
-            Chunk { transfer: self.id, term, number: self.sent - 1, rows, last: self.cursor.is_none() },
+            Chunk {
+                transfer: self.id,
+                history,
+                term,
+                number: self.sent - 1,
+                rows,
+                last: self.cursor.is_none(),
+            },
             size,
         ))
     }

@@ -1,5 +1,7 @@
 //! All of a node's replicas.
 
+mod damage;
+mod operator;
 mod replicas;
 mod snapshots;
 
@@ -8,10 +10,13 @@ use std::sync::Arc;
 
 use liana_graph::cluster::{LogPosition, Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
+use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::Links;
 use liana_wire::peer::raft::{Chunk, GroupMessage};
 
+pub use self::damage::DamageCount;
+pub use self::operator::OrderResult;
 use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
 use crate::reader::Reader;
@@ -31,6 +36,9 @@ pub struct Store {
     peers: BTreeSet<NodeId>,
     /// The replicas deleted since the owner last asked.
     deleted: Vec<ShardId>,
+    damage: DamageCount,
+    /// How many times a replica has been opened.
+    opened: u64,
     draft: Draft,
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
@@ -46,6 +54,8 @@ pub struct Store {
     /// The number of the last flush that needs a sync.
     sync: u64,
     ticks: u64,
+    /// The next flush asks the engine what it has found to be unreadable.
+    checks_for_damage: bool,
     /// How many bytes of snapshots may still be sent in this tick.
     allowance: isize,
 }
@@ -64,6 +74,8 @@ impl Store {
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
             deleted: Vec::new(),
+            damage: DamageCount::default(),
+            opened: 0,
             draft: Draft::new(engine),
             events: Vec::new(),
             touched: BTreeSet::new(),
@@ -74,9 +86,10 @@ impl Store {
             chunks: VecDeque::new(),
             sync: 0,
             ticks: 0,
+            checks_for_damage: true,
             allowance: 0,
         };
-        store.recover().map(|()| store)
+        store.restore().map(|()| store)
     }
 
     pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
@@ -95,7 +108,7 @@ impl Store {
     /// A duty that the replica has issued to the shard `to`, and not yet settled.
     pub fn duty(&self, replica: &Replica, to: ShardId, number: u64) -> Result<Duty> {
         let duty = self.draft.load(replica.area().duty(to, number))?;
-        duty.ok_or_else(|| DiskError::Damaged(format!("shard {} has lost a duty", replica.shard())))
+        duty.ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
     }
 
     /// Takes a command if this node leads the shard, and in `term` if that is given.
@@ -119,6 +132,13 @@ impl Store {
         links: &mut Links,
         now: Now,
     ) -> Result<()> {
+        // Any leader node is heard: a replica that is behind does not know who is in its group now.
+        if self.host.topology.node(from).role != Role::Leader {
+            return Ok(());
+        }
+        if let Some(history) = message.history() {
+            self.follow_history(shard, history)?;
+        }
         match message {
             GroupMessage::Snapshot(chunk) => self.queue_chunk(from, shard, chunk, links, now),
             message => {
@@ -149,11 +169,25 @@ impl Store {
         let takes_part = self.takes_part();
         let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) else { return Ok(()) };
         self.touched.insert(shard);
-        replica.receive(
-            from,
-            message,
-            &mut Context { now, links, draft: &mut self.draft, events: &mut self.events },
-        )
+        let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        let result = replica.receive(from, message, context);
+        self.confine(shard, result)
+    }
+
+    /// A follower has seen the shard at this position. That may show a loss, or a later history.
+    pub fn observe(&mut self, shard: ShardId, position: Position) -> Result<()> {
+        self.follow_history(shard, position.history)?;
+        let takes_part = self.takes_part();
+        if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) {
+            replica.observe(position);
+            self.touched.insert(shard);
+        }
+        Ok(())
+    }
+
+    fn write_and_sync(&mut self) -> Result<()> {
+        self.sync += 1;
+        self.draft.write()
     }
 
     /// A follower knows that this entry was committed.
@@ -170,15 +204,16 @@ impl Store {
     }
 
     /// The link to the peer has come up, or gone down.
-    pub fn link_changed(&mut self, peer: NodeId, up: bool) {
+    pub fn link_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
         if self.host.topology.node(peer).role == Role::Leader {
-            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer, up));
+            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer, up, links));
         }
     }
 
     /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
     /// *beat*, on which idle shards commit an entry anyway.
     pub fn tick(&mut self, links: &mut Links, now: Now) -> bool {
+        self.checks_for_damage = true;
         if !self.takes_part() {
             return false;
         }
@@ -225,8 +260,10 @@ impl Store {
 
     /// Ends a turn. The events describe what the engine now holds.
     pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
+        if std::mem::take(&mut self.checks_for_damage) {
+            self.confine_reported_damage()?;
+        }
         self.write_chunk(links, now)?;
-        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         let next_sync = self.sync + 1;
         let mut touched = std::mem::take(&mut self.touched);
         self.gathering.retain(|shard| {
@@ -235,22 +272,38 @@ impl Store {
             waits
         });
         for shard in touched.split_off(&self.resume_at).into_iter().chain(touched) {
-            if context.draft.len() > ROWS_PER_TURN {
+            if self.draft.len() > ROWS_PER_TURN {
                 self.touched.insert(shard);
                 continue;
             }
             self.resume_at = shard + 1;
-            let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
-            if replica.flush(next_sync, &mut context)? {
-                self.sync = next_sync;
-            }
-            self.gathering.extend(replica.is_gathering(now).then_some(shard));
-            self.awaiting_sync.extend(replica.awaits_sync().then_some(shard));
-            self.transferring.extend(replica.is_transferring().then_some(shard));
-            self.touched.extend(replica.is_busy().then_some(shard));
+            let result = self.flush_replica(shard, next_sync, links, now);
+            self.confine(shard, result)?;
         }
         self.draft.write()?;
         self.send_snapshots(links, now)?;
         Ok(std::mem::take(&mut self.events))
+    }
+
+    fn flush_replica(&mut self, shard: ShardId, sync: u64, links: &mut Links, now: Now) -> Result<()> {
+        let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
+        let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        if replica.flush(sync, context)? {
+            self.sync = self.sync.max(sync);
+        }
+        if !replica.is_rebuilding() {
+            self.damage.note_intact(shard);
+        }
+        for (shards, belongs) in [
+            (&mut self.gathering, replica.is_gathering(now)),
+            (&mut self.awaiting_sync, replica.awaits_sync()),
+            (&mut self.transferring, replica.is_transferring()),
+            (&mut self.touched, replica.is_busy()),
+        ] {
+            if belongs {
+                shards.insert(shard);
+            }
+        }
+        Ok(())
     }
 }

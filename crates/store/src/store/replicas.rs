@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Topology;
+use liana_graph::history::HistoryId;
 
 use super::Store;
+use crate::copies::Inventory;
 use crate::disk::{DiskError, Result, Space, keys};
-use crate::replica::{Host, Log, Replica};
+use crate::replica::{Host, Replica};
 use crate::settings::Start;
 
 impl Store {
@@ -21,10 +23,15 @@ impl Store {
         let Some(catalog) = catalog.filter(|catalog| catalog.shape_epoch() > self.topology().epoch()) else {
             return Ok(None);
         };
+        let bytes = match self.draft.get(catalog.area().shape()) {
+            // The next tick sets the replica aside, and the shape still spreads from the other nodes.
+            Err(DiskError::Damaged(_)) => return Ok(None),
+            bytes => bytes?,
+        };
         // A shape of any other epoch would be adopted again on every turn.
-        match self.draft.get(catalog.area().shape())?.map(|bytes| decode(&bytes)).transpose()? {
+        match bytes.map(|bytes| decode(&bytes)).transpose()? {
             Some(shape) if shape.epoch() == catalog.shape_epoch() => Ok(Some(shape)),
-            _ => Err(DiskError::Damaged("the catalog's shape is not of the epoch that it names".into())),
+            _ => Err(DiskError::Invalid("the catalog's shape is not of the epoch that it names".into())),
         }
     }
 
@@ -35,13 +42,14 @@ impl Store {
         if topology.epoch() > 0 && self.host.settings.start != Start::ReadOnly {
             let unwanted = self.replicas.values().filter(|replica| replica.is_unwanted());
             unwanted.map(Replica::shard).collect::<Vec<_>>().into_iter().for_each(|shard| self.delete(shard));
-            self.draft.put(Space::Log, keys::adopted_shape(), topology.encode());
-            self.draft.write()?;
-            self.sync += 1;
+            self.draft.put(Space::Log, keys::adopted_shape().start, topology.encode());
+            self.write_and_sync()?;
         }
         let (me, holders) = (self.host.me, |shard| topology.placement(shard).holders());
         for shard in topology.shards().filter(|&shard| holders(shard).any(|node| node == me)) {
-            self.hold(shard)?;
+            if !self.replicas.contains_key(&shard) && self.takes_part() {
+                self.open_replica(Inventory::empty(shard))?;
+            }
         }
         self.peers =
             self.replicas.keys().flat_map(|&shard| holders(shard)).filter(|&node| node != me).collect();
@@ -64,36 +72,55 @@ impl Store {
     }
 
     /// Opens every replica that is on the disk, and goes on from the later of the disk's shape and the given one.
-    pub(super) fn recover(&mut self) -> Result<()> {
-        let (engine, given) = (self.draft.engine().clone(), self.topology().clone());
-        for shard in given.shards() {
-            if Log::exists(&*engine, shard)? {
-                self.hold(shard)?;
+    pub(super) fn restore(&mut self) -> Result<()> {
+        let given = self.topology().clone();
+        let saved = match self.draft.engine().get(Space::Log, &keys::adopted_shape().start) {
+            Err(DiskError::Damaged(_)) if self.takes_part() => {
+                // The node's peers tell it the shape again, as they would after it had lost its disk.
+                self.draft.clear(Space::Log, keys::adopted_shape());
+                None
             }
-        }
-        let saved =
-            engine.get(Space::Log, &keys::adopted_shape())?.map(|bytes| decode(&bytes)).transpose()?;
-        let later = saved.filter(|saved| saved.epoch() > given.epoch());
-        self.adopt(later.map_or(given, Arc::new))
+            Err(DiskError::Damaged(_)) => None,
+            saved => saved?.map(|bytes| decode(&bytes)).transpose()?,
+        };
+        let topology = saved.filter(|saved| saved.epoch() > given.epoch()).map_or(given, Arc::new);
+        self.set_host(Host { topology: topology.clone(), ..(*self.host).clone() });
+        self.open_saved_replicas()?;
+        self.adopt(topology)
     }
 
-    fn hold(&mut self, shard: ShardId) -> Result<()> {
-        if !self.replicas.contains_key(&shard) {
-            self.replicas.insert(shard, Replica::open(shard, self.host.clone(), self.draft.engine())?);
-        }
-        Ok(())
+    pub(super) fn is_holder(&self, shard: ShardId) -> bool {
+        self.topology().placement(shard).holders().any(|node| node == self.host.me)
     }
 
-    fn delete(&mut self, shard: ShardId) {
-        self.replicas.remove(&shard);
+    pub(super) fn open_replica(&mut self, inventory: Inventory) -> Result<()> {
+        self.opened += 1;
+        let (shard, nonce) = (inventory.shard(), self.host.nonce.wrapping_add(self.opened));
+        match Replica::open(inventory.clone(), self.host.clone(), nonce, self.draft.engine()) {
+            Ok(replica) => {
+                self.replicas.insert(shard, replica);
+                Ok(())
+            }
+            Err(DiskError::Damaged(reason)) => {
+                let is_empty = inventory.history == HistoryId::NONE;
+                self.set_aside_damaged(inventory, is_empty, &reason)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(super) fn remove(&mut self, shard: ShardId) -> Replica {
         for shards in
             [&mut self.touched, &mut self.gathering, &mut self.awaiting_sync, &mut self.transferring]
         {
             shards.remove(&shard);
         }
-        [Space::Graph, Space::Log]
-            .into_iter()
-            .for_each(|space| self.draft.clear(space, keys::replica(shard)));
+        self.replicas.remove(&shard).expect("only a replica that is open is removed")
+    }
+
+    fn delete(&mut self, shard: ShardId) {
+        self.remove(shard);
+        self.draft.clear_shard(shard);
         self.deleted.push(shard);
         tracing::info!(shard, "deleted a replica that has moved away");
     }
@@ -105,5 +132,5 @@ impl Store {
 }
 
 fn decode(bytes: &[u8]) -> Result<Topology> {
-    Topology::decode(bytes).map_err(|error| DiskError::Damaged(format!("the cluster's shape: {error}")))
+    Topology::decode(bytes).map_err(|error| DiskError::Invalid(format!("the cluster's shape: {error}")))
 }

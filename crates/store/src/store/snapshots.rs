@@ -44,13 +44,17 @@ impl Store {
             *in_flight.entry(peer).or_default() += chunks;
         }
         let has_room = |peer| in_flight[&peer] < WINDOW;
-        for shard in &self.transferring {
-            let replica = self.replicas.get_mut(shard).expect("only replicas transfer");
-            let sent = if self.allowance > 0 { replica.send_chunks(has_room, &mut context)? } else { 0 };
+        for &shard in &self.transferring {
+            let replica = self.replicas.get_mut(&shard).expect("only replicas transfer");
+            let sent =
+                match if self.allowance > 0 { replica.send_chunks(has_room, &mut context) } else { Ok(0) } {
+                    Ok(sent) => sent,
+                    Err(error) => return self.confine(shard, Err(error)),
+                };
             if sent > 0 {
                 // The next turn comes at once.
                 self.allowance -= sent as isize;
-                self.touched.insert(*shard);
+                self.touched.insert(shard);
                 break;
             }
         }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Command, Outcome};
+use liana_graph::history::Position;
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::query::Query;
 use liana_graph::scan::{NoPage, Page, Scan};
@@ -20,6 +21,8 @@ pub enum Message {
     /// A follower that is looking for a source asks how a replica stands.
     Probe {
         shard: ShardId,
+        /// The furthest position that the follower has seen. It may show the replica a loss.
+        seen: Position,
     },
     Offer {
         shard: ShardId,
@@ -33,6 +36,7 @@ pub enum Message {
         shard: ShardId,
         stream: u64,
         from: Version,
+        seen: Position,
         holdings: Holdings,
     },
     /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
@@ -99,7 +103,7 @@ pub enum Message {
     Consulted {
         request: u64,
         watermark: Version,
-        applied: LogPosition,
+        applied: Position,
         states: Vec<Bytes>,
     },
 
@@ -129,7 +133,7 @@ pub enum StreamEvent {
     Opened {
         stream: u64,
         watermark: Watermark,
-        applied: LogPosition,
+        applied: Position,
         missed: Option<Vec<Change>>,
         health: Health,
     },
@@ -138,7 +142,7 @@ pub enum StreamEvent {
         follows: Version,
         watermark: Watermark,
         /// The entry that brought the replica to that watermark.
-        applied: LogPosition,
+        applied: Position,
         changes: Vec<Change>,
         health: Health,
     },
@@ -167,6 +171,8 @@ pub enum StreamEvent {
 /// How good a source a replica is, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {
+    /// The shard has lost more than its voters can make up for, and refuses until an operator recovers it.
+    Lost,
     /// Its node cannot write to its disk, and takes no part in the group.
     ReadOnly,
     /// It has not caught up since it started, so its disk may be old.

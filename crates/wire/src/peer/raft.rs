@@ -4,6 +4,7 @@
 //! so that the kinds we never use (read-index above all) cannot be sent at all.
 
 use bytes::Bytes;
+use liana_graph::history::{HistoryId, Position};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -17,6 +18,28 @@ pub enum GroupMessage {
         transfer: u64,
         chunks: Option<u64>,
     },
+    Status(ReplicaStatus),
+}
+
+impl GroupMessage {
+    /// The sender's history, if the message depends on it.
+    pub fn history(&self) -> Option<HistoryId> {
+        match self {
+            GroupMessage::Raft(message) => Some(message.history),
+            GroupMessage::Snapshot(chunk) => Some(chunk.history),
+            GroupMessage::Status(status) => Some(status.position.history),
+            GroupMessage::Claim | GroupMessage::Received { .. } => None,
+        }
+    }
+}
+
+/// What a replica knows that may show a loss. It is sent on each new connection, and on each beat while the
+/// replica is not current.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub position: Position,
+    pub rebuilding: bool,
+    pub diverged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +48,9 @@ pub struct RaftMessage {
     /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
     /// a promise.
     pub doubt: Option<u64>,
+    /// The sender knows that it has lost data, and has not caught up since.
+    pub rebuilding: bool,
+    pub history: HistoryId,
     /// On an append: the last stamp that the leader had from the receiver. Otherwise: the sender's steady time.
     pub stamp: Option<u64>,
     pub term: u64,
@@ -58,7 +84,8 @@ pub enum Kind {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub transfer: u64,
-    /// The sender's term.
+    /// The sender's history and term.
+    pub history: HistoryId,
     pub term: u64,
     pub number: u64,
     pub rows: Vec<(Bytes, Bytes)>,

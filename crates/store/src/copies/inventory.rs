@@ -1,0 +1,155 @@
+//! The row that records a replica's history, how far the replica can be trusted, and which copy is which.
+
+use liana_graph::ShardId;
+use liana_graph::cluster::Topology;
+use liana_graph::history::HistoryId;
+use liana_graph::recovery::CopyNumber;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Area, DiskError, Draft, Read, ReadableRows, Result, Space, decode, keys};
+use crate::machine::Machine;
+
+/// Stands for a history that cannot be read. It is below every real one, so only an operator deletes such a copy.
+const UNKNOWN_HISTORY: HistoryId = HistoryId(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    shard: ShardId,
+    pub history: HistoryId,
+    /// The replica knows that it may lack entries that it has acknowledged, and it has not caught up since.
+    pub rebuilding: bool,
+    /// A node has shown that this history has lost committed writes. Only a new history clears this flag.
+    pub diverged: bool,
+    live: CopyNumber,
+    spare: CopyNumber,
+    set_aside: Vec<SetAside>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SetAside {
+    pub number: CopyNumber,
+    pub history: HistoryId,
+    /// Rows may be missing outside the unreadable ranges too.
+    pub unverified: bool,
+}
+
+impl Inventory {
+    /// A replica that has nothing on disk cannot tell whether it is new or has lost everything.
+    pub fn empty(shard: ShardId) -> Inventory {
+        let (history, set_aside) = (HistoryId::NONE, Vec::new());
+        Inventory { shard, history, rebuilding: true, diverged: false, live: 0, spare: 1, set_aside }
+    }
+
+    pub fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
+        engine.get(Space::Log, &keys::inventory(shard).start)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    /// Replaces an inventory that cannot be read or trusted. Every area that has a row counts as a copy, and is
+    /// set aside. `salvaged` says that the engine may have dropped rows without a trace.
+    pub fn reconstruct(
+        rows: &ReadableRows,
+        shard: ShardId,
+        topology: &Topology,
+        salvaged: bool,
+    ) -> Result<Inventory> {
+        let mut inventory = Inventory::empty(shard);
+        for number in 0..=CopyNumber::MAX {
+            let area = inventory.area(number);
+            if rows.has_rows(Space::Graph, &area.all())? || rows.has_rows(Space::Log, &area.all())? {
+                let history = Machine::open(rows, area, topology)?.position().history;
+                // A snapshot that has only partly arrived has no log header.
+                let unverified = salvaged || rows.get(Space::Log, &area.log_header())?.is_none();
+                inventory.history = inventory.history.max(history);
+                inventory.set_aside.push(SetAside {
+                    number,
+                    history: history.max(UNKNOWN_HISTORY),
+                    unverified,
+                });
+            }
+        }
+        inventory.live = inventory.unused_number(None)?;
+        inventory.spare = inventory.unused_number(Some(inventory.live))?;
+        Ok(inventory)
+    }
+
+    pub fn save(&self, draft: &mut Draft) {
+        draft.save(Space::Log, keys::inventory(self.shard).start, self);
+    }
+
+    /// Saves an inventory whose live copy is to begin empty. Clearing the ranges first makes them readable.
+    pub fn save_with_empty_copy(&self, draft: &mut Draft) {
+        draft.clear(Space::Log, keys::inventory(self.shard));
+        draft.clear_area(self.live());
+        self.save(draft);
+    }
+
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    pub fn area(&self, copy: CopyNumber) -> Area {
+        Area { shard: self.shard, copy }
+    }
+
+    pub fn live(&self) -> Area {
+        self.area(self.live)
+    }
+
+    pub fn spare(&self) -> Area {
+        self.area(self.spare)
+    }
+
+    pub fn set_aside(&self) -> &[SetAside] {
+        &self.set_aside
+    }
+
+    /// Whether a copy is kept that only an operator may delete.
+    pub fn has_superseded_copy(&self) -> bool {
+        self.set_aside.iter().any(|copy| copy.history < self.history)
+    }
+
+    /// The spare area holds a whole snapshot, which becomes the live copy.
+    pub fn switch_to_spare(&mut self) {
+        std::mem::swap(&mut self.live, &mut self.spare);
+    }
+
+    /// Takes another area for the live copy. The present one is set aside unless it holds nothing.
+    pub fn retire_live_copy(&mut self, is_empty: bool) -> Result<()> {
+        self.rebuilding = true;
+        if !is_empty {
+            self.set_aside.push(SetAside { number: self.live, history: self.history, unverified: false });
+            self.live = self.unused_number(Some(self.spare))?;
+        }
+        Ok(())
+    }
+
+    /// Makes a copy that was set aside the live one. The live copy must have been retired first.
+    pub fn reinstate(&mut self, number: CopyNumber) {
+        self.set_aside.retain(|copy| copy.number != number);
+        self.live = number;
+    }
+
+    pub fn delete_copy(&mut self, number: CopyNumber, draft: &mut Draft) {
+        assert!(number != self.live, "only a copy that was set aside may be deleted");
+        self.set_aside.retain(|copy| copy.number != number);
+        draft.clear_area(self.area(number));
+    }
+
+    /// The replica has all of its history again, so its damaged copies of that history hold nothing unique.
+    pub fn finish_rebuilding(&mut self, draft: &mut Draft) {
+        self.rebuilding = false;
+        for copy in self.set_aside.clone() {
+            if copy.history == self.history {
+                self.delete_copy(copy.number, draft);
+            }
+        }
+    }
+
+    fn unused_number(&self, except: Option<CopyNumber>) -> Result<CopyNumber> {
+        let is_unused = |&number: &CopyNumber| {
+            Some(number) != except && self.set_aside.iter().all(|copy| copy.number != number)
+        };
+        let full = || DiskError::Failed(format!("shard {} has too many copies set aside", self.shard));
+        (0..=CopyNumber::MAX).find(is_unused).ok_or_else(full)
+    }
+}

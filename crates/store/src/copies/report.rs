@@ -1,0 +1,64 @@
+//! Describes a node's copies of a shard, so that an operator can choose among them.
+
+use liana_graph::cluster::Topology;
+use liana_graph::history::{HistoryId, Position};
+use liana_graph::recovery::{CopyReport, CopyState, Unreadable};
+
+use super::Inventory;
+use crate::disk::{Area, ReadableRows, Result, Space};
+use crate::machine::Machine;
+use crate::replica::log;
+
+/// The live copy comes first.
+pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -> Result<Vec<CopyReport>> {
+    let state = if inventory.rebuilding { CopyState::Rebuilding } else { CopyState::Live };
+    let mut reports = vec![describe(rows, inventory.live(), state, inventory.history, topology)?];
+    for copy in inventory.set_aside() {
+        let state = if copy.history < inventory.history { CopyState::Superseded } else { CopyState::Damaged };
+        let mut report = describe(rows, inventory.area(copy.number), state, copy.history, topology)?;
+        if copy.unverified {
+            report.unreadable.push(Unreadable::Unverified);
+        }
+        reports.push(report);
+    }
+    Ok(reports)
+}
+
+fn describe(
+    rows: &ReadableRows,
+    area: Area,
+    state: CopyState,
+    history: HistoryId,
+    topology: &Topology,
+) -> Result<CopyReport> {
+    let machine = Machine::open(rows, area, topology)?;
+    Ok(CopyReport {
+        shard: area.shard,
+        number: area.copy,
+        state,
+        position: Position { history, ..machine.position() },
+        wall_us: machine.watermark().wall_us,
+        unapplied: log::read_tail(rows, area, machine.applied().0)?.len() as u64,
+        term: log::read_term(rows, area)?,
+        unreadable: unreadable_parts(rows, area),
+    })
+}
+
+fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
+    let mut parts = Vec::new();
+    for range in rows.skipped_in(Space::Graph, &area.all()) {
+        if let Some(items) = area.items_in(&range) {
+            parts.push(Unreadable::Items { first: items.start().id, last: items.end().id });
+        }
+        for lists in area.long_lists_in(&range) {
+            parts.push(Unreadable::Links { first: lists.start().id, last: lists.end().id });
+        }
+        if area.has_bookkeeping_in(&range) && !parts.contains(&Unreadable::Bookkeeping) {
+            parts.push(Unreadable::Bookkeeping);
+        }
+    }
+    if !rows.skipped_in(Space::Log, &area.all()).is_empty() {
+        parts.push(Unreadable::Log);
+    }
+    parts
+}

@@ -1,0 +1,70 @@
+//! The first state of a history that an operator starts from a surviving copy.
+//!
+//! The lost part of the old history handed out versions, ids and sequence numbers, and clients and other shards
+//! still hold them. No survivor knows how far those counters had come. Versions follow the clock in
+//! microseconds, which outruns the other two, so all three continue from the new history's first version.
+
+use liana_graph::cluster::Topology;
+use liana_graph::history::{FailoverLog, HistoryId};
+use liana_graph::{Id, NodeId, Version};
+
+use super::{Account, Machine, Members};
+use crate::disk::{Draft, Result, Space};
+
+/// An import may have pushed the ids above the clock, so they also skip more than the lost history can have used.
+const IDS_SKIPPED: Id = 1 << 40;
+
+pub struct NewHistory {
+    pub history: HistoryId,
+    pub term: u64,
+    /// Above every version of the old history.
+    pub version: Version,
+    pub voter: NodeId,
+}
+
+impl Machine {
+    pub fn begin_history(&mut self, new: NewHistory, topology: &Topology, draft: &mut Draft) -> Result<()> {
+        let progress = &mut self.progress;
+        (progress.history, progress.index, progress.term) = (new.history, progress.index + 1, new.term);
+        progress.watermark.version = new.version.max(progress.watermark.version.saturating_add(1));
+        progress.last_id = (progress.last_id + IDS_SKIPPED).max(new.version);
+        progress.outbox_start = progress.watermark.version;
+        self.renumber_outboxes(draft)?;
+        if self.area.shard == topology.catalog_shard() {
+            self.keep_latest_shape(topology, draft)?;
+        }
+        self.failover_log = FailoverLog::default();
+        self.members = Members::sole_survivor(new.voter, topology.epoch());
+        draft.save(Space::Graph, self.area.failover_log(), &self.failover_log);
+        draft.save(Space::Graph, self.area.members(), &self.members);
+        draft.save(Space::Graph, self.area.progress(), &self.progress);
+        Ok(())
+    }
+
+    /// Another shard would take a reused sequence number for a duplicate, and drop the inverse write.
+    fn renumber_outboxes(&mut self, draft: &mut Draft) -> Result<()> {
+        let (area, start) = (self.area, self.progress.outbox_start);
+        for (&to, account) in &mut self.accounts {
+            let mut issued = start;
+            for number in account.settled + 1..=account.issued {
+                if let Some(inverse_write) = draft.get(area.duty(to, number))? {
+                    issued += 1;
+                    draft.delete(Space::Graph, area.duty(to, number));
+                    draft.put(Space::Graph, area.duty(to, issued), inverse_write);
+                }
+            }
+            *account = Account { issued, settled: start, received: account.received };
+            draft.save(Space::Graph, area.account(to), account);
+        }
+        Ok(())
+    }
+
+    /// The nodes keep the shape that they have adopted, so a catalog that has gone back must return to it.
+    fn keep_latest_shape(&mut self, topology: &Topology, draft: &mut Draft) -> Result<()> {
+        if self.progress.shape_epoch <= topology.epoch() || draft.get(self.area.shape())?.is_none() {
+            self.progress.shape_epoch = topology.epoch();
+            draft.put(Space::Graph, self.area.shape(), topology.encode());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,148 @@
+//! Notices that a shard has lost more than its voters can make up for, so that it refuses to serve.
+//!
+//! There are two kinds of evidence.
+//!
+//! - **Too few intact voters.** A replica that is empty, damaged or rolled back knows it, and says that it is
+//!   *rebuilding*. If the other voters are no majority, a committed entry may have been only on the disks that
+//!   were lost. The rules for a returning voter then allow no election and no commit, and this module merely
+//!   reports that. It is not latched, because the right disks may yet come back.
+//! - **Divergence.** Voters that all return with old disks notice nothing. But a learner or a follower has seen a
+//!   later position, and reports it. A replica that passes that position without passing through it has proof of
+//!   a loss. That is latched on disk and spreads to the other replicas, and the group stops for good.
+//!
+//! Both end when an operator starts a new history.
+
+use std::collections::BTreeSet;
+
+use liana_graph::history::{HistoryId, Position, Relation};
+use liana_graph::recovery::Loss;
+use liana_graph::{NodeId, Now};
+use liana_wire::peer::Links;
+use liana_wire::peer::raft::{GroupMessage, ReplicaStatus};
+
+use super::state::{LEASE_TICKS, Replica};
+
+/// What other nodes have said that may show a loss.
+#[derive(Default)]
+pub struct Evidence {
+    /// The peers that have said that they are rebuilding, since this replica last applied an entry.
+    rebuilding: BTreeSet<NodeId>,
+    /// The furthest reported position that this replica has yet to reach, and so cannot judge yet.
+    unjudged: Option<Position>,
+}
+
+impl Replica {
+    pub fn history(&self) -> HistoryId {
+        self.inventory.history
+    }
+
+    pub fn position(&self) -> Position {
+        Position { history: self.history(), ..self.machine.position() }
+    }
+
+    pub fn relation(&self, other: &Position) -> Relation {
+        self.machine.failover_log().relation(&self.position(), other)
+    }
+
+    pub fn is_rebuilding(&self) -> bool {
+        self.inventory.rebuilding
+    }
+
+    pub fn loss(&self, now: Now) -> Option<Loss> {
+        if self.inventory.diverged {
+            return Some(Loss::Divergence);
+        }
+        // The peers' reports arrive at different times, and a recent commit outweighs them.
+        (self.lacks_intact_majority() && !self.currency.is_current(now)).then_some(Loss::Majority)
+    }
+
+    fn lacks_intact_majority(&self) -> bool {
+        if !self.is_rebuilding() && self.evidence.rebuilding.is_empty() {
+            return false;
+        }
+        let is_intact = |voter| match voter == self.host.me {
+            true => !self.is_rebuilding(),
+            false => !self.evidence.rebuilding.contains(&voter),
+        };
+        if self.machine.applied().0 > 0 {
+            return !self.members().is_quorum(is_intact);
+        }
+        // An empty replica does not know who votes now. It leaves the verdict to the primary, if it hears one.
+        let hears_primary = self.lead().is_some() && self.raft.raft.election_elapsed < LEASE_TICKS;
+        let voters = &self.host.topology.group(self.shard).voters;
+        !hears_primary && 2 * voters.iter().filter(|&&voter| is_intact(voter)).count() <= voters.len()
+    }
+
+    /// To be called when the node starts. The sole voter of a recovery needs nobody's vote, so nothing would notice
+    /// if its disk were a copy from before the other voters rejoined. The operator must give the order again.
+    pub(crate) fn distrust_unfinished_recovery(&mut self) {
+        let wants_others = self.host.topology.group(self.shard).voters != [self.host.me];
+        if self.members().awaits_voters && self.members().votes(self.host.me) && wants_others {
+            (self.inventory.rebuilding, self.in_doubt) = (true, true);
+        }
+    }
+
+    /// Another node has seen the shard at this position.
+    pub(crate) fn observe(&mut self, position: Position) {
+        match self.relation(&position) {
+            Relation::Diverged => self.diverge(),
+            Relation::NotReached if self.evidence.unjudged.is_none_or(|it| it.version < position.version) => {
+                self.evidence.unjudged = Some(position)
+            }
+            _ => {}
+        }
+    }
+
+    /// To be called after the state has advanced, and before anyone is told so.
+    pub(super) fn review_evidence(&mut self) {
+        // A peer that is still rebuilding says so again on its next beat.
+        self.evidence.rebuilding.clear();
+        if let Some(position) = self.evidence.unjudged.take() {
+            self.observe(position);
+        }
+    }
+
+    pub(super) fn hear_status(&mut self, from: NodeId, status: ReplicaStatus) {
+        if status.rebuilding {
+            self.evidence.rebuilding.insert(from);
+        } else {
+            self.evidence.rebuilding.remove(&from);
+        }
+        if status.diverged && status.position.history == self.history() {
+            self.diverge();
+        }
+        self.observe(status.position);
+    }
+
+    /// A peer that cannot be heard may have caught up. But a verdict of loss stands until something disproves it.
+    pub(super) fn forget_status(&mut self, peer: NodeId) {
+        if !self.lacks_intact_majority() {
+            self.evidence.rebuilding.remove(&peer);
+        }
+    }
+
+    /// Sends the status to each of the shard's other holders for which `is_wanted` is true.
+    pub(super) fn send_status(&self, is_wanted: impl Fn(NodeId) -> bool, links: &mut Links) {
+        let (rebuilding, diverged) = (self.is_rebuilding(), self.inventory.diverged);
+        let status = ReplicaStatus { position: self.position(), rebuilding, diverged };
+        for peer in self.host.topology.placement(self.shard).holders() {
+            if peer != self.host.me && links.is_up(peer) && is_wanted(peer) {
+                self.send(peer, GroupMessage::Status(status), links);
+            }
+        }
+    }
+
+    /// Latches the divergence, and leaves the group.
+    pub(super) fn diverge(&mut self) {
+        if !self.inventory.diverged {
+            tracing::error!(
+                self.shard,
+                "committed writes have been lost, so the shard refuses; run `liana recover`"
+            );
+            self.inventory_mut().diverged = true;
+            let term = self.raft.raft.term;
+            self.raft.raft.become_follower(term, raft::INVALID_ID);
+            self.note_role();
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The orders that only an operator may give. Each is durable after the next flush, once the sync that
+//! [`Store::sync_wanted`] then names has finished.
+
+use liana_graph::history::HistoryId;
+use liana_graph::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_graph::{Now, ShardId};
+use liana_wire::peer::Health;
+
+use super::Store;
+use crate::copies::{self, Inventory};
+use crate::disk::{Draft, ReadableRows, Result};
+use crate::replica::{MAX_COUNTER, Replica};
+
+/// The outer error is the disk's, and ends the store. The inner one refuses the order, and changes nothing.
+pub type OrderResult = Result<std::result::Result<(), Declined>>;
+
+impl Store {
+    /// Declares that the cluster is new, so this node's replicas are empty without having lost anything. A replica
+    /// may already have heard of `history` from a peer that got the order sooner.
+    pub fn bootstrap(&mut self, history: HistoryId) -> OrderResult {
+        let is_new = |replica: &Replica| {
+            [HistoryId::NONE, history].contains(&replica.history())
+                && replica.inventory().set_aside().is_empty()
+        };
+        if !self.takes_part() {
+            return Ok(Err(Declined::ReadOnly));
+        }
+        if history == HistoryId::NONE || !self.replicas().all(is_new) {
+            return Ok(Err(Declined::HasHistory));
+        }
+        for (&shard, replica) in &mut self.replicas {
+            let inventory = replica.inventory_mut();
+            (inventory.history, inventory.rebuilding) = (history, false);
+            self.touched.insert(shard);
+        }
+        Ok(Ok(()))
+    }
+
+    /// Every copy on this node, as of the last flush. A replica's live copy is listed even if it is empty.
+    pub fn copies(&self) -> Result<Vec<CopyReport>> {
+        ReadableRows::with(&**self.draft.engine(), |rows| {
+            let mut reports = Vec::new();
+            for replica in self.replicas() {
+                reports.extend(copies::report(rows, replica.inventory(), self.topology())?);
+            }
+            Ok(reports)
+        })
+    }
+
+    pub fn recover(&mut self, order: Recovery, now: Now) -> OrderResult {
+        if let Err(declined) = self.check_recovery(&order, now) {
+            return Ok(Err(declined));
+        }
+        self.draft.write()?;
+        let (mut inventory, is_empty) = self.close(order.shard);
+        if inventory.live().copy != order.copy {
+            inventory.retire_live_copy(is_empty)?;
+            inventory.reinstate(order.copy);
+        }
+        let engine = self.draft.engine().clone();
+        self.draft = ReadableRows::with(&*engine, |rows| {
+            let (mut draft, node) = (Draft::new(engine.clone()), (self.host.me, &*self.host.topology));
+            copies::promote(rows, inventory.clone(), &order, node, now, &mut draft).map(|()| draft)
+        })?;
+        self.write_and_sync()?;
+        tracing::warn!(
+            order.shard,
+            order.copy,
+            "an operator has started a new history from this node's copy"
+        );
+        let promoted = Inventory::load(&*engine, order.shard)?.expect("the promotion saved an inventory");
+        self.open_replica(promoted).map(Ok)
+    }
+
+    fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
+        let replica = self.replica(order.shard).filter(|_| self.is_holder(order.shard));
+        let replica = replica.ok_or(Declined::NoSuchCopy)?;
+        if replica.area().copy != order.copy && !has_set_aside(replica, order.copy) {
+            return Err(Declined::NoSuchCopy);
+        }
+        if order.above_term.max(order.above_version) >= MAX_COUNTER - 1 {
+            return Err(Declined::OutOfRange);
+        }
+        match replica.health(now) {
+            Health::ReadOnly => Err(Declined::ReadOnly),
+            Health::Current => Err(Declined::ShardIsWorking),
+            _ => Ok(()),
+        }
+    }
+
+    /// Deletes a copy that was set aside.
+    pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OrderResult {
+        if !self.takes_part() {
+            return Ok(Err(Declined::ReadOnly));
+        }
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| has_set_aside(replica, copy))
+        else {
+            return Ok(Err(Declined::NoSuchCopy));
+        };
+        let has_moved_away = !self.host.topology.placement(shard).holders().any(|node| node == self.host.me);
+        if !has_moved_away && (replica.is_rebuilding() || replica.inventory().diverged) {
+            return Ok(Err(Declined::MayBeLastCopy));
+        }
+        replica.inventory_mut().delete_copy(copy, &mut self.draft);
+        replica.inventory().save(&mut self.draft);
+        self.touched.insert(shard);
+        self.deleted.push(shard);
+        // The copy may have been all that kept a replica here.
+        self.adopt(self.topology().clone()).map(Ok)
+    }
+}
+
+fn has_set_aside(replica: &Replica, number: CopyNumber) -> bool {
+    replica.inventory().set_aside().iter().any(|copy| copy.number == number)
+}

@@ -8,6 +8,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
+- [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
 - [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.

@@ -11,6 +11,14 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
           action: Start it again. If it was a leader, its shards have one replica fewer until then.
 
+      - alert: LianaShardsLost
+        expr: liana_replicas_lost > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses to serve {{ $value }} shards, because they may lack acknowledged writes."
+          action: Put back any missing disk, and delete nothing. Run `liana recover` to see what survives, and follow the runbook.
+
       - alert: LianaShardsUnreadable
         expr: liana_troubled_shards{trouble="unreadable"} > 0
         for: 30s
@@ -42,6 +50,33 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} are not current."
           action: A rebuild shows in liana_snapshots_sending. Stop no other leader until this is over.
+
+      - alert: LianaRebuildUnfinished
+        expr: liana_replicas_rebuilding > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} are still being rebuilt."
+          action: A second damaged disk would now lose their shards. Check that liana_snapshots_installed_total rises.
+
+      # The second half catches damage that a node finds as it starts, before its counter was ever scraped as 0.
+      - alert: LianaDamageFound
+        expr: |
+          increase(liana_damage_found_total[1h]) > 0
+          or
+          (liana_damage_found_total > 0 unless liana_damage_found_total offset 1h)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage on its disk."
+          action: The node repairs itself, as liana_damage_repaired_total shows. Check the disk, and replace it if this recurs.
+
+      - alert: LianaDamageUnrepaired
+        expr: liana_damage_found_total - liana_damage_repaired_total > 0 and liana_replicas_rebuilding > 0
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been repaired for an hour."
+          action: Run `liana status`. The repair needs a working majority of each shard, and room on this disk.
 
       - alert: LianaDiskFailed
         expr: liana_disk_failed == 1

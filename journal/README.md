@@ -47,6 +47,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 ## Using it and running it
 
+- [What an operator sees of a lost shard](bootstrap-and-recover.md): `liana bootstrap`, `liana recover`, and why the newest copy is not the best.
 - [The Python and TypeScript clients](app-clients.md): connections, retries, and followers that are cut off.
 - [The Rust client](rust-client.md): two connections to each follower.
 - [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Starts, in the background, the nodes that a cluster file puts on this machine. Run it on each.
+# Starts, in the background, the nodes that a cluster file puts on this machine. Run it on each, and then run
+# `liana bootstrap --cluster FILE` once if the cluster is new.
 #
 #   serve.sh LIANA FILE HOST FOLDER LOGS LEADER_MEMORY FOLLOWER_MEMORY
 #

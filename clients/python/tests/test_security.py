@@ -23,6 +23,7 @@ def closed(tmp_path_factory):
         subprocess.Popen([LIANA, *flags.split()], cwd=folder)
         for flags in re.findall(r"^liana (serve .*?) +#", advice, re.M)
     ]
+    subprocess.run([LIANA, "bootstrap"], cwd=folder, check=True, timeout=120)
     yield str(folder / "cluster.keys/ca.pem"), dict(re.findall(r"^  (\w+) +(\w+)$", advice, re.M))
     for node in nodes:
         node.terminate()

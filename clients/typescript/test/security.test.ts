@@ -22,6 +22,7 @@ after(async () => {
   await Promise.all(ended);
   rmSync(cwd, { recursive: true });
 });
+execFileSync(LIANA_BIN, ["bootstrap"], { cwd, timeout: 120_000 });
 
 const passwordOf = (user: string) => new RegExp(`^  ${user} +(\\w+)$`, "m").exec(advice)?.[1];
 const tls = { ca: readFileSync(`${cwd}/cluster.keys/ca.pem`) };

@@ -27,7 +27,7 @@ pub struct Args {
 
 pub fn run(Args { subject, file, dialect, connect }: Args) -> Result<()> {
     let cannot_write = || format!("cannot write {}", file.display());
-    connect.run(async |cluster| {
+    connect.run_on_every_shard(async |cluster| {
         if subject.is_links() {
             let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == subject.kind());
             ensure!(is_defined, "the link type '{}' is not defined", subject.kind());

@@ -1,7 +1,9 @@
 //! How the follower's shards stand.
 
 use liana_graph::Now;
+use liana_graph::history::HistoryId;
 use liana_health::FollowerReport;
+use liana_health::admin::Seen;
 
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -23,4 +25,11 @@ pub fn of_shards(uplink: &Uplink, view: &View, now: Now) -> FollowerReport {
     let homes = topology.regions().iter().zip(lags);
     report.lag_ms = homes.filter_map(|(home, lag)| Some((home.clone(), lag?))).collect();
     report
+}
+
+/// The furthest position that this follower has been shown, for each shard that it has ever heard.
+pub fn seen(uplink: &Uplink, view: &View) -> Vec<Seen> {
+    let seen =
+        |shard| Seen { shard, position: uplink.source(shard).seen(), wall_us: view.watermark(shard).wall_us };
+    view.topology.shards().map(seen).filter(|seen| seen.position.history != HistoryId::NONE).collect()
 }

@@ -83,6 +83,21 @@ impl FailoverLog {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.ended.is_empty()
+    }
+
+    /// The last version that two diverged copies share, if they both remember a primary from before they parted.
+    pub fn fork(&self, own: &Position, other_log: &FailoverLog, other: &Position) -> Option<Version> {
+        let terms = |log: &FailoverLog, at: &Position| {
+            log.ended.iter().copied().chain([(at.nonce, at.version)]).collect::<Vec<_>>()
+        };
+        let theirs = terms(other_log, other);
+        terms(self, own).into_iter().rev().find_map(|(nonce, ours)| {
+            theirs.iter().find(|term| term.0 == nonce).map(|&(_, last)| last.min(ours))
+        })
+    }
+
     /// Judges the position `other` for a replica that has this failover log and stands at `own`.
     pub fn relation(&self, own: &Position, other: &Position) -> Relation {
         if other.history != own.history {

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::history::{HistoryId, Position};
+use crate::cluster::LogPosition;
+use crate::history::{FailoverLog, HistoryId, Position};
 use crate::{Id, ShardId, Version};
 
 /// Tells apart the copies of one shard on one node.
@@ -45,8 +46,11 @@ pub struct CopyReport {
     pub wall_us: u64,
     /// How many more entries its log holds. A recovery applies them too.
     pub unapplied: u64,
+    /// The last of those entries, or else the last entry applied.
+    pub last_entry: LogPosition,
     /// The highest term that it has heard of.
     pub term: u64,
+    pub failovers: FailoverLog,
     pub unreadable: Vec<Unreadable>,
 }
 

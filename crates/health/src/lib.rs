@@ -3,6 +3,8 @@
 //!
 //! Placement is taken from what the leaders say that they hold, never from a file.
 
+pub mod admin;
+
 mod figures;
 mod hot;
 mod latencies;
@@ -15,7 +17,8 @@ mod traffic;
 pub use figures::Figures;
 pub use hot::{Heat, HotItem};
 pub use latencies::Latencies;
-pub use report::{Condition, FollowerReport, Member, ReplicaReport, Report};
+pub use problems::{explain_loss, name_shards};
+pub use report::{Condition, DamageReport, FollowerReport, Member, ReplicaReport, Report};
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};

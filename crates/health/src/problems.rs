@@ -1,6 +1,7 @@
 //! What counts as unwell, in words for an operator.
 
-use liana_graph::Millis;
+use liana_graph::recovery::Loss;
+use liana_graph::{Millis, ShardId};
 
 use crate::report::{Condition, Report};
 use crate::shards::{ShardState, ShardStatus};
@@ -9,6 +10,10 @@ use crate::shards::{ShardState, ShardStatus};
 const TOO_FAR_BEHIND: Millis = 2000;
 const EXAMPLES: usize = 3;
 
+/// The one problem of a cluster whose nodes are all empty. Its shards' other troubles only follow from it.
+pub const NO_HISTORY: &str = "no node has a history, so every shard refuses: run `liana bootstrap` if the cluster is new; \
+    if it is not, its disks are missing";
+
 /// The worst one. Figures are left out, so that nodes with the same trouble can be named together.
 pub fn of_node(report: &Report) -> Option<String> {
     let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
@@ -16,9 +21,11 @@ pub fn of_node(report: &Report) -> Option<String> {
     let problems = [
         (report.is_stuck(), "stuck"),
         (any(Condition::ReadOnly), "cannot write to disk"),
+        (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
         (follower.audit_mismatches > 0, "the auditor has found wrong entries"),
         (follower.unreadable > 0, "cannot read some shards"),
         (follower.unwritable > 0, "cannot write to some shards"),
+        (report.damage.rebuilding > 0, "some replicas are being rebuilt"),
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "misses go to another region"),
@@ -32,7 +39,7 @@ pub fn of_cluster<'a>(
     shards: &[ShardStatus],
     troubled: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<String> {
-    let mut lines = Vec::new();
+    let mut lines = of_lost_shards(shards);
     for (state, problem) in
         [(ShardState::Leaderless, "no leader"), (ShardState::UnderReplicated, "under-replicated")]
     {
@@ -48,6 +55,33 @@ pub fn of_cluster<'a>(
     }
     lines.extend(groups.iter().filter_map(|(problem, names)| line(problem, "node", names)));
     lines
+}
+
+/// One line for each reason. Unlike other problems, these name every shard.
+pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
+    let line = |loss| {
+        let lost: Vec<_> = shards.iter().filter(|it| it.loss == Some(loss)).map(|it| it.shard).collect();
+        let (names, reason) = (name_shards(&lost), explain_loss(loss));
+        (!lost.is_empty()).then(|| format!("{names}: lost, because {reason}; run `liana recover`"))
+    };
+    [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
+}
+
+pub fn explain_loss(loss: Loss) -> &'static str {
+    match loss {
+        Loss::Majority => "a majority of the voters are empty, damaged or rolled back",
+        Loss::Divergence => "a node has seen committed writes that the voters no longer have",
+    }
+}
+
+/// Names shards that are in ascending order, such as "shard 3" or "shards 0-4, 7, 8".
+pub fn name_shards(shards: &[ShardId]) -> String {
+    let runs = shards.chunk_by(|before, after| after - before == 1).map(|run| match run {
+        [first, _, .., last] => format!("{first}-{last}"),
+        short => short.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", "),
+    });
+    let noun = if shards.len() == 1 { "shard" } else { "shards" };
+    format!("{noun} {}", runs.collect::<Vec<_>>().join(", "))
 }
 
 fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {

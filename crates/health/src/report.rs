@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_graph::cluster::Role;
+use liana_graph::recovery::Loss;
 use liana_graph::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,21 @@ pub struct Report {
     pub follower: Option<FollowerReport>,
     pub hot: Vec<HotItem>,
     pub replicas: Vec<ReplicaReport>,
+    /// Whether the node holds, or has seen, any part of any shard's history. None does before `liana bootstrap`.
+    pub has_history: bool,
+    pub damage: DamageReport,
+}
+
+/// What damage has done to a leader's disk, or to those of several.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DamageReport {
+    /// How many replicas were found damaged, and how many were repaired, since the process started.
+    pub found: u64,
+    pub repaired: u64,
+    /// How many replicas are now being rebuilt from their peers, or wait to be.
+    pub rebuilding: usize,
+    /// How many damaged or superseded copies the node keeps.
+    pub copies_set_aside: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -68,6 +84,28 @@ pub enum Condition {
     Current,
     CatchingUp,
     ReadOnly,
+    /// The replica refuses to serve its shard.
+    Lost(Loss),
+}
+
+impl ReplicaReport {
+    pub fn loss(&self) -> Option<Loss> {
+        match self.condition {
+            Condition::Lost(loss) => Some(loss),
+            _ => None,
+        }
+    }
+}
+
+impl DamageReport {
+    pub fn plus(self, other: DamageReport) -> DamageReport {
+        DamageReport {
+            found: self.found + other.found,
+            repaired: self.repaired + other.repaired,
+            rebuilding: self.rebuilding + other.rebuilding,
+            copies_set_aside: self.copies_set_aside + other.copies_set_aside,
+        }
+    }
 }
 
 impl Report {

@@ -1,6 +1,7 @@
 //! Each shard, pieced together from its replicas.
 
 use liana_graph::ShardId;
+use liana_graph::recovery::Loss;
 use serde::Serialize;
 
 use crate::report::{Condition, Member, Report};
@@ -9,6 +10,8 @@ use crate::report::{Condition, Member, Report};
 pub struct ShardStatus {
     pub shard: ShardId,
     pub state: ShardState,
+    /// Why the shard is lost, if it is.
+    pub loss: Option<Loss>,
     /// `None` if no replica answered.
     pub home: Option<String>,
     pub leader: Option<String>,
@@ -21,6 +24,8 @@ pub struct ShardStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardState {
+    /// The shard refuses reads and writes, because it may lack writes that were acknowledged.
+    Lost,
     #[default]
     Leaderless,
     UnderReplicated,
@@ -39,6 +44,10 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             let Some((shard, term)) = shards.get_mut(usize::from(replica.shard)) else { continue };
             let current = replica.condition == Condition::Current && !report.is_stuck();
             shard.current += usize::from(current);
+            // A divergence is the more lasting reason, since no disk that comes back can end it.
+            if replica.loss().is_some() && shard.loss != Some(Loss::Divergence) {
+                shard.loss = replica.loss();
+            }
             let leads = current && replica.leads > *term;
             if leads || shard.home.is_none() {
                 (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
@@ -49,11 +58,20 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             }
         }
     }
-    shards.into_iter().map(|(shard, _)| ShardStatus { state: state(&shard), ..shard }).collect()
+    shards.into_iter().map(|(shard, _)| conclude(shard)).collect()
+}
+
+fn conclude(mut shard: ShardStatus) -> ShardStatus {
+    // A replica that is cut off may still believe in a lost majority. A primary that commits disproves it.
+    if shard.loss == Some(Loss::Majority) && shard.leader.is_some() {
+        shard.loss = None;
+    }
+    ShardStatus { state: state(&shard), ..shard }
 }
 
 fn state(shard: &ShardStatus) -> ShardState {
     match &shard.led_from {
+        _ if shard.loss.is_some() => ShardState::Lost,
         None => ShardState::Leaderless,
         _ if shard.current < shard.replicas => ShardState::UnderReplicated,
         region if *region != shard.home => ShardState::Away,

@@ -8,8 +8,8 @@ use serde::Serialize;
 use crate::figures::Figures;
 use crate::hot::HotItem;
 use crate::problems;
-use crate::report::{Member, Report};
-use crate::shards::{self, ShardStatus};
+use crate::report::{DamageReport, Member, Report};
+use crate::shards::{self, ShardState, ShardStatus};
 
 const HOTTEST: usize = 10;
 
@@ -17,6 +17,11 @@ const HOTTEST: usize = 10;
 pub struct Status {
     /// Worst first. All is well when there are none.
     pub problems: Vec<String>,
+    /// Whether leaders answer, and no node that does has any history, as before `liana bootstrap`.
+    pub awaits_bootstrap: bool,
+    /// Whether every replica is current, and every follower that answers can read and write every shard.
+    pub takes_writes: bool,
+    pub damage: DamageReport,
     pub total: Figures,
     pub regions: Vec<RegionStatus>,
     pub nodes: Vec<NodeStatus>,
@@ -41,6 +46,7 @@ pub struct NodeStatus {
     /// `None` if it did not answer.
     pub figures: Option<Figures>,
     pub problem: Option<String>,
+    pub damage: DamageReport,
 }
 
 impl Status {
@@ -55,10 +61,19 @@ impl Status {
         let nodes: Vec<_> = answers.iter().map(|(member, report)| node(member, report)).collect();
         let shards = shards::of(&reports);
         let (silent, answering): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.figures.is_none());
-        let troubled = silent.into_iter().chain(answering);
-        let troubled = troubled.filter_map(|node| Some((&*node.member.name, node.problem.as_deref()?)));
+        let awaits_bootstrap = reports.iter().any(|(_, report)| !report.replicas.is_empty())
+            && reports.iter().all(|(_, report)| !report.has_history);
+        let problems = if awaits_bootstrap {
+            let others = problems::of_cluster(&[], troubled(silent));
+            [problems::NO_HISTORY.to_owned()].into_iter().chain(others).collect()
+        } else {
+            problems::of_cluster(&shards, troubled([silent, answering].concat()))
+        };
         Status {
-            problems: problems::of_cluster(&shards, troubled),
+            problems,
+            awaits_bootstrap,
+            takes_writes: takes_writes(&shards, &reports),
+            damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),
             total: Figures::of(reports.iter().map(|(_, report)| *report)),
             regions: names.iter().map(|name| region(name, &reports)).collect(),
             nodes,
@@ -66,6 +81,26 @@ impl Status {
             hot: hottest(&reports),
         }
     }
+
+    /// Those of the problems that only an operator's command can end.
+    pub fn losses(&self) -> Vec<String> {
+        if self.awaits_bootstrap {
+            return vec![problems::NO_HISTORY.into()];
+        }
+        problems::of_lost_shards(&self.shards)
+    }
+}
+
+fn takes_writes(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> bool {
+    let mut followers = reports.iter().flat_map(|(_, report)| &report.follower);
+    !shards.is_empty()
+        && shards.iter().all(|shard| shard.state >= ShardState::Away)
+        && followers.all(|follower| follower.unreadable == 0 && follower.unwritable == 0)
+}
+
+/// The name and the problem of each node that has one.
+fn troubled(nodes: Vec<&NodeStatus>) -> impl Iterator<Item = (&str, &str)> {
+    nodes.into_iter().filter_map(|node| Some((&*node.member.name, node.problem.as_deref()?)))
 }
 
 fn node(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
@@ -76,6 +111,7 @@ fn node(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
         uptime_seconds: report.map(|report| report.uptime_seconds),
         figures: report.map(|report| Figures::of([report].into_iter())),
         problem: answer.as_ref().map_or_else(|reason| Some(reason.clone()), problems::of_node),
+        damage: report.map(|report| report.damage).unwrap_or_default(),
     }
 }
 

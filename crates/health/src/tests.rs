@@ -1,5 +1,6 @@
 use liana_graph::Key;
 use liana_graph::cluster::Role;
+use liana_graph::recovery::Loss;
 
 use super::*;
 
@@ -16,7 +17,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             leads,
             lag_ms: 90,
         };
-        let report = Report { shards: 1, replicas: vec![replica], ..Report::default() };
+        let report = Report { shards: 1, replicas: vec![replica], has_history: true, ..Report::default() };
         (Member { name, role: Role::Leader, region: region.into(), client: None, http }, Ok(report))
     };
     ["east", "west", "south"].map(leader).into()
@@ -48,6 +49,35 @@ fn a_stuck_node_is_not_believed_when_it_says_that_it_leads() {
     let mut cluster = cluster();
     report(&mut cluster[0]).age_ms = 60_000;
     assert_eq!(Status::new(&cluster).problems, ["shard 0: no leader", "node east-leader: stuck"]);
+}
+
+#[test]
+fn one_replica_that_refuses_makes_its_shard_lost_even_while_another_claims_to_lead() {
+    let mut cluster = cluster();
+    report(&mut cluster[2]).replicas[0].condition = Condition::Lost(Loss::Divergence);
+    let status = Status::new(&cluster);
+    assert_eq!(status.shards[0].state, ShardState::Lost);
+    assert!(status.problems[0].starts_with("shard 0: lost, because a node has seen committed writes"));
+}
+
+#[test]
+fn empty_voters_await_a_bootstrap_only_if_no_node_has_a_history() {
+    let mut cluster = cluster();
+    for answer in &mut cluster {
+        report(answer).replicas[0].condition = Condition::Lost(Loss::Majority);
+        report(answer).has_history = false;
+    }
+    let problems = Status::new(&cluster).problems;
+    assert!(problems.len() == 1 && problems[0].contains("liana bootstrap"));
+
+    report(&mut cluster[1]).has_history = true;
+    assert!(Status::new(&cluster).problems[0].contains("liana recover"));
+}
+
+#[test]
+fn lost_shards_are_all_named_in_few_words() {
+    assert_eq!(name_shards(&[3]), "shard 3");
+    assert_eq!(name_shards(&[0, 1, 2, 3, 4, 7, 8, 11]), "shards 0-4, 7, 8, 11");
 }
 
 #[test]

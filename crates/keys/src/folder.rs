@@ -4,13 +4,16 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use liana_graph::cluster::{ClusterSpec, NodeSpec};
 use liana_wire::client::{Access, User, Users};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::PrivatePkcs8KeyDer;
 
-use crate::trust::{ANY_NODE, name_of};
+use crate::pass::Pass;
+use crate::trust::{ANY_NODE, OPERATOR, name_of, roots, trusting};
 
 const AUTHORITY_KEY: &str = "ca.key";
 const AUTHORITY: &str = "ca.pem";
@@ -40,7 +43,7 @@ impl Folder {
 
     /// The certificate proves the node's name to its peers, and its hosts to clients.
     pub fn certify(&self, cluster: &ClusterSpec, node: &NodeSpec) -> Result<()> {
-        let issuer = Issuer::new(authority(cluster), KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?);
+        let issuer = self.issuer(cluster)?;
         let mut names = vec![
             name_of(&node.name).to_str().into_owned(),
             ANY_NODE.into(),
@@ -54,6 +57,21 @@ impl Folder {
         certificate.use_authority_key_identifier_extension = true;
         let pem = certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
         self.write(&node_file(&node.name), &pem)
+    }
+
+    pub fn has_authority_key(&self) -> bool {
+        self.0.join(AUTHORITY_KEY).exists()
+    }
+
+    /// A pass with the admin role at the nodes' HTTP addresses. Whoever holds the authority's key could make
+    /// a node anyway, so this grants nothing new. The pass's own key is never written down.
+    pub fn operator(&self, cluster: &ClusterSpec) -> Result<Pass> {
+        let (mut certificate, key) = (CertificateParams::new([OPERATOR.to_owned()])?, KeyPair::generate()?);
+        certificate.distinguished_name.push(DnType::CommonName, "operator");
+        let chain = vec![certificate.signed_by(&key, &self.issuer(cluster)?)?.into()];
+        let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
+        let config = trusting(roots(&self.authority())?)?.with_client_auth_cert(chain, key)?;
+        Ok(Pass { tls: Some(Arc::new(config)), password: None })
     }
 
     /// Adds the user, or replaces it, and returns its new password.
@@ -78,6 +96,10 @@ impl Folder {
 
     pub fn node(&self, name: &str) -> PathBuf {
         self.0.join(node_file(name))
+    }
+
+    fn issuer(&self, cluster: &ClusterSpec) -> Result<Issuer<'static, KeyPair>> {
+        Ok(Issuer::new(authority(cluster), KeyPair::from_pem(&self.read(AUTHORITY_KEY)?)?))
     }
 
     fn read(&self, name: &str) -> Result<String> {

@@ -1,7 +1,7 @@
 //! A cluster's certificates and passwords. They are kept in one folder:
 //!
 //! ```text
-//! ca.key      signs nodes' certificates. Only `liana keys node` reads it, so keep it off the nodes
+//! ca.key      signs nodes' certificates. Only `liana keys` and `liana bootstrap` read it; keep it off the nodes
 //! ca.pem      for every node and every client
 //! users.toml  for every node: names, roles and the digests of passwords
 //! NODE.node   for that node alone: its certificate and private key
@@ -17,4 +17,4 @@ mod trust;
 pub use folder::Folder;
 pub use identity::Identity;
 pub use pass::{AsyncStream, Pass, Stream};
-pub use trust::{name_of, proves};
+pub use trust::{is_operator, name_of, proves};

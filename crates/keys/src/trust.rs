@@ -15,6 +15,9 @@ use sha2::{Digest, Sha256};
 /// In every node's certificate, so that a client which trusts only this cluster need not know a host's name.
 pub(crate) const ANY_NODE: &str = "any.node.invalid";
 
+/// In the certificate that an operator's command signs for itself with the authority's key.
+pub(crate) const OPERATOR: &str = "operator.invalid";
+
 /// What a node is called in its certificate. It is a digest, since not every node's name is fit for DNS.
 pub fn name_of(node: &str) -> ServerName<'static> {
     let name = format!("{}.node.invalid", hex::encode(&Sha256::digest(node)[..16]));
@@ -23,7 +26,16 @@ pub fn name_of(node: &str) -> ServerName<'static> {
 
 /// Whether a certificate that the handshake has verified is this node's.
 pub fn proves(certificate: &CertificateDer, node: &str) -> bool {
-    ParsedCertificate::try_from(certificate).and_then(|it| verify_server_name(&it, &name_of(node))).is_ok()
+    has_name(certificate, &name_of(node))
+}
+
+/// Whether a certificate that the handshake has verified is an operator's.
+pub fn is_operator(certificate: &CertificateDer) -> bool {
+    has_name(certificate, &OPERATOR.try_into().expect("it is a DNS name"))
+}
+
+fn has_name(certificate: &CertificateDer, name: &ServerName) -> bool {
+    ParsedCertificate::try_from(certificate).and_then(|it| verify_server_name(&it, name)).is_ok()
 }
 
 /// AES-128 comes first, for being the cheapest.

@@ -86,6 +86,8 @@ pub fn run(args: Args) -> Result<()> {
             machine.host
         );
     }
+    println!("\nThe nodes then wait. Start the cluster's history, once, from here:\n");
+    println!("liana bootstrap --cluster {file}");
     Ok(())
 }
 

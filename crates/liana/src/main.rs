@@ -25,6 +25,8 @@ enum Command {
     Status(liana_web::status::Args),
     /// Write the cluster file and the keys for real machines
     Init(liana_lab::init::Args),
+    /// Start a new cluster's history, once, on its running nodes
+    Bootstrap(liana_admin::bootstrap::Args),
     /// Add a user or a node's certificate to a cluster's keys
     Keys(liana_keys::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
@@ -41,6 +43,8 @@ enum Command {
     Restore(liana_data::backup::restore::Args),
     /// Compare a live cluster's replicas, counts and inverse links
     Check(liana_data::check::Args),
+    /// List what survives of lost shards, and start them again from a copy when told
+    Recover(liana_admin::recover::Args),
     /// Add, remove or replace nodes, move a shard's home, or drain a region, while the cluster serves
     Reshape(liana_data::reshape::Args),
     /// Generate a graph, drive feed renders against a cluster, and check every answer
@@ -56,6 +60,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Serve(args) => serve::run(args),
         Command::Status(args) => liana_web::status::run(args),
         Command::Init(args) => liana_lab::init::run(args),
+        Command::Bootstrap(args) => liana_admin::bootstrap::run(args),
         Command::Keys(args) => liana_keys::cli::run(args),
         Command::Dev(args) => liana_lab::dev::run(args),
         Command::Fault(args) => liana_lab::fault::run(args),
@@ -64,6 +69,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Backup(args) => liana_data::backup::take::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),
+        Command::Recover(args) => liana_admin::recover::run(args),
         Command::Reshape(args) => liana_data::reshape::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Sim(args) => liana_sim::run(args),

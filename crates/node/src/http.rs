@@ -9,8 +9,10 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use liana_graph::Millis;
+use liana_graph::cluster::Role;
 use liana_web::{Connect, REPORT_PATH, Site};
 
+use crate::admin;
 use crate::follower::Door;
 use crate::plan::Plan;
 use crate::reporter::Reporter;
@@ -27,8 +29,10 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
     let connect = door.map(|door| Box::new(move || door.connect()) as Connect);
     let reporter = Reporter::start(plan.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
+    let has_leader = plan.topology.node(plan.me).role == Role::Leader;
+    let own = reports.with_state(reporter.clone()).merge(admin::routes(plan.admin.clone(), has_leader));
     let pass = plan.options.identity.as_ref().map(|identity| identity.pass()).unwrap_or_default();
-    let guarded = liana_web::router(site, reports.with_state(reporter.clone()), connect, pass);
+    let guarded = liana_web::router(site, own, connect, pass);
     // These name no item, so any page may ask for them.
     let life = plan.life.clone();
     let plain = Router::new()

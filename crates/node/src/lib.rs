@@ -10,6 +10,7 @@
 //! main thread: HTTP and signals                 main thread: HTTP and signals
 //! ```
 
+mod admin;
 mod clock;
 mod descriptors;
 mod disk;

@@ -10,6 +10,7 @@ use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 use liana_keys::Identity;
 
+use crate::admin::AdminChannel;
 use crate::descriptors::Connections;
 use crate::life::Life;
 use crate::metrics::Metrics;
@@ -52,11 +53,14 @@ pub struct Plan {
     /// The shape that the node started with.
     pub topology: Arc<Topology>,
     pub me: NodeId,
+    /// The process holds every tier, and bootstraps itself in an empty folder.
+    pub is_lone_server: bool,
     pub options: Options,
     pub connections: Connections,
     pub metrics: Arc<Metrics>,
     pub stop: Arc<AtomicBool>,
     pub life: Arc<Life>,
+    pub admin: Arc<AdminChannel>,
 }
 
 impl Plan {

@@ -11,6 +11,7 @@ use liana_graph::NodeId;
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use tokio::task::JoinSet;
 
+use crate::admin::{self, AdminChannel};
 use crate::descriptors::Connections;
 use crate::disk::DataFolder;
 use crate::life::{Life, StopSignals};
@@ -21,6 +22,12 @@ use crate::{follower, http, leader};
 
 const ALONE_REGION: &str = "local";
 const ALONE_SHARDS: u16 = 4;
+
+/// The addresses of a process that holds every tier.
+struct LoneServer {
+    clients: String,
+    http: String,
+}
 
 /// Runs one node of a cluster until it is signalled to stop.
 pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
@@ -77,8 +84,8 @@ pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()
         changes: None,
     })?;
     options.memory /= 2;
-    let greeting = format!("ready: clients on {client_at}, console at http://{http_at}/");
-    run(topology, vec![(0, peer), (1, client)], http, options, Some(greeting))
+    let lone = LoneServer { clients: client_at, http: http_at };
+    run(topology, vec![(0, peer), (1, client)], http, options, Some(lone))
 }
 
 fn read_cluster(file: &Path) -> Result<Topology> {
@@ -96,11 +103,11 @@ fn run(
     tiers: Vec<(NodeId, TcpListener)>,
     http: TcpListener,
     options: Options,
-    greeting: Option<String>,
+    lone: Option<LoneServer>,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
     let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
-    let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0)?);
+    let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0, lone.is_some())?);
     connections.log_if_fewer_than(options.limits.clients);
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());
@@ -109,11 +116,13 @@ fn run(
     let plan = Plan {
         topology: topology.clone(),
         me: tiers[0].0,
+        is_lone_server: lone.is_some(),
         options,
         connections,
         metrics: metrics.clone(),
         stop: stop.clone(),
         life: Arc::new(Life::new(topology)),
+        admin: Arc::new(AdminChannel::new()),
     };
 
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
@@ -121,12 +130,19 @@ fn run(
         let mut running = JoinSet::new();
         for ((me, listener), role) in tiers.into_iter().zip(roles) {
             let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
-            running.spawn_blocking(move || match role {
-                Role::Leader => leader::run(&plan, &folder, &listener),
-                Role::Follower => follower::run(&plan, listener, &door),
+            running.spawn(async move {
+                if plan.is_lone_server && role == Role::Follower {
+                    admin::bootstrap_if_new(&plan, &folder).await?;
+                }
+                let tier = tokio::task::spawn_blocking(move || match role {
+                    Role::Leader => leader::run(&plan, &folder, &listener),
+                    Role::Follower => follower::run(&plan, listener, &door),
+                });
+                tier.await?
             });
         }
-        tokio::spawn(greet_when_ready(metrics.clone(), greeting));
+        tokio::spawn(admin::announce_losses(metrics.clone(), lone.as_ref().map(|it| it.clients.clone())));
+        tokio::spawn(greet_when_ready(metrics.clone(), lone));
         let result = tokio::select! {
             () = leave_when_due(&plan, &folder, signals) => Ok(()),
             failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
@@ -150,12 +166,14 @@ async fn leave_when_due(plan: &Plan, folder: &DataFolder, mut signals: StopSigna
     }
 }
 
-async fn greet_when_ready(metrics: Arc<Metrics>, greeting: Option<String>) {
+async fn greet_when_ready(metrics: Arc<Metrics>, lone: Option<LoneServer>) {
     while !metrics.is_ready() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    match greeting {
-        Some(greeting) => println!("{greeting}"),
+    match lone {
+        Some(LoneServer { clients, http }) => {
+            println!("ready: clients on {clients}, console at http://{http}/")
+        }
         None => tracing::info!("ready"),
     }
 }

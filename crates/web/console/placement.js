@@ -6,7 +6,7 @@ import { byId, h, note, show, table } from "./page.js";
 /** Beyond this many shards, each is drawn as a dot. */
 const MANY = 100;
 
-const STATES = { leaderless: "no leader", under_replicated: "under-replicated", away: "led away from home", well: "well" };
+const STATES = { lost: "lost", leaderless: "no leader", under_replicated: "under-replicated", away: "led away from home", well: "well" };
 
 /** Hues go by the golden angle, so that neighbours differ however many regions there are. */
 function colour(status, region) {
@@ -30,14 +30,19 @@ export function showShards(status) {
     const title = `Shard ${shard}: ${STATES[state]}\nHome: ${home ?? "unknown"}\nLeader: ${leader ?? "none"}\n${current} of ${replicas} replicas current`;
     return h("span", { class: `shard ${state}`, style: colour(status, home), title });
   };
-  const line = (label, region) => {
-    const shards = status.shards.filter((shard) => shard.led_from === region);
+  const lost = status.shards.filter((shard) => shard.state === "lost");
+  const others = status.shards.filter((shard) => shard.state !== "lost");
+  const line = (label, region, shards = others.filter((shard) => shard.led_from === region)) => {
     shards.sort((a, b) => (b.home === region) - (a.home === region) || String(a.home).localeCompare(b.home));
     return [label, h("div", { class: "marks" }, shards.map(mark)), String(shards.length)];
   };
   const rows = status.regions.map(({ name }) => line(regionName(status, name), name));
-  if (status.shards.some((shard) => !shard.led_from)) rows.push(line(h("span", { class: "pill bad" }, "no leader"), null));
+  if (others.some((shard) => !shard.led_from)) rows.push(line(h("span", { class: "pill bad" }, "no leader"), null));
+  if (lost.length > 0) rows.push(line(h("span", { class: "pill bad" }, status.awaits_bootstrap ? "no history" : "lost"), null, lost));
+  const { found, repaired, copies_set_aside } = status.damage;
   const weak = status.shards.filter((shard) => shard.state === "under_replicated").length;
   show(byId("shards"), table(null, rows, status.shards.length > MANY ? "many" : ""),
-    weak > 0 ? note(`Striped: ${plural(weak, "shard")} with a replica that is not current.`) : null);
+    weak > 0 ? note(`Striped: ${plural(weak, "shard")} with a replica that is not current.`) : null,
+    found > 0 ? note(`Damage was found in ${plural(found, "replica")}, and repaired in ${repaired}.`) : null,
+    copies_set_aside > 0 ? note(`Copies set aside: ${copies_set_aside}. The command liana recover lists them.`) : null);
 }

@@ -29,6 +29,7 @@ pub struct Site {
 /// The least role that may make the request.
 pub fn needed(request: &Request) -> Access {
     match (request.method(), request.uri().path()) {
+        (_, path) if path.starts_with("/v1/admin/") => Access::Admin,
         (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read") => Access::Read,
         (_, path) if ["/v1/objects", "/v1/links/"].iter().any(|start| path.starts_with(start)) => {
             Access::Write

@@ -7,6 +7,8 @@
 //! ```
 
 pub mod status;
+pub mod survey;
+pub mod table;
 
 mod api;
 mod console;
@@ -15,7 +17,6 @@ mod gateway;
 mod guard;
 mod login;
 mod ration;
-mod survey;
 
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ use crate::survey::Peers;
 
 pub use gateway::Connect;
 pub use guard::Site;
-pub use login::{FromNode, protect};
+pub use login::{Certified, protect};
 pub use ration::ration;
 pub use survey::REPORT_PATH;
 

@@ -19,9 +19,10 @@ use crate::guard::needed;
 /// Load balancers ask these, and learn only yes or no.
 const OPEN: [&str; 3] = ["/health", "/ready", "/serving"];
 
-/// Marks a request whose connection has proved that it comes from a node of the cluster, which may read.
+/// Marks a request whose connection has earned a role by its certificate: a node's may read, and an
+/// operator's may do everything.
 #[derive(Clone, Copy)]
-pub struct FromNode;
+pub struct Certified(pub Access);
 
 /// Puts every route that the router has behind a password.
 pub fn protect(router: Router, users: Users) -> Router {
@@ -58,7 +59,9 @@ fn access(users: &Users, request: &Request) -> Result<Access, Error> {
             let mut parts = pair.splitn(2, |&byte| byte == b':');
             users.admit(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
         }
-        _ if request.extensions().get::<FromNode>().is_some() => Ok(Access::Read),
-        _ => Err(Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")),
+        _ => match request.extensions().get() {
+            Some(&Certified(access)) => Ok(access),
+            None => Err(Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")),
+        },
     }
 }

@@ -14,6 +14,23 @@ tests:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 90s, exp_samples: []}
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 6m, exp_samples: []}
 
+  - name: damage that is found at a start and repaired makes one ticket, and damage that stays pages
+    interval: 1m
+    input_series:
+      - {series: 'liana_damage_found_total{instance="repaired"}', values: 1x130}
+      - {series: 'liana_damage_repaired_total{instance="repaired"}', values: 0 1x129}
+      - {series: 'liana_replicas_rebuilding{instance="repaired"}', values: 1 0x129}
+      - {series: 'liana_damage_found_total{instance="stuck"}', values: 0 1x129}
+      - {series: 'liana_damage_repaired_total{instance="stuck"}', values: 0x130}
+      - {series: 'liana_replicas_rebuilding{instance="stuck"}', values: 0 1x129}
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing", instance="repaired"})'
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="LianaDamageFound"}', value: 1}]
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing", severity="page"})'
+        eval_time: 2h
+        exp_samples: [{labels: '{alertname="LianaDamageUnrepaired", instance="stuck"}', value: 1}]
+
   - name: everything is wrong, and stays so
     interval: 15s
     input_series:
@@ -23,6 +40,10 @@ tests:
       - {series: 'liana_lag_seconds{tier="follower", home="a"}', values: 0+15x65}
       - {series: liana_replicas, values: 4x65}
       - {series: liana_replicas_current, values: 3x65}
+      - {series: liana_replicas_lost, values: 1x65}
+      - {series: liana_replicas_rebuilding, values: 1x65}
+      - {series: liana_damage_found_total, values: 0x4 1x60}
+      - {series: liana_damage_repaired_total, values: 0x65}
       - {series: liana_disk_failed, values: 1x65}
       - {series: liana_audit_mismatches_total, values: 0x4 1x60}
       - {series: 'liana_writes_total{job="liana"}', values: 0+1500x65}
@@ -30,4 +51,4 @@ tests:
       - {series: 'liana_read_duration_seconds_count{job="liana"}', values: 0+1000x65}
       - {series: 'liana_read_duration_seconds_bucket{job="liana", le="0.1"}', values: 0+999x65}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 9}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 12}]}

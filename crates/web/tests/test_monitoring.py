@@ -30,7 +30,7 @@ def metric(cluster, node, name):
 def test_status_fails_while_a_leader_is_down_and_says_what_that_means(cluster):
     eventually(lambda: status(cluster).returncode == 0)
     with cluster.suffering("kill", "west-leader-1"):
-        eventually(lambda: "0 without a leader, 13 under-replicated, 4 led away from home" in status(cluster).stdout)
+        eventually(lambda: "0 lost, 0 without a leader, 13 under-replicated, 4 led away from home" in status(cluster).stdout)
         ill = status(cluster, "--json")
         assert ill.returncode == 1 and "node west-leader-1: no answer" in json.loads(ill.stdout)["problems"]
     eventually(lambda: "All is well" in status(cluster).stdout)

@@ -28,7 +28,7 @@ pub struct Args {
 
 pub fn run(Args { dir, connect }: Args) -> Result<()> {
     let (folder, began) = (Folder(dir), UNIX_EPOCH.elapsed()?.as_secs());
-    connect.run(async |cluster| {
+    connect.run_on_every_shard(async |cluster| {
         ensure!(
             marker::find(&cluster.client).await?.is_none(),
             "this cluster is half restored; finish that first"

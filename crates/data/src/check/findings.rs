@@ -12,6 +12,7 @@ pub struct Findings<'p> {
     differences: Cell<u64>,
     gaps: Cell<u64>,
     cleared: Cell<u64>,
+    repaired: Cell<u64>,
     /// These nodes are not waited for again.
     pub unreachable: RefCell<BTreeSet<String>>,
 }
@@ -23,12 +24,19 @@ impl<'p> Findings<'p> {
             differences: Cell::new(0),
             gaps: Cell::new(0),
             cleared: Cell::new(0),
+            repaired: Cell::new(0),
             unreachable: RefCell::default(),
         }
     }
 
     pub fn differs(&self, what: String) {
         self.differences.update(|count| count + 1);
+        self.progress.bar.suspend(|| println!("{what}"));
+    }
+
+    /// A difference that no longer exists.
+    pub fn repaired(&self, what: String) {
+        self.repaired.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("{what}"));
     }
 
@@ -50,13 +58,16 @@ impl<'p> Findings<'p> {
         if self.cleared.get() > 0 {
             println!("Links that changed meanwhile, and were looked at again: {}", self.cleared.get());
         }
+        if self.repaired.get() > 0 {
+            println!("Links that were repaired: {}", self.repaired.get());
+        }
         ensure!(
             self.differences.get() == 0,
             "differences were found: {}, listed above",
             self.differences.get()
         );
         ensure!(self.gaps.get() == 0, "no difference was found, but not everything could be compared");
-        println!("No differences");
+        println!("No differences{}", if self.repaired.get() > 0 { " remain" } else { "" });
         Ok(())
     }
 }

@@ -32,6 +32,7 @@ enum Verdict {
 pub async fn judge(
     cluster: &Cluster,
     mut suspects: impl Iterator<Item = Pair>,
+    repairs: bool,
     findings: &Findings<'_>,
 ) -> Result<()> {
     loop {
@@ -42,13 +43,16 @@ pub async fn judge(
         }
         for _ in 0..MAX_LOOKS {
             try_join_all(open.chunks_mut(PER_READ).map(|some| look(cluster, some))).await?;
+            let mut broken = Vec::new();
             for (pair, looks) in open.extract_if(.., |(_, looks)| verdict(looks) != Verdict::Open) {
                 if verdict(&looks) == Verdict::Broken {
-                    findings.differs(format!("inverse differs: {}", describe(&pair, &looks[0])));
+                    broken.push((pair, looks[0].clone()));
                 } else {
                     findings.cleared();
                 }
             }
+            try_join_all(broken.iter().map(|(pair, look)| settle(cluster, pair, look, repairs, findings)))
+                .await?;
             drain(cluster, &open).await?;
         }
         for (pair, looks) in open {
@@ -58,6 +62,29 @@ pub async fn judge(
             ));
         }
     }
+}
+
+/// Reports a link whose sides differ, or repairs it by adding it again, which writes both sides.
+///
+/// Nothing says whether a missing side lost an add or the other side lost a delete. Keeping the link is the choice
+/// that destroys nothing. If both sides exist, the one with the later time is kept.
+async fn settle(
+    cluster: &Cluster,
+    pair: &Pair,
+    look: &Look,
+    repairs: bool,
+    findings: &Findings<'_>,
+) -> Result<()> {
+    if !repairs {
+        findings.differs(format!("inverse differs: {}", describe(pair, look)));
+        return Ok(());
+    }
+    let sides = pair.0.iter().zip(look).filter_map(|(list, (_, link))| Some((list, link.as_ref()?)));
+    let ((id1, kind), link) =
+        sides.max_by_key(|(_, link)| link.time).expect("sides that differ are not both missing");
+    cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data).await?;
+    findings.repaired(format!("inverse repaired: {}", describe(pair, look)));
+    Ok(())
 }
 
 fn verdict(looks: &[Look]) -> Verdict {

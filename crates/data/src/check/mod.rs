@@ -1,4 +1,4 @@
-//! `liana check`. It changes no item, and the cluster may be in use meanwhile.
+//! `liana check`. It changes no item unless it is told to repair inverses, and the cluster may be in use meanwhile.
 //!
 //! - `replicas`: all of a shard's, page by page, at one place in its log.
 //! - `counts`: each list's stored count, against the links that it has.
@@ -25,12 +25,15 @@ use crate::progress::Progress;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
+    /// Add each link again whose inverse is missing or differs, as after `liana recover`. That writes both sides
+    #[arg(long)]
+    repair: bool,
     #[command(flatten)]
     connect: Connect,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    args.connect.run(async |cluster| {
+    args.connect.run_on_every_shard(async |cluster| {
         let count = cluster.shards.len();
         eprintln!(
             "Comparing the replicas, counts and inverse links of the {count} shards of cluster {}",
@@ -41,7 +44,7 @@ pub fn run(args: Args) -> Result<()> {
         let (mut ledger, rows) = compare(cluster, &findings, &progress).await?;
         loop {
             let rest = ledger.rest();
-            inverses::judge(cluster, ledger.suspects(), &findings).await?;
+            inverses::judge(cluster, ledger.suspects(), args.repair, &findings).await?;
             let Some(rest) = rest else { break };
             ledger = pair_more(cluster, rest, &progress).await?;
         }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_health::FollowerReport;
+use liana_health::admin::Seen;
 use liana_wire::client::Code;
 use liana_wire::peer::{LinkEvent, Links, Message};
 
@@ -91,6 +92,10 @@ impl Follower {
     /// Since the last call.
     pub fn take_activity(&mut self) -> Activity {
         std::mem::take(&mut self.uplink.activity)
+    }
+
+    pub fn seen(&self, view: &View) -> Vec<Seen> {
+        report::seen(&self.uplink, view)
     }
 
     pub fn report(&self, view: &View, now: Now) -> FollowerReport {

@@ -18,6 +18,10 @@ pub struct Reminder {
 }
 
 impl Source {
+    pub fn seen(&self) -> Position {
+        self.seen
+    }
+
     pub fn note_applied(&mut self, replica: NodeId, watermark: Version, position: Position) {
         if (position.history, position.version) > (self.seen.history, self.seen.version) {
             self.seen = position;

@@ -16,6 +16,9 @@ use crate::shape;
 /// Long enough for the nodes of a `liana dev` that was killed just now to be gone.
 const LOCK_PATIENCE: Duration = Duration::from_secs(1);
 
+/// This file exists from before a new cluster's file is written until its nodes have synced their first history.
+const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
+
 /// A folder that no other `liana dev` is using.
 pub struct Folder {
     path: PathBuf,
@@ -63,7 +66,32 @@ impl Folder {
     /// Saves a new cluster. One that is resumed keeps its file, and so its id.
     pub fn settle(&self, cluster: &ClusterSpec) -> Result<()> {
         let file = self.cluster_file();
-        if file.exists() { Ok(()) } else { shape::save(cluster, &file) }
+        if file.exists() {
+            return Ok(());
+        }
+        for node in &cluster.nodes {
+            let data = self.of_node(&node.name).join("data");
+            ensure!(
+                !fs::read_dir(&data).is_ok_and(|mut entries| entries.next().is_some()),
+                "{} is missing, but {} is not empty; put the file back, or use another --dir",
+                file.display(),
+                data.display()
+            );
+        }
+        File::create(self.path.join(BOOTSTRAP_PENDING))?;
+        self.lock.sync_all()?;
+        shape::save(cluster, &file)?;
+        Ok(self.lock.sync_all()?)
+    }
+
+    /// Whether the cluster was made in this folder, and has not yet been bootstrapped.
+    pub fn awaits_bootstrap(&self) -> bool {
+        self.path.join(BOOTSTRAP_PENDING).exists()
+    }
+
+    pub fn finish_bootstrap(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(BOOTSTRAP_PENDING))?;
+        self.lock.sync_all()
     }
 
     /// Makes the keys the first time. Such a cluster is for trials, so its admin's password is kept beside it.

@@ -72,7 +72,7 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
     let mut requests = control::listen(&args.dir, plan.control).context("cannot listen for faults")?;
     let relay = Relay::start(cluster.clone(), relay::listen(plan.relay).context("cannot start the relay")?);
     let keys = args.secure.then(|| folder.keys(cluster)).transpose()?;
-    let pass = Pass::new(keys.as_ref().map(|keys| keys.authority()).as_deref(), None)?;
+    let pass = keys.as_ref().map_or_else(|| Ok(Pass::default()), |keys| keys.operator(cluster))?;
     let sizes = args.sizes.flags(cluster.nodes.len());
     let flags = |role| {
         sizes(role)
@@ -88,15 +88,17 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
     let mut lab =
         Lab { plan, folder, keys, flags: &flags, cluster: cluster.clone(), relay, processes, ready: false };
 
-    let nodes: Vec<_> = present.iter().map(|&node| cluster.nodes[node].clone()).collect();
-    let mut readiness = std::pin::pin!(ready::all(&nodes, &pass));
+    let mut readiness = std::pin::pin!(ready::bring_up(cluster, folder, &pass));
     loop {
         tokio::select! {
             biased;
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
             _ = child_changed.recv() => lab.mourn()?,
-            () = &mut readiness, if !lab.ready => lab.announce(if args.secure { "https" } else { "http" }),
+            started = &mut readiness, if !lab.ready => {
+                started?;
+                lab.announce(if args.secure { "https" } else { "http" });
+            }
             Some(request) = requests.recv() => {
                 let outcome = lab.strike(&request.action);
                 request.answer(outcome);

@@ -114,6 +114,7 @@ fn a_data_folder_of_another_node_or_cluster() {
     init(&site, "theirs.toml");
     let mut leader = site.spawn("serve --data d --cluster ours.toml --node a-leader-1");
     let mut follower = site.spawn("serve --data f --cluster ours.toml --node a-follower-1");
+    site.run("bootstrap --cluster ours.toml");
     Client::connect(&site.address()).insist("OBJ.PUT 1 post kept");
     assert!(follower.stop(Signal::TERM).success() && leader.stop(Signal::TERM).success());
 

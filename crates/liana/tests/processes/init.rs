@@ -16,7 +16,9 @@ fn the_commands_that_init_prints_start_a_cluster_that_works() {
     ));
 
     let commands = advice.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
-    let nodes: Vec<_> = commands.map(|command| site.spawn(command)).collect();
+    let mut nodes: Vec<_> = commands.map(|command| site.spawn(command)).collect();
+    let mut bootstrap = nodes.pop().unwrap();
+    assert!(bootstrap.wait().success() && bootstrap.output().contains("Bootstrapped"));
     assert_eq!(nodes.len(), 5);
 
     let (mut us, mut eu) = (Client::connect(&address(0)), Client::connect(&address(1)));

@@ -38,6 +38,7 @@ impl Cluster<'_> {
     fn start(site: &Site) -> Cluster<'_> {
         let passwords = init(site, "cluster.toml");
         let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(site, node, "--keys cluster.keys"));
+        site.run("bootstrap");
         let cluster = Cluster { site, passwords, nodes };
         cluster.client(&cluster.passwords[1]).insist("OBJ.PUT 1 post hello");
         cluster
@@ -273,6 +274,7 @@ fn a_user_and_a_certificate_that_are_made_later_work() {
     site.run("keys node a-follower-1");
     let [old, new] = [(); 2].map(|()| site.run("keys user app --role write"));
     let _nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(&site, node, "--keys cluster.keys"));
+    site.run("bootstrap");
     let mut db = Client::connect_securely(&site.address(), &site.path("cluster.keys/ca.pem"));
     assert_eq!(db.refusal(&format!("AUTH app {old}")), "WRONGPASS");
     db.call::<()>(&format!("AUTH app {new}"));

@@ -15,6 +15,8 @@ const IDENTITY: &str = "identity.toml";
 const STORE: &str = "store";
 const SHAPE: &str = "shape.toml";
 const NEW_SHAPE: &str = "shape.tmp";
+/// Marks the folder of a lone server that found it empty, until the server has synced its first history.
+const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 const PROBE: &str = "probe.tmp";
 /// A disk that failed is tried again once it has this much room, enough to save the write buffers.
 const ROOM_TO_RESUME: u64 = 128 << 20;
@@ -99,7 +101,13 @@ impl DataFolder {
         Ok(())
     }
 
-    pub fn claim(path: &Path, topology: &Topology, me: NodeId) -> Result<DataFolder> {
+    /// `bootstraps_itself` says whether the node may start a history if the folder is missing or empty.
+    pub fn claim(
+        path: &Path,
+        topology: &Topology,
+        me: NodeId,
+        bootstraps_itself: bool,
+    ) -> Result<DataFolder> {
         let using = || format!("cannot use the data folder {}", path.display());
         DataFolder::check(path, topology, me)?;
         let lock = fs::create_dir_all(path).and_then(|()| File::open(path)).with_context(using)?;
@@ -108,6 +116,9 @@ impl DataFolder {
             other => other.with_context(using)?,
         }
         let folder = DataFolder { path: path.into(), lock };
+        if bootstraps_itself && folder.names().with_context(using)?.iter().all(|name| name == "lost+found") {
+            folder.write_durably(BOOTSTRAP_PENDING, &[]).with_context(using)?;
+        }
         if Identity::read(path).is_none() {
             if folder.store().exists() {
                 folder.set_store_aside("the file that says whose it is cannot be read")?;
@@ -117,6 +128,25 @@ impl DataFolder {
                 .with_context(using)?;
         }
         Ok(folder)
+    }
+
+    pub fn awaits_bootstrap(&self) -> bool {
+        self.path.join(BOOTSTRAP_PENDING).exists()
+    }
+
+    pub fn finish_bootstrap(&self) -> Result<()> {
+        fs::remove_file(self.path.join(BOOTSTRAP_PENDING))?;
+        Ok(self.lock.sync_all()?)
+    }
+
+    /// The paths of the stores that were set aside whole.
+    pub fn damaged_stores(&self) -> Vec<String> {
+        let names = self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with("damaged-"));
+        names.map(|name| self.path.join(name).display().to_string()).collect()
+    }
+
+    fn names(&self) -> std::io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     /// A cluster file: the last shape that the node has heard of.
@@ -171,7 +201,8 @@ fn check_unmarked(path: &Path, topology: &Topology) -> Result<()> {
     };
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let ours = [IDENTITY, STORE, SHAPE, NEW_SHAPE, PROBE, "lost+found"].contains(&name.as_str())
+        let ours = [IDENTITY, STORE, SHAPE, NEW_SHAPE, BOOTSTRAP_PENDING, PROBE, "lost+found"]
+            .contains(&name.as_str())
             || name.starts_with("damaged-");
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
         let sole_copy = name == STORE && topology.spec().survive == Survive::Nothing;

@@ -8,6 +8,7 @@ use liana_follower::{Answer, Follower, Interest, View};
 use liana_graph::Now;
 use liana_graph::cluster::Role;
 use liana_health::Report;
+use liana_health::admin::Inventory;
 use mio::Token;
 use mio::net::TcpListener;
 
@@ -165,7 +166,9 @@ impl<'a> Hub<'a> {
         metrics.requests.add(&self.follower.take_activity());
         metrics.requests.learn_types(view.catalog());
         let (follower, cache_bytes) = (Some(self.follower.report(view, now)), view.cache().bytes() as u64);
-        let report = Report { follower, cache_bytes, ..Report::default() };
+        let (node, seen) = (view.topology().node(self.plan.me).name.clone(), self.follower.seen(view));
+        let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
+        self.plan.admin.post_follower_inventory(Inventory { node, seen, ..Inventory::default() });
         self.plan.life.note_shape(view.topology());
         metrics.board.post(view.topology(), self.plan.me, report, self.follower.links());
     }

@@ -3,6 +3,7 @@
 
 mod arrears;
 mod crew;
+mod orders;
 mod turns;
 
 use std::net::TcpListener;

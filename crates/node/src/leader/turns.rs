@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use liana_graph::cluster::{Role, Survive};
+use liana_graph::history::HistoryId;
 use liana_graph::{Millis, Now};
-use liana_health::Report;
+use liana_health::{DamageReport, Report};
 use liana_leader::{Leader, Settings, Stats};
 use liana_store::disk::DiskError;
 use liana_store::{Start, TICK};
@@ -16,6 +17,7 @@ use mio::{Events, Poll, Token, Waker};
 
 use super::arrears::Arrears;
 use super::crew::{Crew, Finished, Upkeep};
+use super::orders::Orders;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
 use crate::disk::{DataFolder, Rocks, Scribe};
 use crate::metrics::POST_EVERY;
@@ -68,6 +70,7 @@ struct Turns<'a> {
     sync_pace: Ticker,
     sync_spacing: Spacing,
     arrears: Arrears,
+    orders: Orders,
     reported: Stats,
 }
 
@@ -85,11 +88,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         heat: Settings::HEAT,
         store: liana_store::Settings { start, ..Default::default() },
     };
-    let mut leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
-    // TEMPORARY, until `liana bootstrap` exists: an empty node bootstraps itself.
-    if leader.store().replicas().all(|replica| replica.history().0 == 0) && plan.topology.epoch() == 0 {
-        _ = leader.bootstrap(liana_graph::history::HistoryId(2))?;
-    }
+    let leader = Leader::open(scribe.clone(), plan.topology.clone(), plan.me, rand::random(), settings)?;
     let poll = Poll::new()?;
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
@@ -108,6 +107,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
             sync_pace: Ticker::new(BUSY_SYNC),
             sync_spacing: Spacing::of_syncs(&plan.topology, plan.me),
             arrears: Arrears::default(),
+            orders: Orders::new(plan.me, folder),
             reported: Stats::default(),
         };
         let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
@@ -138,10 +138,12 @@ impl Turns<'_> {
         }
         if ticking {
             self.attend_to_life();
+            self.orders.serve(&self.plan.admin, &mut self.leader, now)?;
             self.leader.tick(now);
             self.report(now);
         }
         let reads = self.flush(now)?;
+        self.orders.flushed(self.leader.store().sync_wanted());
         if reads > 0 && self.pacer.is_resting() && !self.is_busy() {
             self.await_reads(reads, woke + AWAIT_READS)?;
             self.flush(now)?;
@@ -184,7 +186,10 @@ impl Turns<'_> {
 
     fn hand_in(&mut self, finished: Finished) {
         match finished {
-            Finished::Sync(sync) => self.leader.synced(sync),
+            Finished::Sync(sync) => {
+                self.leader.synced(sync);
+                self.orders.synced(sync);
+            }
             Finished::Read(results) => self.leader.read_done(results),
         }
     }
@@ -249,15 +254,27 @@ impl Turns<'_> {
         metrics.replicas_leading.set(stats.replicas_leading as i64);
         metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
         metrics.snapshots_sending.set(stats.snapshots_sending as i64);
+        metrics.damage.update(&stats, &before);
         let tier = metrics.tier(Role::Leader);
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
         tier.links.set(self.mesh.links() as i64);
         tier.ready.set((stats.replicas_current == stats.replicas).into());
-        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_leading);
+        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_leading, stats.replicas_lost);
         if self.posting.fires(now) || standing(stats) != standing(before) {
             let (replicas, cache_bytes) = (self.leader.report(now), stats.cache_bytes as u64);
-            let report = Report { replicas, cache_bytes, ..Report::default() };
+            let damage = DamageReport {
+                found: metrics.damage.found.get(),
+                repaired: metrics.damage.repaired.get(),
+                rebuilding: stats.replicas_rebuilding,
+                copies_set_aside: stats.copies_set_aside,
+            };
+            // A lone server answers nobody before its first history, so if it has none, it has lost it.
+            let has_history = self.plan.is_lone_server
+                || stats.copies_set_aside > 0
+                || self.orders.found_damaged_store()
+                || self.leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
+            let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };
             metrics.board.post(&self.leader.topology().clone(), self.plan.me, report, self.leader.links());
         }
     }

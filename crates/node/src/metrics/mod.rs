@@ -1,6 +1,7 @@
 //! What a node tells Prometheus.
 
 mod board;
+mod damage;
 mod histogram;
 mod requests;
 
@@ -12,6 +13,7 @@ use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts
 use rustix::time::{ClockId, clock_gettime};
 
 use self::board::Board;
+use self::damage::Damage;
 use self::requests::Requests;
 
 pub use self::board::POST_EVERY;
@@ -31,6 +33,7 @@ pub struct Metrics {
     pub disk_failed: IntGauge,
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
+    pub damage: Damage,
     pub requests: Requests,
     pub board: Board,
     /// One for each tier that the process holds.
@@ -102,6 +105,7 @@ impl Metrics {
                 "liana_snapshots_sending",
                 "Shards that this leader is copying to another",
             ),
+            damage: Damage::new(&registry),
             requests: Requests::new(&registry),
             board: Board::new(&registry),
             tiers: Tier::of_each(roles, &registry),

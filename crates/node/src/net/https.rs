@@ -8,6 +8,8 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use liana_web::Certified;
+use liana_wire::client::Access;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -44,9 +46,14 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pati
     _ = stream.set_nodelay(true);
     let Some(tls) = tls else { return converse(stream, router, patience).await };
     let Ok(Ok(stream)) = timeout(patience, tls.accept(stream)).await else { return };
-    let is_node = stream.get_ref().1.peer_certificates().is_some();
-    converse(stream, if is_node { router.layer(Extension(liana_web::FromNode)) } else { router }, patience)
-        .await;
+    let router = match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
+        Some(certificate) if liana_keys::is_operator(certificate) => {
+            router.layer(Extension(Certified(Access::Admin)))
+        }
+        Some(_) => router.layer(Extension(Certified(Access::Read))),
+        None => router,
+    };
+    converse(stream, router, patience).await;
 }
 
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, patience: Duration) {

@@ -1,6 +1,6 @@
 //! Describes a node's copies of a shard, so that an operator can choose among them.
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{LogPosition, Topology};
 use liana_graph::history::{HistoryId, Position};
 use liana_graph::recovery::{CopyReport, CopyState, Unreadable};
 
@@ -32,14 +32,18 @@ fn describe(
     topology: &Topology,
 ) -> Result<CopyReport> {
     let machine = Machine::open(rows, area, topology)?;
+    let tail = log::read_tail(rows, area, machine.applied().0)?;
+    let last_entry = tail.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
     Ok(CopyReport {
         shard: area.shard,
         number: area.copy,
         state,
         position: Position { history, ..machine.position() },
         wall_us: machine.watermark().wall_us,
-        unapplied: log::read_tail(rows, area, machine.applied().0)?.len() as u64,
+        unapplied: tail.len() as u64,
+        last_entry: last_entry.unwrap_or(machine.position().entry),
         term: log::read_term(rows, area)?,
+        failovers: machine.failover_log().clone(),
         unreadable: unreadable_parts(rows, area),
     })
 }

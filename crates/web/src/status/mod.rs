@@ -3,17 +3,12 @@
 mod text;
 
 use std::io::{self, Write};
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use liana_health::{Member, Status};
+use anyhow::{Result, ensure};
+use liana_health::Status;
 use liana_keys::Pass;
-use tokio::io::BufReader;
 
-use crate::gateway::Command;
 use crate::survey::{self, Peers};
-
-const PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,12 +34,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn ask(args: &Args) -> Result<Status> {
-    let members = tokio::time::timeout(PATIENCE, members(&args.connect)).await.context("no answer").flatten();
-    let members = members.with_context(|| format!("cannot ask a follower at {}", args.connect))?;
-    Ok(survey::status(members, &Peers::new(Pass::from_environment()?.clone())).await)
-}
-
-async fn members(address: &str) -> Result<Vec<Member>> {
-    let mut follower = BufReader::new(Pass::from_environment()?.connect(address).await?);
-    Ok(survey::members(Command::new("TOPOLOGY").exchange(&mut follower).await?.or_failure()?)?)
+    let pass = Pass::from_environment()?;
+    let members = survey::discover(&args.connect, pass).await?;
+    Ok(survey::status(members, &Peers::new(pass.clone())).await)
 }

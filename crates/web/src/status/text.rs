@@ -1,6 +1,8 @@
 //! A status, laid out for a terminal.
 
-use liana_health::{Figures, NodeStatus, ShardState, Status};
+use liana_health::{DamageReport, Figures, NodeStatus, ShardState, Status};
+
+use crate::table::table;
 
 /// Of the nodes in trouble, unless all are asked for.
 const MOST_NODES: usize = 20;
@@ -15,7 +17,7 @@ pub fn of(status: &Status, every_node: bool) -> String {
     let shown = status.nodes.iter().filter(|node| every_node || node.problem.is_some());
     let shown: Vec<_> = shown.take(if every_node { usize::MAX } else { MOST_NODES }).collect();
     let nodes = (!shown.is_empty()).then(|| nodes(&shown));
-    [Some(regions(status)), nodes, Some(shards(status)), Some(verdict)]
+    [Some(regions(status)), nodes, damage(status), shards(status), Some(verdict)]
         .into_iter()
         .flatten()
         .collect::<Vec<_>>()
@@ -42,16 +44,34 @@ fn nodes(nodes: &[&NodeStatus]) -> String {
     table(&[&["NODE", "STATE"], &FIGURES[..]].concat(), rows)
 }
 
-fn shards(status: &Status) -> String {
+/// The leaders that have met damage or keep copies aside, even if all is well again.
+fn damage(status: &Status) -> Option<String> {
+    if status.damage == DamageReport::default() || status.awaits_bootstrap {
+        return None;
+    }
+    let affected = status.nodes.iter().filter(|node| node.damage != DamageReport::default());
+    let rows = affected.map(|node| {
+        let DamageReport { found, repaired, rebuilding, copies_set_aside } = node.damage;
+        let counts = [found, repaired, rebuilding as u64, copies_set_aside as u64];
+        [node.member.name.clone()].into_iter().chain(counts.map(|count| count.to_string())).collect()
+    });
+    Some(table(&["NODE", "REPLICAS FOUND DAMAGED", "REPAIRED", "REBUILDING", "COPIES SET ASIDE"], rows))
+}
+
+fn shards(status: &Status) -> Option<String> {
+    if status.awaits_bootstrap {
+        return None;
+    }
     let count = |state| status.shards.iter().filter(|shard| shard.state == state).count();
     let away = status.shards.iter().filter(|shard| shard.led_from.is_some() && shard.led_from != shard.home);
-    format!(
-        "{} shards with the catalog's: {} without a leader, {} under-replicated, {} led away from home.",
+    Some(format!(
+        "{} shards with the catalog's: {} lost, {} without a leader, {} under-replicated, {} led away from home.",
         status.shards.len(),
+        count(ShardState::Lost),
         count(ShardState::Leaderless),
         count(ShardState::UnderReplicated),
         away.count()
-    )
+    ))
 }
 
 fn cells(figures: Option<&Figures>) -> [String; FIGURES.len()] {
@@ -73,16 +93,4 @@ fn cells(figures: Option<&Figures>) -> [String; FIGURES.len()] {
         ]
     });
     cells.unwrap_or_default().map(|cell| cell.unwrap_or_else(|| "-".into()))
-}
-
-fn table(headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
-    let rows: Vec<Vec<String>> =
-        [headings.iter().map(|&text| text.into()).collect()].into_iter().chain(rows).collect();
-    let width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let widths: Vec<_> = (0..headings.len()).map(width).collect();
-    let line = |row: &Vec<String>| {
-        let cells = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned()
-    };
-    rows.iter().map(line).collect::<Vec<_>>().join("\n")
 }

@@ -5,10 +5,11 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
-use axum::http::{Request, StatusCode, header};
+use axum::http::{Request, StatusCode, header, request};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
 use liana_keys::Pass;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Enough to connect and ask across the world, and short enough for a live page.
@@ -28,11 +29,43 @@ impl Peers {
 
     /// The error is for an operator, and the same for every node that has the same trouble.
     pub async fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T, String> {
-        let request = Request::get(path).header(header::HOST, address);
+        self.get_within(PATIENCE, address, path).await
+    }
+
+    pub async fn get_within<T: DeserializeOwned>(
+        &self,
+        timeout: Duration,
+        address: &str,
+        path: &str,
+    ) -> Result<T, String> {
+        self.send(timeout, address, Request::get(path), Body::empty()).await
+    }
+
+    /// After an error, the node may have acted on the request or not.
+    pub async fn post_within<T: DeserializeOwned>(
+        &self,
+        timeout: Duration,
+        address: &str,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, String> {
+        let body = serde_json::to_vec(body).map_err(|error| error.to_string())?;
+        let request = Request::post(path).header(header::CONTENT_TYPE, "application/json");
+        self.send(timeout, address, request, body.into()).await
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        timeout: Duration,
+        address: &str,
+        request: request::Builder,
+        body: Body,
+    ) -> Result<T, String> {
+        let request = request.header(header::HOST, address);
         let request =
             self.pass.bearer().into_iter().fold(request, |it, value| it.header(header::AUTHORIZATION, value));
-        let request = request.body(Body::empty()).map_err(|_| "invalid HTTP address")?;
-        match tokio::time::timeout(PATIENCE, self.exchange(address, request)).await {
+        let request = request.body(body).map_err(|_| "invalid HTTP address")?;
+        match tokio::time::timeout(timeout, self.exchange(address, request)).await {
             Ok(Some((StatusCode::OK, body))) => {
                 serde_json::from_slice(&body).map_err(|_| "answers in another version's form".into())
             }

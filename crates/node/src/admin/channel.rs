@@ -1,0 +1,62 @@
+//! Carries an operator's requests from the main thread to the tiers' loops.
+
+use std::sync::Mutex;
+
+use crossbeam_channel::{Receiver, Sender, bounded};
+use liana_health::admin::{Inventory, Order, Outcome};
+use tokio::sync::oneshot;
+
+use crate::metrics::lock;
+
+/// Requests that the leader's loop has not yet taken. More are refused.
+const CAPACITY: usize = 16;
+
+pub enum Request {
+    Inventory(oneshot::Sender<Inventory>),
+    Order(Order, oneshot::Sender<Outcome>),
+}
+
+/// The queue was full, or the leader closed its store before it answered.
+#[derive(Debug)]
+pub struct Unanswered;
+
+pub struct AdminChannel {
+    sender: Sender<Request>,
+    receiver: Receiver<Request>,
+    /// A follower takes no orders, so it only posts its inventory now and then.
+    follower: Mutex<Option<Inventory>>,
+}
+
+impl AdminChannel {
+    pub fn new() -> AdminChannel {
+        let (sender, receiver) = bounded(CAPACITY);
+        AdminChannel { sender, receiver, follower: Mutex::default() }
+    }
+
+    pub async fn leader_inventory(&self) -> Result<Inventory, Unanswered> {
+        self.ask(Request::Inventory).await
+    }
+
+    pub async fn order(&self, order: Order) -> Result<Outcome, Unanswered> {
+        self.ask(|reply| Request::Order(order, reply)).await
+    }
+
+    /// For the leader's loop.
+    pub fn next_request(&self) -> Option<Request> {
+        self.receiver.try_recv().ok()
+    }
+
+    pub fn post_follower_inventory(&self, inventory: Inventory) {
+        *lock(&self.follower) = Some(inventory);
+    }
+
+    pub fn follower_inventory(&self) -> Option<Inventory> {
+        lock(&self.follower).clone()
+    }
+
+    async fn ask<T>(&self, request: impl FnOnce(oneshot::Sender<T>) -> Request) -> Result<T, Unanswered> {
+        let (reply, answer) = oneshot::channel();
+        self.sender.try_send(request(reply)).map_err(|_| Unanswered)?;
+        answer.await.map_err(|_| Unanswered)
+    }
+}

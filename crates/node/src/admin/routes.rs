@@ -1,0 +1,35 @@
+//! The HTTP routes for inventories and orders. The guard and the login stand in front of them.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use liana_health::admin::{INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome};
+
+use super::channel::{AdminChannel, Unanswered};
+
+type Channel = State<Arc<AdminChannel>>;
+
+pub fn routes(channel: Arc<AdminChannel>, has_leader: bool) -> Router {
+    let router = Router::new().route(INVENTORY_PATH, get(move |channel| inventories(channel, has_leader)));
+    let router = if has_leader { router.route(ORDERS_PATH, post(order)) } else { router };
+    router.with_state(channel)
+}
+
+async fn inventories(channel: Channel, has_leader: bool) -> Result<Json<Vec<Inventory>>, Unanswered> {
+    let leader = if has_leader { Some(channel.leader_inventory().await?) } else { None };
+    Ok(Json(leader.into_iter().chain(channel.follower_inventory()).collect()))
+}
+
+async fn order(channel: Channel, Json(order): Json<Order>) -> Result<Json<Outcome>, Unanswered> {
+    channel.order(order).await.map(Json)
+}
+
+impl IntoResponse for Unanswered {
+    fn into_response(self) -> Response {
+        (StatusCode::SERVICE_UNAVAILABLE, "the leader is busy, or is reopening its store\n").into_response()
+    }
+}

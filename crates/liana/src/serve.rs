@@ -37,6 +37,9 @@ pub struct Args {
     /// A follower's serving threads, or a leader's threads that read the store (at least three)
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: u16,
+    /// How much a leader may read each second to check its store for damage
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = scrub_rate)]
+    scrub_rate: ByteSize,
     /// How to write the log, on standard error. LIANA_LOG sets its level
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
     log_format: LogFormat,
@@ -112,6 +115,13 @@ fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
         .ok_or("it must be a size such as 512MiB, up to 1TiB")
 }
 
+fn scrub_rate(text: &str) -> Result<ByteSize, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|size| *size >= ByteSize::kib(1))
+        .ok_or("it must be a size such as 8MiB, from 1KiB")
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     start_log(args.log_format);
     // A node with a dead thread would look alive to its peers. One that is gone is replaced by them.
@@ -125,6 +135,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         data: args.data.unwrap_or_else(|| "liana-data".into()),
         memory: args.memory.as_u64().try_into()?,
         threads: args.threads.into(),
+        scrub_rate: args.scrub_rate.as_u64(),
         bind: args.bind,
         trust_disk: args.trust_disk,
         identity: identity.transpose()?.map(Arc::new),

@@ -22,6 +22,8 @@ pub struct Options {
     pub memory: usize,
     /// A follower's serving threads, or a leader's reading threads.
     pub threads: usize,
+    /// The most bytes a second that a leader reads to check its tables.
+    pub scrub_rate: u64,
     /// Listen on this address, whatever hosts the cluster file names.
     pub bind: Option<IpAddr>,
     /// Vote at once, without first catching up.

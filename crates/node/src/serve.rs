@@ -36,7 +36,7 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
         .find_node(name)
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
     DataFolder::check(&options.data, &topology, me)?;
-    let saved = read_cluster(&DataFolder::shape_in(&options.data)).ok();
+    let saved = DataFolder::shape_in(&options.data).and_then(|file| read_cluster(&file).ok());
     let topology = saved
         .filter(|saved| saved.epoch() > topology.epoch() && topology.check_descent(saved).is_ok())
         .unwrap_or(topology);

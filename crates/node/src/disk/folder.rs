@@ -6,13 +6,22 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use liana_graph::NodeId;
-use liana_graph::cluster::{Survive, Topology};
+use liana_graph::cluster::{Role, Topology};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u32 = 2;
+use super::scratch::Scratch;
+use super::synced::{self, Synced};
+
+const FORMAT: u32 = 3;
 const IDENTITY: &str = "identity.toml";
-const STORE: &str = "store";
+/// Each of the two identity files restores the other.
+const IDENTITY_COPY: &str = "identity-copy.toml";
+pub(super) const STORE: &str = "store";
+/// A repaired store, for the moment before it takes the place of the original.
+pub(super) const NEXT_STORE: &str = "store.next";
+/// Starts the name of a folder that keeps the damaged originals of what a repair has replaced.
+pub(super) const DAMAGED: &str = "damaged-";
 const SHAPE: &str = "shape.toml";
 const NEW_SHAPE: &str = "shape.tmp";
 /// Marks the folder of a lone server that found it empty, until the server has synced its first history.
@@ -27,7 +36,7 @@ struct Identity {
     cluster: String,
     node: String,
     layout: String,
-    /// Tells a damaged identity, which is mended, from another node's, which is refused.
+    /// Tells a damaged identity, which is rewritten, from another node's, which is refused.
     checksum: String,
 }
 
@@ -66,7 +75,11 @@ impl Identity {
     }
 
     fn read(folder: &Path) -> Option<Identity> {
-        let identity: Identity = toml::from_str(&fs::read_to_string(folder.join(IDENTITY)).ok()?).ok()?;
+        [IDENTITY, IDENTITY_COPY].into_iter().find_map(|name| Identity::read_file(&folder.join(name)))
+    }
+
+    fn read_file(file: &Path) -> Option<Identity> {
+        let identity: Identity = toml::from_str(&fs::read_to_string(file).ok()?).ok()?;
         (identity.checksum == identity.sum()).then_some(identity)
     }
 }
@@ -83,7 +96,7 @@ impl DataFolder {
             bail!("{shown} is in format {format}, and this program reads format {FORMAT}");
         }
         let Some(Identity { cluster, node, layout, .. }) = Identity::read(path) else {
-            return check_unmarked(path, topology);
+            return check_unmarked(path);
         };
         ensure!(
             cluster == mine.cluster,
@@ -119,14 +132,10 @@ impl DataFolder {
         if bootstraps_itself && folder.names().with_context(using)?.iter().all(|name| name == "lost+found") {
             folder.write_durably(BOOTSTRAP_PENDING, &[]).with_context(using)?;
         }
-        if Identity::read(path).is_none() {
-            if folder.store().exists() {
-                folder.set_store_aside("the file that says whose it is cannot be read")?;
-            }
-            folder
-                .write_durably(IDENTITY, toml::to_string(&Identity::new(topology, me))?.as_bytes())
-                .with_context(using)?;
+        if topology.node(me).role == Role::Leader {
+            folder.mark_if_new().with_context(using)?;
         }
+        folder.write_identity(&Identity::new(topology, me)).with_context(using)?;
         Ok(folder)
     }
 
@@ -139,9 +148,9 @@ impl DataFolder {
         Ok(self.lock.sync_all()?)
     }
 
-    /// The paths of the stores that were set aside whole.
+    /// The paths of the folders that keep the originals of damaged files.
     pub fn damaged_stores(&self) -> Vec<String> {
-        let names = self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with("damaged-"));
+        let names = self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with(DAMAGED));
         names.map(|name| self.path.join(name).display().to_string()).collect()
     }
 
@@ -149,30 +158,44 @@ impl DataFolder {
         fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    /// A cluster file: the last shape that the node has heard of.
-    pub fn shape_in(path: &Path) -> PathBuf {
-        path.join(SHAPE)
+    /// The file with the last shape that the node has heard of, unless that is missing or damaged. The store has
+    /// the shape too, so the node loses nothing by starting from its cluster file instead.
+    pub fn shape_in(path: &Path) -> Option<PathBuf> {
+        let text = fs::read_to_string(path.join(SHAPE)).ok()?;
+        (with_checksum(text.split_once('\n')?.1) == text).then(|| path.join(SHAPE))
     }
 
     pub fn save_shape(&self, shape: &Topology) -> Result<()> {
-        self.write_durably(NEW_SHAPE, toml::to_string(shape.spec())?.as_bytes())?;
-        Ok(fs::rename(self.path.join(NEW_SHAPE), DataFolder::shape_in(&self.path))?)
+        self.write_durably(NEW_SHAPE, with_checksum(&toml::to_string(shape.spec())?).as_bytes())?;
+        Ok(fs::rename(self.path.join(NEW_SHAPE), self.path.join(SHAPE))?)
     }
 
-    pub fn store(&self) -> PathBuf {
-        self.path.join(STORE)
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
-    /// Makes way for an empty store, which the node's peers will fill. Nothing is deleted.
-    pub fn set_store_aside(&self, reason: &str) -> Result<()> {
-        let aside = self.path.join(format!("damaged-{}", crate::clock::now().wall_us));
-        fs::rename(self.store(), &aside)
-            .with_context(|| format!("cannot move the damaged store to {}", aside.display()))?;
-        let aside = aside.display();
-        tracing::error!(
-            "the store is damaged ({reason}); rebuilding it from the peers. Delete {aside} once this node is ready"
-        );
-        Ok(self.lock.sync_all()?)
+    /// Only a folder with this mark is given an empty store. In any other, a missing store is a loss.
+    fn mark_if_new(&self) -> std::io::Result<()> {
+        let has = |name: &str| self.path.join(name).exists();
+        let was_used = [IDENTITY, IDENTITY_COPY, STORE, NEXT_STORE, SHAPE].into_iter().any(has);
+        if !was_used && Synced::read(&self.path)? == Synced::Unknown {
+            Synced::NoStore.reset(&self.path)?;
+        }
+        Ok(())
+    }
+
+    fn write_identity(&self, identity: &Identity) -> Result<()> {
+        if Identity::read(&self.path).is_none() && self.path.join(STORE).exists() {
+            tracing::warn!("no file says whose this data folder is; taking it to be {}'s", identity.node);
+        }
+        for name in [IDENTITY, IDENTITY_COPY] {
+            if Identity::read_file(&self.path.join(name)).as_ref() != Some(identity) {
+                let written = self.write_durably(name, toml::to_string(identity)?.as_bytes());
+                // While one file is intact, a full disk must not keep the node from serving reads.
+                written.or_else(|error| Identity::read(&self.path).map(drop).ok_or(error))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn takes_writes(&self) -> bool {
@@ -192,8 +215,13 @@ impl DataFolder {
     }
 }
 
+/// Puts a comment with the text's checksum on the first line.
+fn with_checksum(toml: &str) -> String {
+    format!("# checksum {:016x}\n{toml}", xxh3_64(toml.as_bytes()))
+}
+
 /// A folder with no readable identity must be new, or be a node's that was damaged.
-fn check_unmarked(path: &Path, topology: &Topology) -> Result<()> {
+fn check_unmarked(path: &Path) -> Result<()> {
     let shown = path.display();
     let entries = match fs::read_dir(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
@@ -201,15 +229,21 @@ fn check_unmarked(path: &Path, topology: &Topology) -> Result<()> {
     };
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let ours = [IDENTITY, STORE, SHAPE, NEW_SHAPE, BOOTSTRAP_PENDING, PROBE, "lost+found"]
-            .contains(&name.as_str())
-            || name.starts_with("damaged-");
+        let files = [
+            IDENTITY,
+            IDENTITY_COPY,
+            STORE,
+            NEXT_STORE,
+            SHAPE,
+            NEW_SHAPE,
+            BOOTSTRAP_PENDING,
+            PROBE,
+            "lost+found",
+        ];
+        let ours = files.iter().chain(&synced::FILES).any(|ours| *ours == name)
+            || name.starts_with(DAMAGED)
+            || Scratch::is_name(&name);
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
-        let sole_copy = name == STORE && topology.spec().survive == Survive::Nothing;
-        ensure!(
-            !sole_copy,
-            "{shown}/{IDENTITY} is missing or damaged, and no other node can rebuild this one; restore the folder"
-        );
     }
     Ok(())
 }

@@ -2,9 +2,10 @@
 
 mod folder;
 mod rocks;
+mod scratch;
 mod scribe;
-mod tuning;
+mod synced;
 
 pub use folder::DataFolder;
-pub use rocks::Rocks;
+pub use rocks::{Rocks, Scrub};
 pub use scribe::Scribe;

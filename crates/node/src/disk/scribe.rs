@@ -153,6 +153,19 @@ impl Engine for Scribe {
             None => self.desk.engine.snapshot(),
         }
     }
+
+    fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
+        let ranges = self.desk.engine.unreadable();
+        let clears = |task: &Task| matches!(task, Task::Write(batch) if !batch.cleared.is_empty());
+        if ranges.is_empty() {
+            return ranges;
+        }
+        // A batch shows at once, so a range that a waiting batch clears must not be listed.
+        if self.desk.tray().tasks.iter().any(clears) {
+            _ = self.catch_up();
+        }
+        self.desk.engine.unreadable()
+    }
 }
 
 impl Drop for Scribe {

@@ -1,5 +1,5 @@
-//! A leader node. When its disk fails it starts afresh within the process, as it would after a crash:
-//! read-only while the disk refuses writes, or empty if the data is damaged.
+//! A leader node. When its disk refuses a write it starts afresh within the process, as it would after a crash, and
+//! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
 
 mod arrears;
 mod crew;
@@ -10,7 +10,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use liana_graph::cluster::{Role, Survive};
+use liana_graph::cluster::Role;
 use liana_store::Start;
 use liana_store::disk::DiskError;
 
@@ -46,16 +46,13 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
                 );
                 Start::ReadOnly
             }
-            // A store that could not even be made looks damaged, and a new one would fare no better.
-            Err(Stop::Disk(_)) if start == Start::ReadOnly => {
+            // The store is new or needs a repair, and either way must be written to before it can be read.
+            Err(Stop::Disk(DiskError::Damaged(_))) if start == Start::ReadOnly => {
                 std::thread::sleep(Duration::from_secs(1));
                 if folder.takes_writes() { Start::InDoubt } else { Start::ReadOnly }
             }
-            Err(Stop::Disk(error)) if plan.topology.spec().survive == Survive::Nothing => {
-                bail!("{error}. No other node can rebuild this one; restore {}", plan.options.data.display())
-            }
-            Err(Stop::Disk(DiskError::Damaged(reason))) => {
-                folder.set_store_aside(&reason).map(|()| Start::InDoubt)?
+            Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
+                bail!("{error}. Nothing was deleted from {}", plan.options.data.display())
             }
         };
     }

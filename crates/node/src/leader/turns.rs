@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use liana_graph::cluster::{Role, Survive};
+use liana_graph::cluster::Role;
 use liana_graph::history::HistoryId;
 use liana_graph::{Millis, Now};
 use liana_health::{DamageReport, Report};
@@ -19,7 +19,7 @@ use super::arrears::Arrears;
 use super::crew::{Crew, Finished, Upkeep};
 use super::orders::Orders;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
-use crate::disk::{DataFolder, Rocks, Scribe};
+use crate::disk::{DataFolder, Rocks, Scribe, Scrub};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::pacer::Pacer;
@@ -77,10 +77,8 @@ struct Turns<'a> {
 /// Returns when the node is stopping, or when a disk that had failed works again.
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
     let (block_cache, read_only) = (plan.options.memory / BLOCK_CACHE_SHARE, start == Start::ReadOnly);
-    let rocks = Arc::new(Rocks::open(&folder.store(), block_cache, read_only)?);
-    if plan.topology.spec().survive == Survive::Nothing && !read_only {
-        rocks.inspect()?;
-    }
+    let rocks = Rocks::open(folder.path(), block_cache, read_only, plan.metrics.disk.clone())?;
+    let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), plan.options.scrub_rate));
     let scribe = Arc::new(Scribe::start(rocks.clone()));
     let settings = Settings {
         cache_bytes: plan.options.memory - block_cache,

@@ -2,6 +2,7 @@
 
 mod board;
 mod damage;
+mod disk;
 mod histogram;
 mod requests;
 
@@ -17,6 +18,7 @@ use self::damage::Damage;
 use self::requests::Requests;
 
 pub use self::board::POST_EVERY;
+pub use self::disk::DiskMetrics;
 
 pub struct Metrics {
     registry: Registry,
@@ -34,6 +36,7 @@ pub struct Metrics {
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
     pub damage: Damage,
+    pub disk: DiskMetrics,
     pub requests: Requests,
     pub board: Board,
     /// One for each tier that the process holds.
@@ -106,6 +109,7 @@ impl Metrics {
                 "Shards that this leader is copying to another",
             ),
             damage: Damage::new(&registry),
+            disk: DiskMetrics::new(&registry),
             requests: Requests::new(&registry),
             board: Board::new(&registry),
             tiers: Tier::of_each(roles, &registry),

@@ -40,11 +40,12 @@ impl Indexes {
 }
 
 pub fn database() -> Result<Options, rocksdb::Error> {
-    let mut options = Options::default();
-    options.create_if_missing(true);
-    options.create_missing_column_families(true);
-    // The default silently drops everything after damage in the middle of the write-ahead log.
-    options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
+    // The first option makes each write-ahead log name its predecessor. The second is off because a patched
+    // table has fewer rows than its properties say.
+    let mut options = Options::default()
+        .get_options_from_string("track_and_verify_wals=true;compaction_verify_record_count=false")?;
+    // The inspection has removed any torn end, so whatever RocksDB still objects to must not be skipped.
+    options.set_wal_recovery_mode(DBRecoveryMode::AbsoluteConsistency);
     options.set_max_total_wal_size(256 << 20);
     // A quarter of these are for flushes. With only one, the log's would wait behind the graph's, and stop all writes.
     options.set_max_background_jobs(8);

@@ -1,0 +1,145 @@
+//! One open RocksDB database.
+//!
+//! A repair replaces the store's folder while snapshots still read from the old one. RocksDB opens, creates and
+//! deletes files by path, even as it closes, so an instance reaches its folder through a file descriptor. That
+//! path follows the folder when it is renamed, and never leads to the folder that took its place.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, OnceLock};
+
+use liana_store::disk::{Batch, Result, Space};
+use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
+use rocksdb::{Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRecoveryMode, WriteBatch};
+
+use super::errors::{classify, failed, tables_named};
+use super::tuning::{self, Indexes};
+use super::unreadable::{self, Unreadable};
+use crate::disk::scratch::Scratch;
+
+pub const SPACES: [Space; 2] = [Space::Graph, Space::Log];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Create,
+    Write,
+    ReadOnly,
+}
+
+/// The order of the fields matters: the database closes before its folder is released or deleted.
+pub struct Instance {
+    pub db: DB,
+    /// The path works for as long as the file is open.
+    folder: (File, PathBuf),
+    /// Once another instance has replaced this one: its folder, under the name that it has been given.
+    pub retired: OnceLock<Scratch>,
+    indexes: Mutex<Indexes>,
+}
+
+impl Instance {
+    pub fn open(path: &Path, cache: &Cache, mode: Mode) -> Result<Instance> {
+        let folder = File::open(path).map_err(failed)?;
+        let path = lasting_path(&folder).map_err(failed)?;
+        let mut options = tuning::database().map_err(classify)?;
+        options.create_if_missing(mode == Mode::Create);
+        options.create_missing_column_families(mode == Mode::Create);
+        let families =
+            SPACES.map(|space| ColumnFamilyDescriptor::new(name(space), tuning::family(space, cache)));
+        let opened = if mode == Mode::ReadOnly {
+            options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+            DB::open_cf_descriptors_read_only(&options, &path, families, false)
+        } else {
+            DB::open_cf_descriptors(&options, &path, families)
+        };
+        let db = opened.map_err(classify)?;
+        Ok(Instance {
+            db,
+            folder: (folder, path),
+            retired: OnceLock::new(),
+            indexes: Indexes::InPieces.into(),
+        })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.folder.1
+    }
+
+    pub fn family(&self, space: Space) -> &ColumnFamily {
+        self.db.cf_handle(name(space)).expect("it was opened")
+    }
+
+    /// The number and the size of each table.
+    pub fn tables(&self) -> Result<Vec<(u64, u64)>> {
+        let files = self.db.live_files().map_err(classify)?;
+        Ok(files
+            .iter()
+            .filter_map(|file| Some((tables_named(&file.name).next()?, file.size as u64)))
+            .collect())
+    }
+
+    /// Writes the batch, and with it a new list of unreadable ranges if there is one.
+    pub fn write(&self, batch: &Batch, list: Option<&Unreadable>) -> Result<()> {
+        // In order, each key finds its place in the memtable from where the last one went.
+        let mut values: Vec<_> =
+            batch.values.iter().map(|((space, key), value)| (*space, &key[..], value.as_deref())).collect();
+        values.sort_unstable_by_key(|&(space, key, _)| (space, key));
+        let list = list.map(Unreadable::encode);
+        if let Some(list) = &list {
+            let (space, key) = unreadable::ROW;
+            values.push((space, key, (!list.is_empty()).then_some(&list[..])));
+        }
+        let bytes = values.iter().map(|(_, key, value)| 16 + key.len() + value.map_or(0, <[u8]>::len));
+        let mut write = WriteBatch::with_capacity_bytes(bytes.sum());
+        let families = SPACES.map(|space| self.family(space));
+        // An empty range would take a sequence number that no table records, which would look like a lost write.
+        for (space, range) in batch.cleared.iter().filter(|(_, range)| !range.is_empty()) {
+            write.delete_range_cf(families[*space as usize], &range.start, &range.end);
+        }
+        for (space, key, value) in values {
+            match value {
+                Some(value) => write.put_cf(families[space as usize], key, value),
+                None => write.delete_cf(families[space as usize], key),
+            }
+        }
+        self.db.write(write).map_err(classify)
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.db.flush_wal(true).map_err(classify)
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        SPACES.into_iter().try_for_each(|space| self.db.flush_cf(self.family(space))).map_err(classify)
+    }
+
+    pub fn fit_indexes(&self, cache_bytes: usize) {
+        let graph = self.family(Space::Graph);
+        let [keys, bytes] = [ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE]
+            .map(|property| self.db.property_int_value_cf(graph, property).ok().flatten().unwrap_or(0));
+        let fitting = Indexes::fitting(cache_bytes as u64, keys, bytes);
+        let mut indexes = self.indexes.lock().expect("a panic ends the process");
+        if *indexes != fitting && self.db.set_options_cf(graph, &[fitting.option()]).is_ok() {
+            *indexes = fitting;
+        }
+    }
+}
+
+fn lasting_path(folder: &File) -> io::Result<PathBuf> {
+    let metadata = folder.metadata()?;
+    let path = match cfg!(target_os = "macos") {
+        true => format!("/.vol/{}/{}", metadata.dev(), metadata.ino()),
+        false => format!("/proc/self/fd/{}", folder.as_raw_fd()),
+    };
+    let explain = |error| io::Error::other(format!("the store is opened through {path}: {error}"));
+    fs::metadata(&path).map_err(explain).map(|_| path.into())
+}
+
+fn name(space: Space) -> &'static str {
+    match space {
+        Space::Graph => "default",
+        Space::Log => "log",
+    }
+}

@@ -1,0 +1,296 @@
+//! The store's engine, on RocksDB.
+//!
+//! RocksDB stops all writes when a compaction meets a bad block, and has no way to discard one. So whoever
+//! meets damage (a read, a write after a failed compaction, or the scrub) repairs the store on the spot: it
+//! stops the running instance, builds a new folder from hard links and a patched copy of the table (`repair`),
+//! opens that, and lists the lost rows as unreadable. Writes wait meanwhile. Other reads go on in the old
+//! instance, which stays open for as long as a snapshot uses it. A start does the same repair if its inspection
+//! of the files calls for one (`open`). `journal/damaged-tables.md` has the alternatives.
+
+mod damage_rows;
+mod errors;
+mod files;
+mod inspect;
+mod instance;
+mod manifest;
+mod open;
+mod records;
+mod repair;
+mod salvage;
+mod scrub;
+mod snapshot;
+mod staging;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tuning;
+mod unreadable;
+mod view;
+mod wal;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
+
+use bytes::Bytes;
+use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
+use rocksdb::{Cache, CompactOptions, ReadOptions};
+
+use self::errors::{failed, tables_named};
+use self::inspect::{Inspection, inspect};
+use self::instance::{Instance, SPACES};
+use self::repair::Repair;
+use self::snapshot::RocksSnapshot;
+use self::table::{TableFile, TableReader};
+use self::unreadable::{Unreadable, just_after};
+use self::view::View;
+use super::folder::STORE;
+use super::synced::{Synced, SyncedRecord};
+use crate::metrics::DiskMetrics;
+use crate::stall::Watch;
+
+pub use self::scrub::Scrub;
+
+/// Enough for the indexes and filters of a small store, however little memory the node was given.
+const LEAST_CACHE: usize = 16 << 20;
+/// One operation may meet one damaged table after another. A disk with more than this many has failed.
+const MAX_REPAIRS: usize = 64;
+
+pub struct Rocks {
+    view: RwLock<Arc<View>>,
+    /// Held by a write or a repair. After a repair has failed, it holds the error that every write returns.
+    writer: Mutex<Result<()>>,
+    /// `None` if the store is read-only.
+    synced: Option<SyncedRecord>,
+    data: PathBuf,
+    cache: Cache,
+    cache_bytes: usize,
+    metrics: DiskMetrics,
+    this: Weak<Rocks>,
+}
+
+impl Rocks {
+    /// Opens the store in a data folder that has been claimed.
+    pub fn open(
+        data: &Path,
+        cache_bytes: usize,
+        read_only: bool,
+        metrics: DiskMetrics,
+    ) -> Result<Arc<Rocks>> {
+        let cache_bytes = cache_bytes + LEAST_CACHE;
+        let cache = Cache::new_hyper_clock_cache(cache_bytes, 0);
+        let (view, synced) = if read_only {
+            (open::open_read_only(data, &cache)?, None)
+        } else {
+            let (view, was_damaged) = open::open_for_writes(data, &cache)?;
+            metrics.repairs.inc_by(was_damaged.into());
+            // Opening has moved the write-ahead log to tables, so every write so far is durable.
+            let synced = SyncedRecord::start(data, view.instance.db.latest_sequence_number());
+            (view, Some(synced.map_err(failed)?))
+        };
+        metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
+        Ok(Arc::new_cyclic(|this| Rocks {
+            view: RwLock::new(view.into()),
+            writer: Mutex::new(Ok(())),
+            synced,
+            data: data.into(),
+            cache,
+            cache_bytes,
+            metrics,
+            this: this.clone(),
+        }))
+    }
+
+    /// To be called every few seconds, since the graph grows and shrinks. A failure is tried again then.
+    pub fn fit_indexes(&self) {
+        self.view().instance.fit_indexes(self.cache_bytes);
+    }
+
+    pub fn compact(&self, range: Range<RawKey>) {
+        let (instance, mut options) = (&self.view().instance, CompactOptions::default());
+        options.set_exclusive_manual_compaction(false);
+        for family in SPACES.map(|space| instance.family(space)) {
+            instance.db.compact_range_cf_opt(family, Some(&range.start), Some(&range.end), &options);
+        }
+    }
+
+    /// Moves what is only in memory and the write-ahead log to files. A failure shows at the next write.
+    pub fn flush(&self) {
+        _ = self.view().instance.flush();
+    }
+
+    /// Makes every earlier write durable. Writes go on meanwhile.
+    pub fn sync(&self) -> Result<()> {
+        let _watch = Watch::for_writes("a sync");
+        let synced =
+            self.synced.as_ref().ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
+        let instance = &self.view().instance;
+        let sequence = instance.db.latest_sequence_number();
+        instance.sync()?;
+        synced.advance(sequence).map_err(failed)
+    }
+
+    fn view(&self) -> Arc<View> {
+        self.view.read().expect("a panic ends the process").clone()
+    }
+
+    fn publish(&self, instance: Arc<Instance>, unreadable: Unreadable) {
+        self.metrics.unreadable_ranges.set(unreadable.ranges().len() as i64);
+        let view = Arc::new(View { instance, unreadable });
+        // Closing an old instance takes time, so that must not happen under the lock.
+        let old = std::mem::replace(&mut *self.view.write().expect("a panic ends the process"), view);
+        drop(old);
+    }
+
+    fn lock_writer(&self) -> Result<MutexGuard<'_, Result<()>>> {
+        let writer = self.writer.lock().expect("a panic ends the process");
+        writer.clone().map(|()| writer)
+    }
+
+    /// Runs a read, and runs it again after repairing any damage that it meets.
+    fn read<T>(&self, mut read: impl FnMut(&View) -> view::Attempt<T>) -> Result<T> {
+        for _ in 0..MAX_REPAIRS {
+            let view = self.view();
+            match read(&view) {
+                Err(DiskError::Damaged(complaint)) => self.repair(&view.instance, &complaint)?,
+                attempt => return attempt?,
+            }
+        }
+        Err(too_much_damage())
+    }
+
+    /// Repairs the damage that RocksDB has met in this instance, unless that has been done already.
+    fn repair(&self, instance: &Arc<Instance>, complaint: &str) -> Result<()> {
+        let mut writer = self.lock_writer()?;
+        let view = self.view();
+        if !Arc::ptr_eq(instance, &view.instance) && !self.is_still_damaged(&view.instance, complaint)? {
+            return Ok(());
+        }
+        *writer = self.replace_instance(&view, complaint);
+        writer.clone()
+    }
+
+    /// An old instance shares its tables with the current one, except those that have been patched or compacted.
+    fn is_still_damaged(&self, current: &Instance, complaint: &str) -> Result<bool> {
+        let named = tables_named(complaint).next();
+        let Some((number, size)) = current.tables()?.into_iter().find(|table| Some(table.0) == named) else {
+            return Ok(false);
+        };
+        TableReader::new(&self.data)?.is_damaged(TableFile { folder: current.path(), number, size })
+    }
+
+    /// The caller holds the writer's lock.
+    fn replace_instance(&self, view: &View, complaint: &str) -> Result<()> {
+        let Some(synced) = &self.synced else { return self.refuse_table(view, complaint) };
+        let (old, _watch) = (&view.instance, Watch::for_writes("a repair of the store"));
+        // The flush leaves no write-ahead log to replay. It fails if a compaction has already met the damage.
+        _ = old.flush();
+        old.db.cancel_all_background_work(true);
+        // The store's memory has every write so far, so the new instance must have them too.
+        let written = Synced::Through(old.db.latest_sequence_number());
+        let cannot =
+            |reason| DiskError::Failed(format!("the store cannot be repaired while it runs: {reason}"));
+        let contents = match inspect(&self.data.join(STORE), written)? {
+            Inspection::Usable(contents) => contents,
+            Inspection::Unusable(finding) => return Err(cannot(finding)),
+            Inspection::New => unreachable!("the store has been synced"),
+        };
+        if let Some((_, evidence)) = contents.loss {
+            return Err(cannot(evidence));
+        }
+        let repair = Repair {
+            data: &self.data,
+            cache: &self.cache,
+            contents: &contents,
+            known: Some(&view.unreadable),
+        };
+        let repaired = match repair.run(Some(complaint)) {
+            Err(DiskError::Damaged(reason)) => return Err(cannot(reason)),
+            other => other?,
+        };
+        _ = old.retired.set(repaired.old_folder);
+        synced.advance(repaired.instance.db.latest_sequence_number()).map_err(failed)?;
+        self.metrics.repairs.inc();
+        self.publish(repaired.instance.into(), repaired.unreadable);
+        Ok(())
+    }
+
+    /// A read-only store cannot patch a table, so it refuses the table's whole range until it is opened again.
+    fn refuse_table(&self, view: &View, complaint: &str) -> Result<()> {
+        let mut unreadable = view.unreadable.clone();
+        let table = match inspect(&self.data.join(STORE), Synced::Through(0))? {
+            Inspection::Usable(contents) => {
+                tables_named(complaint).find_map(|number| contents.manifest.tables.get(&number).cloned())
+            }
+            _ => None,
+        };
+        if let Some(table) = table {
+            unreadable.add(table.space, table.keys);
+        }
+        if unreadable == view.unreadable {
+            // A scan can meet a table without reading any key in its range.
+            SPACES.into_iter().for_each(|space| unreadable.add(space, RawKey::new()..[0xff; 32].into()));
+        }
+        tracing::error!(
+            "the store is damaged, and cannot be repaired until the disk takes writes: {complaint}"
+        );
+        self.publish(view.instance.clone(), unreadable);
+        Ok(())
+    }
+}
+
+fn too_much_damage() -> DiskError {
+    DiskError::Failed(format!("the store is still damaged after {MAX_REPAIRS} repairs"))
+}
+
+impl Read for Rocks {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        self.read(|view| view.get(ReadOptions::default(), space, key))
+    }
+
+    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        // After a repair, the scan goes on from the last row that it visited.
+        let mut visited: Option<RawKey> = None;
+        self.read(|view| {
+            let start = visited.as_deref().map_or_else(|| range.start.into(), just_after);
+            view.scan(ReadOptions::default(), space, &start[..]..range.end, &mut |key, value| {
+                visited = Some(RawKey::from_slice(key));
+                visit(key, value)
+            })
+        })
+    }
+}
+
+impl Engine for Rocks {
+    fn write(&self, batch: Arc<Batch>) -> Result<()> {
+        let _watch = Watch::for_reads("a write to the store");
+        let mut writer = self.lock_writer()?;
+        for _ in 0..MAX_REPAIRS {
+            let view = self.view();
+            let remaining = view.unreadable.after_clearing(&batch.cleared);
+            match view.instance.write(&batch, remaining.as_ref()) {
+                // A compaction has met damage. RocksDB has refused the batch before logging it.
+                Err(DiskError::Damaged(complaint)) => {
+                    *writer = self.replace_instance(&view, &complaint);
+                    writer.clone()?;
+                }
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    if let Some(remaining) = remaining {
+                        self.publish(view.instance.clone(), remaining);
+                    }
+                    return Ok(());
+                }
+            }
+        }
+        Err(too_much_damage())
+    }
+
+    fn snapshot(&self) -> Arc<dyn Read> {
+        Arc::new(RocksSnapshot::new(self.view(), self.this.clone()))
+    }
+
+    fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
+        self.view().unreadable.ranges().to_vec()
+    }
+}

@@ -1,0 +1,218 @@
+//! Damage to real files, under real RocksDB.
+
+mod opening;
+mod random;
+mod tables;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use liana_store::disk::StoreDamage;
+use prometheus::Registry;
+use tempfile::TempDir;
+
+use super::*;
+use crate::disk::folder::DAMAGED;
+
+const SHARDS: u16 = 8;
+const ROWS: u32 = 400;
+
+type Rows = BTreeMap<(Space, RawKey), Bytes>;
+
+/// A data folder, and what its store should hold.
+struct Disk {
+    folder: TempDir,
+    expected: Rows,
+}
+
+fn key(shard: u16, row: u32) -> RawKey {
+    [&shard.to_be_bytes()[..], &[0, 0], &row.to_be_bytes()].concat().into()
+}
+
+fn keys_of(shard: u16) -> Range<RawKey> {
+    liana_store::disk::keys_of_replica(shard)
+}
+
+/// It does not compress, so that a test can find it in a file.
+fn value(space: Space, key: &[u8], version: u32) -> Bytes {
+    let seed = u64::from(version) << 16 | (space as u64) << 8;
+    (0..12).flat_map(|part| xxhash_rust::xxh3::xxh3_64_with_seed(key, seed + part).to_le_bytes()).collect()
+}
+
+impl Disk {
+    fn new() -> Disk {
+        let folder = TempDir::new().unwrap();
+        Synced::NoStore.reset(folder.path()).unwrap();
+        Disk { folder, expected: Rows::new() }
+    }
+
+    /// Version 1 of every row is in one table for each space, and version 2 in another.
+    fn with_two_versions() -> Disk {
+        let mut disk = Disk::new();
+        let rocks = disk.open();
+        for version in [1, 2] {
+            disk.write_all(&rocks, version);
+            rocks.flush();
+        }
+        disk
+    }
+
+    fn try_open(&self, read_only: bool) -> Result<Arc<Rocks>> {
+        Rocks::open(self.folder.path(), 0, read_only, DiskMetrics::new(&Registry::new()))
+    }
+
+    fn open(&self) -> Arc<Rocks> {
+        self.try_open(false).unwrap()
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn write(&mut self, rocks: &Rocks, batch: Batch) {
+        for (space, range) in &batch.cleared {
+            self.expected.retain(|(its, key), _| its != space || !range.contains(key));
+        }
+        for (key, value) in &batch.values {
+            match value {
+                Some(value) => self.expected.insert(key.clone(), value.clone()),
+                None => self.expected.remove(key),
+            };
+        }
+        rocks.write(batch.into()).unwrap();
+    }
+
+    fn write_shard(&mut self, rocks: &Rocks, shard: u16, version: u32) {
+        let keys = SPACES.into_iter().flat_map(|space| (0..ROWS).map(move |row| (space, key(shard, row))));
+        let values = keys.map(|(space, key)| ((space, key.clone()), Some(value(space, &key, version))));
+        self.write(rocks, Batch { values: values.collect(), cleared: Vec::new() });
+    }
+
+    fn write_all(&mut self, rocks: &Rocks, version: u32) {
+        (0..SHARDS).for_each(|shard| self.write_shard(rocks, shard, version));
+        rocks.sync().unwrap();
+    }
+
+    /// The store's files whose names contain this, oldest first.
+    fn files(&self, part: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.path(STORE)).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths: Vec<_> =
+            paths.filter(|path| path.file_name().unwrap().to_string_lossy().contains(part)).collect();
+        paths.sort();
+        paths
+    }
+
+    fn newest(&self, part: &str) -> PathBuf {
+        self.files(part).pop().unwrap()
+    }
+
+    /// The file of that kind which has this version of a row, and where.
+    fn find(&self, part: &str, space: Space, key: &[u8], version: u32) -> (PathBuf, u64) {
+        let wanted = &value(space, key, version)[40..56];
+        let found_in = |path: PathBuf| {
+            let offset = fs::read(&path).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted)?;
+            Some((path, offset as u64))
+        };
+        self.files(part).into_iter().find_map(found_in).unwrap()
+    }
+
+    /// The contents of every file in the `damaged-*` folders.
+    fn kept(&self) -> Vec<Vec<u8>> {
+        let entries = fs::read_dir(self.folder.path()).unwrap().map(Result::unwrap);
+        let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(DAMAGED));
+        let files = folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap());
+        files.map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
+    }
+
+    /// Checks the contract of `Engine::unreadable` on every row, by gets and by scans.
+    #[track_caller]
+    fn assert_right_or_refused(&self, rocks: &Rocks) {
+        let is_listed = |space, key: &RawKey| {
+            rocks.unreadable().iter().any(|(its, range)| *its == space && range.contains(key))
+        };
+        for (space, shard) in SPACES.into_iter().flat_map(|space| (0..SHARDS).map(move |it| (space, it))) {
+            for key in (0..ROWS).map(|row| key(shard, row)) {
+                match rocks.get(space, &key) {
+                    Err(DiskError::Damaged(_)) => assert!(is_listed(space, &key)),
+                    found => assert_eq!(found.unwrap().as_ref(), self.expected.get(&(space, key))),
+                }
+            }
+            let (Range { start, end }, (scanned, outcome)) = (keys_of(shard), scan(rocks, space, shard));
+            let expected = self.expected.range((space, start)..(space, end));
+            let expected = expected.map(|((_, key), value)| (key.clone(), value.clone()));
+            assert!(
+                expected
+                    .take_while(|row| outcome.is_ok() || Some(&row.0) <= scanned.last().map(|it| &it.0))
+                    .eq(scanned.clone())
+            );
+            let is_refused = matches!(outcome, Err(DiskError::Damaged(_)));
+            assert_eq!(is_refused, affected(rocks).contains(&(space, shard)), "{outcome:?}");
+        }
+    }
+
+    #[track_caller]
+    fn assert_intact(&self, rocks: &Rocks) {
+        self.assert_right_or_refused(rocks);
+        assert_eq!((reported(rocks), rocks.unreadable()), (None, Vec::new()));
+    }
+}
+
+type Result<T, E = DiskError> = std::result::Result<T, E>;
+
+fn scan(view: &dyn Read, space: Space, shard: u16) -> (Vec<(RawKey, Bytes)>, Result<()>) {
+    let (keys, mut rows) = (keys_of(shard), Vec::new());
+    let outcome = view.scan(space, &keys.start[..]..&keys.end[..], &mut |key, value| {
+        rows.push((key.into(), Bytes::copy_from_slice(value)));
+        true
+    });
+    (rows, outcome)
+}
+
+/// The spaces and shards that have unreadable rows.
+fn affected(rocks: &Rocks) -> Vec<(Space, u16)> {
+    let touches = |(space, shard): &(Space, u16)| {
+        let keys = keys_of(*shard);
+        rocks.unreadable().iter().any(|(its, it)| its == space && it.start < keys.end && keys.start < it.end)
+    };
+    SPACES
+        .into_iter()
+        .flat_map(|space| (0..SHARDS).map(move |shard| (space, shard)))
+        .filter(touches)
+        .collect()
+}
+
+/// The worst damage that the engine has reported by a row.
+fn reported(rocks: &Rocks) -> Option<StoreDamage> {
+    [StoreDamage::Salvaged, StoreDamage::RolledBack].into_iter().find(|damage| {
+        let (space, key) = damage.row();
+        matches!(rocks.get(space, &key), Ok(Some(_)))
+    })
+}
+
+fn scrub(rocks: &Rocks) {
+    let (_running, stopped) = crossbeam_channel::bounded(0);
+    scrub::pass(rocks, &mut scrub::Throttle::new(u64::MAX, stopped)).unwrap();
+}
+
+fn compact(rocks: &Rocks) {
+    rocks.compact(RawKey::new()..[0xff; 32].into());
+}
+
+fn edit(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+fn length(path: &Path) -> u64 {
+    fs::metadata(path).unwrap().len()
+}
+
+fn flip(path: &Path, offset: u64, bit: u8) {
+    let (file, mut byte) = (edit(path), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1 << bit], offset).unwrap();
+}
+
+fn append(path: &Path, bytes: &[u8]) {
+    edit(path).write_all_at(bytes, length(path)).unwrap();
+}

@@ -1,0 +1,185 @@
+//! What a start makes of torn, damaged and missing logs.
+
+use super::*;
+use crate::disk::folder::NEXT_STORE;
+use crate::disk::synced::FILES;
+
+/// Version 1 of every row is in tables, and version 2 is synced in the write-ahead log.
+fn disk_with_a_log() -> Disk {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    rocks.flush();
+    disk.write_all(&rocks, 2);
+    disk
+}
+
+#[test]
+fn garbage_or_zeros_after_the_synced_end_of_either_log_are_dropped_and_mark_nothing() {
+    let garbage = value(Space::Log, b"garbage", 0).repeat(500);
+    for tail in [&[0; 3][..], &[0; 70_000], &garbage[..5], &garbage] {
+        for file in [".log", "MANIFEST"] {
+            let disk = disk_with_a_log();
+            append(&disk.newest(file), tail);
+            disk.assert_intact(&disk.open());
+            assert!(disk.kept().is_empty());
+        }
+    }
+}
+
+#[test]
+fn unsynced_batches_beyond_a_hole_are_dropped_with_it() {
+    let mut disk = disk_with_a_log();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 3);
+    let (wal, synced) = (disk.newest(".log"), disk.expected.clone());
+    let end = length(&wal);
+    (0..SHARDS).for_each(|shard| disk.write_shard(&rocks, shard, 4));
+    drop(rocks);
+    edit(&wal).write_all_at(&[0; 4096], end).unwrap();
+
+    disk.expected = synced;
+    disk.assert_intact(&disk.open());
+}
+
+#[test]
+fn a_synced_batch_that_is_damaged_rolls_the_store_back_to_the_batch_before_it() {
+    let mut disk = disk_with_a_log();
+    let (wal, offset) = disk.find(".log", Space::Graph, &key(5, 7), 2);
+    flip(&wal, offset, 0);
+    let original = fs::read(&wal).unwrap();
+    for ((space, key), row) in disk.expected.iter_mut().filter(|((_, it), _)| *it >= key(5, 0)) {
+        *row = value(*space, key, 1);
+    }
+    for _start in 0..2 {
+        let rocks = disk.open();
+        assert_eq!(reported(&rocks), Some(StoreDamage::RolledBack));
+        disk.assert_right_or_refused(&rocks);
+    }
+    assert!(disk.kept().contains(&original));
+}
+
+#[test]
+fn a_deleted_log_is_noticed_even_if_one_record_of_the_synced_position_is_lost_too() {
+    for record in FILES {
+        let disk = disk_with_a_log();
+        fs::remove_file(disk.newest(".log")).unwrap();
+        fs::remove_file(disk.path(record)).unwrap();
+        assert_eq!(reported(&disk.open()), Some(StoreDamage::RolledBack));
+    }
+}
+
+#[test]
+fn losing_both_records_of_the_synced_position_is_reported_and_costs_no_row() {
+    let disk = disk_with_a_log();
+    FILES.into_iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+    let rocks = disk.open();
+    assert_eq!(reported(&rocks), Some(StoreDamage::RolledBack));
+    disk.assert_right_or_refused(&rocks);
+}
+
+#[test]
+fn a_log_that_only_one_space_still_needs_is_missed_whichever_file_it_is() {
+    for (missing, is_emptied) in [0, 1].into_iter().flat_map(|file| [(file, false), (file, true)]) {
+        let mut disk = Disk::new();
+        let rocks = disk.open();
+        for shard in 0..3 {
+            disk.write_shard(&rocks, shard, 1);
+            let instance = &rocks.view().instance;
+            instance.db.flush_cf(instance.family(Space::Log)).unwrap();
+        }
+        drop(rocks);
+        let wal = &disk.files(".log")[missing];
+        if is_emptied { edit(wal).set_len(0) } else { fs::remove_file(wal) }.unwrap();
+        assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+    }
+}
+
+#[test]
+fn no_other_file_is_needed() {
+    for name in ["store/CURRENT", "store/IDENTITY", "store/LOCK", "OPTIONS", FILES[0], FILES[1]] {
+        let disk = disk_with_a_log();
+        let path = || if name == "OPTIONS" { disk.newest(name) } else { disk.path(name) };
+        fs::remove_file(path()).unwrap();
+        disk.assert_intact(&disk.open());
+        fs::write(path(), b"MANIFEST-000999\n\xff\0").unwrap();
+        disk.assert_intact(&disk.open());
+    }
+}
+
+#[test]
+fn a_store_without_a_usable_manifest_is_salvaged_whole_and_its_files_are_kept() {
+    let harms: [fn(&Path); 3] = [
+        |manifest| fs::remove_file(manifest).unwrap(),
+        |manifest| flip(manifest, 20, 3),
+        |manifest| flip(manifest, length(manifest) - 20, 3),
+    ];
+    for harm in harms {
+        let disk = disk_with_a_log();
+        harm(&disk.newest("MANIFEST"));
+        let originals = [".sst", ".log"].map(|kind| fs::read(disk.newest(kind)).unwrap());
+        for _start in 0..2 {
+            let rocks = disk.open();
+            assert_eq!((reported(&rocks), rocks.unreadable()), (Some(StoreDamage::Salvaged), Vec::new()));
+            disk.assert_right_or_refused(&rocks);
+        }
+        assert!(originals.iter().all(|file| disk.kept().contains(file)));
+    }
+}
+
+#[test]
+fn a_store_that_has_only_a_log_is_salvaged_too() {
+    let mut disk = Disk::new();
+    disk.write_all(&disk.open(), 1);
+    fs::remove_file(disk.newest("MANIFEST")).unwrap();
+    let rocks = disk.open();
+    assert_eq!(reported(&rocks), Some(StoreDamage::Salvaged));
+    disk.assert_right_or_refused(&rocks);
+}
+
+#[test]
+fn a_store_that_has_vanished_does_not_look_new() {
+    let disk = Disk::new();
+    disk.assert_intact(&disk.open());
+    fs::remove_dir_all(disk.path(STORE)).unwrap();
+    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+}
+
+#[test]
+fn a_crash_between_the_renames_of_a_repair_is_finished_by_the_next_start() {
+    for is_old_store_there in [true, false] {
+        let disk = disk_with_a_log();
+        fs::rename(disk.path(STORE), disk.path(NEXT_STORE)).unwrap();
+        fs::create_dir(disk.path(if is_old_store_there { STORE } else { "scratch-1" })).unwrap();
+        disk.assert_intact(&disk.open());
+        assert!(!disk.path("scratch-1").exists());
+    }
+}
+
+#[test]
+fn a_read_only_start_accepts_a_record_cut_short_but_not_garbage_or_a_loss_and_changes_nothing() {
+    let disk = disk_with_a_log();
+    let wal = disk.newest(".log");
+    let end = length(&wal);
+    append(&wal, &[1; 100]);
+    disk.assert_intact(&disk.try_open(true).unwrap());
+
+    edit(&wal).write_all_at(&[7; 100], end).unwrap();
+    assert!(matches!(disk.try_open(true), Err(DiskError::Damaged(_))));
+
+    edit(&wal).set_len(1000).unwrap();
+    let before = disk.files("");
+    assert!(matches!(disk.try_open(true), Err(DiskError::Damaged(_))));
+    assert_eq!(disk.files(""), before);
+}
+
+#[test]
+fn a_manifest_from_a_later_release_stops_the_start_and_changes_nothing() {
+    let disk = disk_with_a_log();
+    let (path, before) = (disk.newest("MANIFEST"), disk.files(""));
+    let mut manifest = fs::read(&path).unwrap();
+    records::append(&mut manifest, &[99, 1]);
+    fs::write(&path, manifest).unwrap();
+    assert!(matches!(disk.try_open(false), Err(DiskError::Invalid(_))));
+    assert_eq!(disk.files(""), before);
+}

@@ -1,0 +1,125 @@
+//! Random writes and random damage to random files, judged against a model.
+//!
+//! `LIANA_DAMAGE_SEEDS=0..5000` runs more seeds than the default.
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+use crate::disk::synced::FILES;
+
+const ROUNDS: usize = 3;
+
+struct Trial {
+    disk: Disk,
+    random: StdRng,
+    /// What the store held after each batch since the start of the round.
+    history: Vec<Rows>,
+}
+
+impl Trial {
+    fn random_batch(&mut self) -> Batch {
+        let (random, mut batch) = (&mut self.random, Batch::default());
+        let version = random.random();
+        for space in SPACES {
+            let (shard, first) = (random.random_range(0..SHARDS), random.random_range(0..ROWS));
+            if random.random_ratio(1, 5) {
+                batch.cleared.push((space, key(shard, first / 2)..key(shard, first)));
+            }
+            for key in (first..ROWS).step_by(random.random_range(1..4)).map(|row| key(shard, row)) {
+                let value = random.random_ratio(9, 10).then(|| value(space, &key, version));
+                batch.values.insert((space, key), value);
+            }
+        }
+        batch
+    }
+
+    fn write_and_sync(&mut self, rocks: &Rocks) {
+        self.history = vec![self.disk.expected.clone()];
+        for _ in 0..self.random.random_range(1..30) {
+            let batch = self.random_batch();
+            self.disk.write(rocks, batch);
+            self.history.push(self.disk.expected.clone());
+            let instance = &rocks.view().instance;
+            match self.random.random_range(0..30) {
+                0 => compact(rocks),
+                1 => rocks.fit_indexes(),
+                chance @ 2..8 => _ = instance.db.flush_cf(instance.family(SPACES[chance % 2])),
+                _ => {}
+            }
+        }
+        rocks.sync().unwrap();
+    }
+
+    fn harm(&mut self, files: &[PathBuf]) {
+        let Some(path) = files.choose(&mut self.random).filter(|path| path.exists()) else { return };
+        let (size, how) = (length(path), self.random.random_range(0..8));
+        // The end of a file is where its metadata and its last records are.
+        let window = if self.random.random() { size } else { size.min(2000) };
+        let offset = size - self.random.random_range(window.min(1)..=window);
+        println!("harm {how} to {} at {offset} of {size}", path.display());
+        match how {
+            0 => fs::remove_file(path).unwrap(),
+            1 => edit(path).set_len(offset).unwrap(),
+            2 => edit(path).write_all_at(&[0; 4096], offset).unwrap(),
+            _ if size > 0 => flip(path, offset, self.random.random_range(0..8)),
+            _ => {}
+        }
+    }
+
+    /// After a start: the store is right, or says in what way it is not.
+    fn judge(&mut self, rocks: &Rocks) {
+        scrub(rocks);
+        match reported(rocks) {
+            None => {}
+            Some(StoreDamage::RolledBack) => {
+                let earlier = self.history.iter().rfind(|rows| holds(rocks, rows));
+                self.disk.expected = earlier.expect("it is the state after some batch").clone();
+            }
+            Some(StoreDamage::Salvaged) => {
+                let cleared = SPACES.map(|space| (space, RawKey::new()..[0xff; 32].into()));
+                self.disk.write(rocks, Batch { cleared: cleared.into(), ..Batch::default() });
+            }
+        }
+        self.disk.assert_right_or_refused(rocks);
+        let rows = [StoreDamage::RolledBack, StoreDamage::Salvaged].map(|damage| (damage.row(), None));
+        let cleared = if self.random.random() { rocks.unreadable() } else { Vec::new() };
+        self.disk.write(rocks, Batch { cleared, values: rows.into_iter().collect() });
+        rocks.flush();
+    }
+
+    fn run(&mut self) {
+        let mut rocks = self.disk.open();
+        for _ in 0..ROUNDS {
+            self.write_and_sync(&rocks);
+            if self.random.random_ratio(1, 3) {
+                self.harm(&self.disk.files(".sst"));
+                self.disk.assert_right_or_refused(&rocks);
+            }
+            drop(rocks);
+            let mut files = self.disk.files("");
+            files.extend(FILES.map(|name| self.disk.path(name)));
+            (0..self.random.random_range(0..4)).for_each(|_| self.harm(&files));
+            rocks = self.disk.open();
+            self.judge(&rocks);
+        }
+    }
+}
+
+/// Whether every readable row is as it is in `rows`.
+fn holds(rocks: &Rocks, rows: &Rows) -> bool {
+    let keys = (0..SHARDS).flat_map(|shard| (0..ROWS).map(move |row| key(shard, row)));
+    keys.flat_map(|key| SPACES.map(|space| (space, key.clone())))
+        .all(|row| rocks.get(row.0, &row.1).map_or(true, |found| found.as_ref() == rows.get(&row)))
+}
+
+#[test]
+fn whatever_is_damaged_every_row_is_right_or_refused_or_the_loss_is_reported() {
+    let seeds = std::env::var("LIANA_DAMAGE_SEEDS").unwrap_or("0..40".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        Trial { disk: Disk::new(), random: StdRng::seed_from_u64(seed), history: Vec::new() }.run();
+    }
+}

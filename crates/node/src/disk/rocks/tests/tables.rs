@@ -1,0 +1,216 @@
+//! Damaged tables, and the contract of `Engine::unreadable`.
+
+use std::time::{Duration, Instant};
+
+use super::*;
+
+const SHARD: u16 = 3;
+
+/// Flips a bit in the newer version of one row, in the middle of a shard. Returns the table.
+fn damage_a_block(disk: &Disk, space: Space) -> PathBuf {
+    let (table, offset) = disk.find(".sst", space, &key(SHARD, 200), 2);
+    flip(&table, offset, 5);
+    table
+}
+
+/// Writes, syncs and compactions work, and a restart changes nothing. Clearing the shards ends the refusals.
+#[track_caller]
+fn assert_recovers(disk: &mut Disk, rocks: Arc<Rocks>) {
+    let unreadable = rocks.unreadable();
+    disk.assert_right_or_refused(&rocks);
+    disk.write_shard(&rocks, 0, 3);
+    compact(&rocks);
+    disk.write_shard(&rocks, 1, 3);
+    rocks.sync().unwrap();
+    assert!(disk.files(".sst").len() <= 2, "each space is compacted to one table");
+    drop(rocks);
+
+    let rocks = disk.open();
+    assert_eq!(rocks.unreadable(), unreadable);
+    disk.assert_right_or_refused(&rocks);
+    let cleared =
+        affected(&rocks).into_iter().map(|(space, shard)| (space, key(shard, 0)..key(shard + 1, 0)));
+    disk.write(&rocks, Batch { cleared: cleared.collect(), ..Batch::default() });
+    disk.assert_intact(&rocks);
+    drop(rocks);
+    disk.assert_intact(&disk.open());
+}
+
+#[test]
+fn a_bad_block_costs_only_its_own_rows_whoever_finds_it() {
+    let finders: [fn(&Rocks, Space); 5] = [
+        |rocks, space| assert!(rocks.get(space, &key(SHARD, 200)).is_err()),
+        |rocks, space| assert!(scan(rocks, space, SHARD).1.is_err()),
+        |rocks, space| assert!(rocks.snapshot().get_many(space, &[key(0, 0), key(SHARD, 200)]).is_err()),
+        |rocks, _| scrub(rocks),
+        |rocks, _| {
+            compact(rocks);
+            rocks.write(Arc::default()).unwrap();
+        },
+    ];
+    for (space, find) in SPACES.into_iter().flat_map(|space| finders.map(|find| (space, find))) {
+        let mut disk = Disk::with_two_versions();
+        let original = fs::read(damage_a_block(&disk, space)).unwrap();
+        let rocks = disk.open();
+        find(&rocks, space);
+        assert_eq!(affected(&rocks), [(space, SHARD)]);
+        let refused = (0..ROWS).filter(|&row| rocks.get(space, &key(SHARD, row)).is_err()).count();
+        assert!(refused < 50, "{refused} rows are more than a block holds");
+        assert_eq!(disk.kept(), [original]);
+        assert_recovers(&mut disk, rocks);
+    }
+}
+
+#[test]
+fn a_scan_that_meets_the_first_block_of_a_table_from_outside_its_range_goes_on() {
+    let mut disk = Disk::with_two_versions();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, SHARD, 3);
+    rocks.flush();
+    drop(rocks);
+    flip(&disk.find(".sst", Space::Graph, &key(SHARD, 0), 3).0, 50, 0);
+
+    let rocks = disk.open();
+    let (rows, outcome) = scan(&*rocks, Space::Graph, 0);
+    assert!(rows.len() == ROWS as usize && outcome.is_ok());
+    assert_eq!(affected(&rocks), [(Space::Graph, SHARD)]);
+}
+
+#[test]
+fn a_table_that_is_missing_truncated_or_has_a_bad_footer_costs_its_range_of_keys() {
+    let harms: [fn(&Path); 3] = [
+        |table| fs::remove_file(table).unwrap(),
+        |table| edit(table).set_len(length(table) / 2).unwrap(),
+        |table| flip(table, length(table) - 3, 0),
+    ];
+    for (space, harm) in SPACES.into_iter().flat_map(|space| harms.map(|harm| (space, harm))) {
+        for is_running in [false, true] {
+            let mut disk = Disk::with_two_versions();
+            let rocks = disk.open();
+            disk.write_shard(&rocks, SHARD, 3);
+            rocks.flush();
+            let running = is_running.then_some(rocks);
+            harm(&disk.find(".sst", space, &key(SHARD, 0), 3).0);
+            let rocks = running.unwrap_or_else(|| disk.open());
+            scrub(&rocks);
+            assert_eq!(affected(&rocks), [(space, SHARD)]);
+            assert_recovers(&mut disk, rocks);
+        }
+    }
+}
+
+/// The end of a table holds its filter, its index, its range tombstones, its properties and its footer.
+#[test]
+fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_row() {
+    let mut repairs_without_loss = 0;
+    for is_index_whole in [false, true] {
+        for from_end in (1..12).map(|step| step * 5).chain((1..20).map(|step| step * step * 20)) {
+            let mut disk = Disk::new();
+            let rocks = disk.open();
+            if is_index_whole {
+                rocks.fit_indexes();
+            }
+            disk.write_all(&rocks, 1);
+            rocks.flush();
+            disk.write_all(&rocks, 2);
+            disk.write(&rocks, Batch { cleared: vec![(Space::Graph, keys_of(1))], ..Batch::default() });
+            rocks.flush();
+            drop(rocks);
+            let table = disk.find(".sst", Space::Graph, &key(0, 0), 2).0;
+            flip(&table, length(&table) - from_end, 1);
+
+            let rocks = disk.open();
+            disk.assert_right_or_refused(&rocks);
+            scrub(&rocks);
+            repairs_without_loss +=
+                u32::from(rocks.metrics.repairs.get() > 0 && rocks.unreadable().is_empty());
+            compact(&rocks);
+            disk.write_shard(&rocks, 0, 3);
+            disk.assert_right_or_refused(&rocks);
+        }
+    }
+    assert!(repairs_without_loss > 0);
+}
+
+#[test]
+fn a_snapshot_outlives_a_repair_and_its_closing_leaves_the_store_alone() {
+    let mut disk = Disk::with_two_versions();
+    damage_a_block(&disk, Space::Graph);
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 0, 3);
+    let (snapshot, before) = (rocks.snapshot(), scan(&*rocks, Space::Graph, 0).0);
+    scrub(&rocks);
+    disk.write_all(&rocks, 4);
+    compact(&rocks);
+
+    assert_eq!(scan(&*snapshot, Space::Graph, 0).0, before);
+    assert_eq!(snapshot.get(Space::Log, &key(7, 7)).unwrap(), Some(value(Space::Log, &key(7, 7), 2)));
+    assert!(matches!(snapshot.get(Space::Graph, &key(SHARD, 200)), Err(DiskError::Damaged(_))));
+    assert_eq!(rocks.metrics.repairs.get(), 1);
+    drop(snapshot);
+    assert_recovers(&mut disk, rocks);
+}
+
+#[test]
+fn writes_and_syncs_that_run_during_repairs_are_all_kept() {
+    let mut disk = Disk::with_two_versions();
+    SPACES.into_iter().for_each(|space| _ = damage_a_block(&disk, space));
+    let rocks = disk.open();
+    std::thread::scope(|scope| {
+        let scrubbing = scope.spawn(|| scrub(&rocks));
+        for version in (3..).take_while(|_| !scrubbing.is_finished()) {
+            disk.write_shard(&rocks, 0, version);
+            rocks.sync().unwrap();
+        }
+    });
+    assert_eq!(affected(&rocks), SPACES.map(|space| (space, SHARD)));
+    assert_recovers(&mut disk, rocks);
+}
+
+#[test]
+fn the_scrub_finds_a_block_that_no_read_would_meet() {
+    let mut disk = Disk::with_two_versions();
+    let rocks = disk.open();
+    let snapshot = rocks.snapshot();
+    disk.write(&rocks, Batch { cleared: vec![(Space::Graph, keys_of(SHARD))], ..Batch::default() });
+    compact(&rocks);
+    drop(snapshot);
+    damage_a_block(&disk, Space::Graph);
+    scrub(&rocks);
+    assert_eq!(affected(&rocks), [(Space::Graph, SHARD)]);
+}
+
+#[test]
+fn the_scrub_keeps_to_its_rate_and_says_when_it_has_read_everything() {
+    let disk = Disk::with_two_versions();
+    let (rocks, began) = (disk.open(), Instant::now());
+    let bytes: u64 = disk.files(".sst").iter().map(|table| length(table)).sum();
+    let _scrub = Scrub::start(rocks.clone(), bytes);
+    while rocks.metrics.scrub_completed.get() == 0 {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(began.elapsed() > Duration::from_millis(750));
+    assert_eq!((rocks.metrics.scrubbed_bytes.get(), rocks.metrics.repairs.get()), (bytes, 0));
+}
+
+#[test]
+fn losing_the_list_of_unreadable_ranges_makes_every_row_suspect() {
+    let disk = Disk::with_two_versions();
+    damage_a_block(&disk, Space::Graph);
+    let rocks = disk.open();
+    scrub(&rocks);
+    rocks.flush();
+    drop(rocks);
+    flip(&disk.newest(".sst"), 40, 0);
+    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+}
+
+#[test]
+fn a_read_only_store_refuses_the_range_of_a_damaged_table() {
+    let disk = Disk::with_two_versions();
+    damage_a_block(&disk, Space::Graph);
+    let rocks = disk.try_open(true).unwrap();
+    disk.assert_right_or_refused(&rocks);
+    assert!(affected(&rocks).iter().all(|(space, _)| *space == Space::Graph) && disk.kept().is_empty());
+}

@@ -1,0 +1,91 @@
+//! Reads from an instance, and refuses the ranges that are unreadable.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_store::disk::{RawKey, Result, Space, Visit};
+use rocksdb::{Cache, DBPinnableSlice, ReadOptions};
+
+use super::damage_rows;
+use super::errors::classify;
+use super::instance::{Instance, Mode};
+use super::unreadable::{Unreadable, refusal};
+
+/// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted
+/// again, and keeping one costs nearly half as much as reading it. A block that is wanted often, as those of
+/// the index are, gets in soon enough if only one get in this many keeps what it reads.
+const KEEP_ONE_IN: u32 = 16;
+
+pub struct View {
+    pub instance: Arc<Instance>,
+    pub unreadable: Unreadable,
+}
+
+/// The outer error is RocksDB's, and may be news of damage. The inner one refuses a range that is already known.
+pub type Attempt<T> = Result<Result<T>>;
+
+impl View {
+    pub fn new(instance: Instance, unreadable: Unreadable) -> View {
+        View { instance: instance.into(), unreadable }
+    }
+
+    pub fn open(store: &Path, cache: &Cache, mode: Mode) -> Result<View> {
+        let instance = Instance::open(store, cache, mode)?;
+        damage_rows::load(&instance).map(|unreadable| View::new(instance, unreadable))
+    }
+
+    pub fn get(&self, options: ReadOptions, space: Space, key: &[u8]) -> Attempt<Option<Bytes>> {
+        if let Err(refusal) = self.unreadable.check(space, key) {
+            return Ok(Err(refusal));
+        }
+        let (db, family) = (&self.instance.db, self.instance.family(space));
+        copied(db.get_pinned_cf_opt(family, key, &seldom_keeping(options))).map(Ok)
+    }
+
+    pub fn get_many(
+        &self,
+        options: ReadOptions,
+        space: Space,
+        keys: &[RawKey],
+    ) -> Attempt<Vec<Option<Bytes>>> {
+        if let Err(refusal) = keys.iter().try_for_each(|key| self.unreadable.check(space, key)) {
+            return Ok(Err(refusal));
+        }
+        let (db, family) = (&self.instance.db, self.instance.family(space));
+        let found = db.batched_multi_get_cf_opt(family, keys, false, &seldom_keeping(options));
+        found.into_iter().map(copied).collect::<Result<_>>().map(Ok)
+    }
+
+    /// A scan is refused only when it reaches an unreadable range, so a visitor that stops earlier succeeds.
+    pub fn scan(
+        &self,
+        mut options: ReadOptions,
+        space: Space,
+        range: Range<&[u8]>,
+        visit: Visit,
+    ) -> Attempt<()> {
+        let unreadable = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end);
+        options.set_iterate_upper_bound(unreadable.unwrap_or(range.end));
+        let mut rows = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
+        rows.seek(range.start);
+        while let Some((key, value)) = rows.item() {
+            if !visit(key, value) {
+                return Ok(Ok(()));
+            }
+            rows.next();
+        }
+        rows.status().map_err(classify)?;
+        Ok(unreadable.map_or(Ok(()), |key| Err(refusal(space, key))))
+    }
+}
+
+pub fn seldom_keeping(mut options: ReadOptions) -> ReadOptions {
+    options.fill_cache(rand::random_ratio(1, KEEP_ONE_IN));
+    options
+}
+
+fn copied(found: std::result::Result<Option<DBPinnableSlice>, rocksdb::Error>) -> Result<Option<Bytes>> {
+    Ok(found.map_err(classify)?.map(|value| Bytes::copy_from_slice(&value)))
+}

@@ -1,0 +1,38 @@
+//! What a leader's storage engine reports about its scrub and its repairs.
+
+use prometheus::{IntCounter, IntGauge, Registry};
+
+use super::add;
+
+#[derive(Clone)]
+pub struct DiskMetrics {
+    pub scrubbed_bytes: IntCounter,
+    pub scrub_completed: IntGauge,
+    pub unreadable_ranges: IntGauge,
+    pub repairs: IntCounter,
+}
+
+impl DiskMetrics {
+    pub fn new(registry: &Registry) -> DiskMetrics {
+        let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
+        let gauge = |name: &str, help: &str| add(registry, IntGauge::new(name, help));
+        DiskMetrics {
+            scrubbed_bytes: counter(
+                "liana_scrub_bytes_total",
+                "Bytes of table files that the scrub has checked",
+            ),
+            scrub_completed: gauge(
+                "liana_scrub_completed_timestamp_seconds",
+                "When the scrub last finished a pass over every table, or 0 if it has not since the start",
+            ),
+            unreadable_ranges: gauge(
+                "liana_store_unreadable_ranges",
+                "Ranges of keys that were lost to damage, and have not yet been replaced",
+            ),
+            repairs: counter(
+                "liana_store_repairs_total",
+                "Times that damaged files of the store were replaced",
+            ),
+        }
+    }
+}

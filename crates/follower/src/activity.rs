@@ -18,6 +18,8 @@ pub struct Activity {
     pub watermarks: u64,
     pub audits: u64,
     pub mismatches: u64,
+    /// How often a shard fell back on a replica that was behind the follower.
+    pub fallbacks: u64,
 }
 
 impl Activity {

@@ -5,7 +5,7 @@ use liana_graph::{Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
-use crate::shown::Name;
+use crate::record::Seen;
 
 /// Names a session. It is never used twice.
 pub type ClientId = u64;
@@ -34,8 +34,10 @@ pub(crate) struct Read {
     /// None, for a check of the catalog.
     pub parts: SmallVec<[(Hole, Query); 1]>,
     pub need: Need,
-    /// Its connection has not been [shown](crate::shown) the item during a detour.
-    pub is_first: bool,
+    /// What its connection's [record](crate::record) had for the item. The answer must not be older.
+    pub seen: Seen,
+    /// Nor may it be older than any write that this follower has acknowledged.
+    pub sees_all_writes: bool,
     pub deadline: Millis,
 }
 
@@ -99,8 +101,8 @@ pub struct Answer {
 pub(crate) enum Content {
     Read(Hole, Vec<u8>),
     Write(Hole, Vec<u8>),
-    /// Comes before an answer that tells of an item during a detour.
-    Shown(Name),
+    /// Comes before an answer that tells of a version which is not yet stable.
+    Seen(Key, Seen),
     /// The view's catalog now has every type defined before the check began; or why that is unknown.
     Catalog(Result<(), Error>),
 }

@@ -9,17 +9,16 @@
 
 mod activity;
 mod auditor;
-mod detours;
 mod follower;
 mod interest;
 mod job;
 mod overload;
 mod random;
 mod reads;
+mod record;
 mod report;
 mod scans;
 mod session;
-mod shown;
 mod source;
 mod thrift;
 mod uplink;

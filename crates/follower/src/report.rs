@@ -29,7 +29,10 @@ pub fn of_shards(uplink: &Uplink, view: &View, now: Now) -> FollowerReport {
 
 /// The furthest position that this follower has been shown, for each shard that it has ever heard.
 pub fn seen(uplink: &Uplink, view: &View) -> Vec<Seen> {
-    let seen =
-        |shard| Seen { shard, position: uplink.source(shard).seen(), wall_us: view.watermark(shard).wall_us };
+    let seen = |shard| Seen {
+        shard,
+        position: uplink.source(shard).furthest(),
+        wall_us: view.watermark(shard).wall_us,
+    };
     view.topology.shards().map(seen).filter(|seen| seen.position.history != HistoryId::NONE).collect()
 }

@@ -3,27 +3,32 @@
 use std::collections::BTreeSet;
 
 use liana_graph::command::Command;
-use liana_graph::{NodeId, Now, ShardId, Version};
+use liana_graph::{Key, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Links, Message, Proposal};
 
 use crate::activity::Activity;
-use crate::detours::Detours;
 use crate::interest::Awake;
-use crate::job::{Answer, ClientId, Content, Read, Tally};
-use crate::shown::Name;
-use crate::source::Source;
+use crate::job::{Answer, ClientId, Content, Tally};
+use crate::record::{Record, Seen};
+use crate::source::{HeartbeatRequests, Source};
+use crate::view::View;
 
 /// Once this much has been answered in a turn, further reads wait for the next tick.
 const ANSWER_BYTES_PER_TURN: usize = 64 << 20;
+/// At this pace, 4,096 shards are each asked about once in 100 seconds.
+const ASLEEP_PER_TICK: usize = 2;
 
 pub struct Uplink {
     pub me: NodeId,
     pub links: Links,
     pub sources: Vec<Source>,
     pub awake: Awake,
-    /// The peers whose links broke while a stream was on them, and have not come back.
-    pub lost: BTreeSet<NodeId>,
-    pub detours: Detours,
+    /// The shards whose sources the next flush must look at.
+    pub to_poll: BTreeSet<ShardId>,
+    pub next_asleep: usize,
+    pub heartbeat_requests: HeartbeatRequests,
+    /// The writes that this follower has acknowledged, which every reader over HTTP must see.
+    pub written: Record,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
@@ -45,37 +50,36 @@ impl Uplink {
     pub fn want(&mut self, shard: ShardId) {
         if self.awake.want(shard, self.now) {
             // The catalog's stream is always open, so it is the first to know.
-            let cut_off =
-                self.sources.last().is_some_and(|catalog| catalog.is_cut_off(&self.links, self.now));
-            self.sources[usize::from(shard)].wake(&self.lost, cut_off, &mut self.links, self.now);
+            let cut_off = self.sources.last().is_some_and(|catalog| catalog.is_cut_off(self.now));
+            self.sources[usize::from(shard)].wake(cut_off, self.now);
+            self.to_poll.insert(shard);
         }
     }
 
-    /// Whether the shard's stream came from another region, and is lost with no other to be expected. Until then, the near
-    /// replica's answers may be older than promise 4 allows.
-    pub fn is_stranded(&self, shard: ShardId) -> bool {
-        let source = self.source(shard);
-        self.detours.has(shard)
-            && source.is_long_lost(self.now)
-            && !source.may_get_far_stream(&self.links, self.now)
+    /// Has every shard that is awake polled, and the next few that are asleep.
+    pub fn tick(&mut self) {
+        self.to_poll.extend(self.awake.shards());
+        for _ in 0..ASLEEP_PER_TICK {
+            self.next_asleep = (self.next_asleep + 1) % self.sources.len();
+            self.to_poll.insert(self.next_asleep as ShardId);
+        }
     }
 
-    /// A near replica that may answer the read, while its shard is stranded.
-    pub fn stand_in(&self, read: &Read) -> Option<NodeId> {
-        let (replica, watermark) =
-            self.is_stranded(read.shard).then(|| self.source(read.shard).best_near_offer())??;
-        self.detours.allows(read, watermark).then_some(replica)
+    /// Lets the sources in [`Uplink::to_poll`] ask for heartbeats and move their streams.
+    pub fn poll_sources(&mut self, view: &View) {
+        for shard in std::mem::take(&mut self.to_poll) {
+            let source = &mut self.sources[usize::from(shard)];
+            if self.awake.contains(shard) {
+                source.poll(view.holdings(shard), &mut self.heartbeat_requests, &mut self.links, self.now);
+            } else {
+                source.ask_while_asleep(&mut self.heartbeat_requests, &mut self.links, self.now);
+            }
+        }
+        self.heartbeat_requests.send(&mut self.links, self.now);
     }
 
     pub fn hurry(&mut self, shard: ShardId, version: Version) {
         self.sources[usize::from(shard)].hurry(version, &mut self.links);
-    }
-
-    /// Visits the source of each shard that is awake.
-    pub fn each_source(&mut self, mut visit: impl FnMut(ShardId, &mut Source, &mut Links)) {
-        for shard in self.awake.shards() {
-            visit(shard, &mut self.sources[usize::from(shard)], &mut self.links);
-        }
     }
 
     pub fn next_request(&mut self) -> u64 {
@@ -102,11 +106,19 @@ impl Uplink {
         self.answers.push(Answer { client, content });
     }
 
-    /// To be called before the client is answered from the shard's stream, or from the cache.
+    /// To be called before the client is told of that version of the item.
     #[inline]
-    pub fn show(&mut self, client: ClientId, shard: ShardId, name: Name) {
-        if self.detours.has(shard) {
-            self.answer(client, Content::Shown(name));
+    pub fn show(&mut self, client: ClientId, key: Key, seen: Seen) {
+        if seen.version > self.source(seen.shard).stable() {
+            self.answer(client, Content::Seen(key, seen));
+        }
+    }
+
+    /// The same for a write.
+    pub fn show_written(&mut self, client: ClientId, key: Key, seen: Seen) {
+        if seen.version > self.source(seen.shard).stable() {
+            self.written.note(key, seen);
+            self.answer(client, Content::Seen(key, seen));
         }
     }
 

@@ -1,6 +1,5 @@
 //! What a follower knows of the graph.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -14,10 +13,10 @@ use liana_graph::{Key, Millis, NodeId, Now, RegionId, ShardId, Version, Watermar
 use liana_wire::peer::Lead;
 
 use crate::overload::MissWait;
+use crate::source::Source;
 use crate::thrift::Thrift;
 
-/// Every entry that the cache returns is its item's state at the shard's watermark. Watermarks never
-/// fall, so no reader goes back.
+/// Every entry that the cache returns is its item's state at the shard's watermark.
 pub struct View {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
@@ -26,16 +25,24 @@ pub struct View {
     pub(crate) cache: Cache,
     /// Kept apart from the cache, since it must never be evicted.
     pub(crate) catalog: Catalog,
-    watermarks: Vec<Watermark>,
-    /// For each shard, when its copies may be too old to serve.
-    unfit: Vec<Range<Millis>>,
-    /// The shards whose last stream came from another region, each with a version that any stand-in has reached.
-    detours: BTreeMap<ShardId, Version>,
+    shards: Vec<ShardView>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
     holdings: Vec<Holdings>,
     pub(crate) thrift: Thrift,
     pub(crate) leads: Vec<Option<Lead>>,
     pub(crate) miss_wait: MissWait,
+}
+
+/// What a hit must know of its shard.
+#[derive(Clone, Default)]
+pub(crate) struct ShardView {
+    pub watermark: Watermark,
+    /// Connections [record](crate::record) only the versions above this.
+    pub stable: Version,
+    /// The watermark is lower than it has been, so a connection may have seen newer than the cache holds.
+    pub has_fallen_back: bool,
+    /// See [`Source::reads_held`].
+    pub reads_held: Range<Millis>,
 }
 
 impl View {
@@ -49,9 +56,7 @@ impl View {
             topology,
             cache,
             catalog,
-            watermarks: vec![Watermark::default(); shards],
-            unfit: vec![0..0; shards],
-            detours: BTreeMap::new(),
+            shards: vec![ShardView::default(); shards],
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
             leads: vec![None; shards],
@@ -92,33 +97,21 @@ impl View {
 
     #[inline]
     pub fn watermark(&self, shard: ShardId) -> Watermark {
-        self.watermarks[usize::from(shard)]
+        self.shard(shard).watermark
     }
 
     #[inline]
-    pub(crate) fn is_unfit(&self, shard: ShardId, time: Millis) -> bool {
-        self.unfit[usize::from(shard)].contains(&time)
+    pub(crate) fn shard(&self, shard: ShardId) -> &ShardView {
+        &self.shards[usize::from(shard)]
     }
 
-    pub(crate) fn set_unfit(&mut self, shard: ShardId, time: Range<Millis>) {
-        self.unfit[usize::from(shard)] = time;
-    }
-
-    #[inline]
-    pub(crate) fn has_detours(&self) -> bool {
-        !self.detours.is_empty()
-    }
-
-    #[inline]
-    pub(crate) fn detour_since(&self, shard: ShardId) -> Option<Version> {
-        if self.has_detours() { self.detours.get(&shard).copied() } else { None }
-    }
-
-    pub(crate) fn set_detour(&mut self, shard: ShardId, since: Option<Version>) {
-        match since {
-            Some(since) => self.detours.insert(shard, since),
-            None => self.detours.remove(&shard),
-        };
+    /// To be called whenever a stream or a heartbeat has told the shard's source something.
+    pub(crate) fn follow(&mut self, shard: ShardId, source: &Source) {
+        let view = &mut self.shards[usize::from(shard)];
+        view.stable = source.stable();
+        view.has_fallen_back = view.watermark.version < source.furthest().version;
+        view.reads_held = source.reads_held();
+        self.leads[usize::from(shard)] = source.lead();
     }
 
     /// `changes` are all those since the last watermark.
@@ -130,7 +123,7 @@ impl View {
             }
         }
         // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
-        self.watermarks[usize::from(shard)] =
+        self.shards[usize::from(shard)].watermark =
             Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
     }
 
@@ -149,12 +142,6 @@ impl View {
         self.holdings[usize::from(shard)].remove(holding);
     }
 
-    /// The shard's stream is closed, so nothing keeps its entries true. Its watermark stays.
-    pub(crate) fn forget(&mut self, shard: ShardId) {
-        self.distrust(shard);
-        self.leads[usize::from(shard)] = None;
-    }
-
     pub(crate) fn distrust(&mut self, shard: ShardId) {
         self.cache.distrust(shard);
         self.holdings[usize::from(shard)].clear();
@@ -164,9 +151,13 @@ impl View {
         &self.holdings[usize::from(shard)]
     }
 
+    /// A follower that falls back keeps the newer catalog, since the link types of one history only grow.
     fn note_catalog(&mut self, key: Key, state: &[u8]) {
         if key == Key::CATALOG {
-            self.catalog = Catalog::decode(state);
+            let catalog = Catalog::decode(state);
+            if catalog.version >= self.catalog.version {
+                self.catalog = catalog;
+            }
         }
     }
 }

@@ -12,7 +12,7 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
 use liana_graph::{Key, Map, NodeId, ShardId};
-use liana_wire::peer::{Links, Message};
+use liana_wire::peer::Links;
 use smallvec::SmallVec;
 
 use crate::queue::ReadQueue;
@@ -89,24 +89,6 @@ impl Fills {
         }
     }
 
-    pub fn consult(
-        &mut self,
-        shard: ShardId,
-        (follower, request): (NodeId, u64),
-        key: Key,
-        queries: Vec<Query>,
-        links: &mut Links,
-    ) {
-        self.asked += 1;
-        if !self.reads.push(Job {
-            shard,
-            key,
-            task: Task::Consult { follower, request, queries, as_of: Default::default() },
-        }) {
-            links.send(follower, &shed_consult(request));
-        }
-    }
-
     /// A long list that is both read and much written will soon be asked about, and its roster is slow to make.
     pub fn note_hot(&mut self, shard: ShardId, key: Key) {
         self.keep_cached(shard, key);
@@ -148,15 +130,6 @@ impl Fills {
                     replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
                 }
                 Task::Answer { .. } => {}
-                Task::Consult { follower, request, as_of: (watermark, applied), .. } => {
-                    let answer = match states.filter(|_| !links.is_congested(follower)) {
-                        Some(states) => {
-                            Message::Consulted { request, watermark, applied, states: states.into_vec() }
-                        }
-                        None => shed_consult(request),
-                    };
-                    links.send(follower, &answer);
-                }
                 Task::Roster(stretch) => {
                     let next = self.rosters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));
                     self.walk(shard, key, next)
@@ -238,8 +211,4 @@ fn catch_up(state: Bytes, changes: &[Change]) -> Option<Bytes> {
 fn is_deep_enough(key: Key, state: &[u8], depth: u64) -> bool {
     let list = List::decode(state);
     key.is_object() || list.held >= depth.min(list.count)
-}
-
-fn shed_consult(request: u64) -> Message {
-    Message::Consulted { request, watermark: 0, applied: Default::default(), states: Vec::new() }
 }

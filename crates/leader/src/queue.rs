@@ -45,17 +45,12 @@ impl ReadQueue {
         let mut batches: Vec<ItemReads> = Vec::new();
         let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
         self.queued.sort_by_key(Job::is_slow);
-        for mut job in self.queued.drain(..) {
+        for job in self.queued.drain(..) {
             let Some(replica) = store.replica(job.shard) else {
                 // It has moved away since, and its stream has closed.
                 self.reading[usize::from(job.is_slow())] -= 1;
                 continue;
             };
-            if let Task::Consult { as_of, .. } = &mut job.task
-                && replica.loss(now).is_none()
-            {
-                *as_of = (replica.watermark().version, replica.position());
-            }
             let area = replica.area();
             match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),

@@ -1,9 +1,8 @@
 //! Reads of the store, packed up to be run away from the leader's own thread.
 
 use bytes::Bytes;
-use liana_graph::history::Position;
 use liana_graph::query::Query;
-use liana_graph::{Id, Key, NodeId, ShardId, Version};
+use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_store::disk::{Area, DiskError, Result};
 use liana_store::{Item, Reader};
 use smallvec::{SmallVec, smallvec};
@@ -35,22 +34,8 @@ pub(crate) struct Job {
 }
 
 pub(crate) enum Task {
-    Fill {
-        number: u64,
-        depth: u64,
-    },
-    Answer {
-        follower: NodeId,
-        request: u64,
-        queries: Vec<Query>,
-    },
-    /// Its replica's watermark, and last entry, are set when it begins.
-    Consult {
-        follower: NodeId,
-        request: u64,
-        queries: Vec<Query>,
-        as_of: (Version, Position),
-    },
+    Fill { number: u64, depth: u64 },
+    Answer { follower: NodeId, request: u64, queries: Vec<Query> },
     Roster(Stretch),
 }
 
@@ -77,9 +62,7 @@ impl Job {
         };
         match &self.task {
             Task::Fill { .. } => false,
-            Task::Answer { queries, .. } | Task::Consult { queries, .. } => {
-                queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK
-            }
+            Task::Answer { queries, .. } => queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK,
             Task::Roster(_) => true,
         }
     }
@@ -90,8 +73,7 @@ impl Job {
             Task::Roster(Stretch { from, limit, .. }) => {
                 smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
             }
-            Task::Consult { .. } if self.key.is_object() => smallvec![item.fill(0)?],
-            Task::Answer { queries, .. } | Task::Consult { queries, .. } => item.answer(queries)?.into(),
+            Task::Answer { queries, .. } => item.answer(queries)?.into(),
         })
     }
 }

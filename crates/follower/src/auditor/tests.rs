@@ -7,8 +7,8 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::list::{Capacity, Link, List, Position};
 use liana_graph::object::Object;
-use liana_graph::{Key, NodeId, Now, Watermark};
-use liana_wire::peer::{self, Health, LinkEvent, Message, StreamEvent};
+use liana_graph::{Key, NodeId, Now, Watermark, history};
+use liana_wire::peer::{self, Health, LinkEvent, Message, ReplicaStatus, StreamEvent};
 
 use crate::{Follower, View};
 
@@ -31,14 +31,11 @@ impl Stage {
             Stage { follower: Follower::new(&view, crate::Interest::Everything, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);
-        stage.hear(LinkEvent::Message(Message::Offer { shard: 0, watermark: 100, health }));
-        stage.stream(StreamEvent::Opened {
-            stream: 1,
-            watermark,
-            applied: Default::default(),
-            missed: None,
-            health,
-        });
+        let position = history::Position { version: 100, ..Default::default() };
+        let replicas = vec![ReplicaStatus { shard: 0, position, health, may_answer: true }];
+        stage.hear(LinkEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
+        stage.follower.flush(&stage.view, now);
+        stage.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
         stage.view.cache.insert(0, key, state);
         stage
     }

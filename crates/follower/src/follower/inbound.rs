@@ -1,36 +1,29 @@
 //! What a follower does with what its links bring.
 
+use liana_graph::catalog::Catalog;
 use liana_graph::change::Change;
 use liana_graph::command::Outcome;
+use liana_graph::history::Position;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
-use liana_wire::peer::{Links, Message, StreamEvent, gossip};
+use liana_wire::peer::{Message, ReplicaStatus, StreamEvent, gossip};
 
 use super::Follower;
-use crate::source::Source;
 use crate::view::View;
 
 impl Follower {
-    pub(super) fn link_up(&mut self, peer: NodeId, view: &mut View, now: Now) {
+    pub(super) fn link_up(&mut self, peer: NodeId, view: &View) {
         self.uplink.links.set_up(peer, true);
-        self.uplink.lost.remove(&peer);
         gossip::greet(peer, &view.topology, &mut self.uplink.links);
-        self.uplink.each_source(|shard, source, links| {
-            source.meet(peer, links, now);
-            judge(shard, source, links, view, now);
-        });
+        self.uplink.to_poll.extend(self.uplink.awake.shards());
     }
 
-    pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View, now: Now) {
+    pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View) {
         self.uplink.links.set_up(peer, false);
-        if self.uplink.awake.shards().any(|shard| self.uplink.source(shard).peer() == Some(peer)) {
-            self.uplink.lost.insert(peer);
+        for (shard, source) in (0..).zip(&mut self.uplink.sources) {
+            source.lose(peer, &mut self.uplink.links);
+            view.follow(shard, source);
         }
-        self.uplink.each_source(|shard, source, links| {
-            source.lose(peer, links, now);
-            view.leads[usize::from(shard)] = source.lead();
-            judge(shard, source, links, view, now);
-        });
-        self.misses.lose(peer);
+        self.uplink.to_poll.extend(self.uplink.awake.shards());
         self.writes.lose(|route| route.via == peer, &mut self.uplink);
     }
 
@@ -38,22 +31,10 @@ impl Follower {
         let shards = view.topology.shards();
         match message {
             Message::Stream { shard, event } if shards.contains(&shard) => {
-                let may_move = !matches!(event, StreamEvent::Fill { .. } | StreamEvent::Answer { .. });
-                self.hear(shard, from, event, view, now);
-                if may_move {
-                    judge(shard, &mut self.uplink.sources[usize::from(shard)], &self.uplink.links, view, now);
-                }
+                self.hear(shard, from, event, view, now)
             }
-            Message::Offer { shard, watermark, health } if self.uplink.awake.contains(shard) => {
-                let (source, own) =
-                    (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
-                source.offered(from, watermark, health, own, now);
-                source.remind(from, watermark, &mut self.uplink.links);
-                source.choose(own, view.holdings(shard), &mut self.uplink.links, now);
-                if source.is_lost() && source.peer().is_none() {
-                    view.forget(shard);
-                }
-                judge(shard, source, &self.uplink.links, view, now);
+            Message::Heartbeat { stamp, replicas } => {
+                replicas.into_iter().for_each(|status| self.hear_status(from, status, stamp, view, now))
             }
             Message::Outcome { shard, request, outcome, .. }
                 if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
@@ -63,39 +44,47 @@ impl Follower {
             Message::Severed { leader } => {
                 self.writes.lose(|route| (route.via, route.lead.node) == (from, leader), &mut self.uplink)
             }
-            Message::Consulted { request, watermark, applied, states } => {
-                self.misses.consulted(request, (watermark, applied, &states), view, &mut self.uplink)
-            }
             Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
             other => self.hear_gossip(from, &other, view),
         }
     }
 
+    fn hear_status(&mut self, from: NodeId, status: ReplicaStatus, stamp: Millis, view: &mut View, now: Now) {
+        let shard = status.shard;
+        if view.topology.shards().contains(&shard) {
+            let source = &mut self.uplink.sources[usize::from(shard)];
+            source.hear(from, status, stamp, &mut self.uplink.links, now);
+            view.follow(shard, source);
+            self.uplink.to_poll.insert(shard);
+        }
+    }
+
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
-        let (source, have) = (&mut self.uplink.sources[usize::from(shard)], view.watermark(shard).version);
+        let source = &mut self.uplink.sources[usize::from(shard)];
+        let have = source.position();
         match event {
             StreamEvent::Opened { stream, watermark, applied, missed, health } => {
-                if watermark.version >= have && source.opened(from, stream, health, now) {
-                    source.note_applied(from, watermark.version, applied);
-                    let (from, resumed) = (&view.topology.node(from).name, missed.is_some());
-                    tracing::debug!(shard, from, resumed, "opened a stream");
-                    self.opened(shard, watermark, missed, view, now);
+                if applied.version == watermark.version && source.opened(from, stream, &applied) {
+                    source.advanced(applied, health, now);
+                    self.opened(shard, (from, have), watermark, missed, view, now);
                 }
             }
             _ if source.peer() != Some(from) => {}
             StreamEvent::Advance { follows, watermark, applied, changes, health }
-                if follows == have && watermark.version > have =>
+                if follows == have.version
+                    && watermark.version > follows
+                    && applied.version == watermark.version =>
             {
-                source.advanced(health, now);
-                source.note_applied(from, watermark.version, applied);
+                source.advanced(applied, health, now);
                 self.advanced(shard, watermark, &changes, view, now);
             }
             StreamEvent::Advance { .. } | StreamEvent::Closed => {
-                source.lose(from, &mut self.uplink.links, now)
+                source.lose(from, &mut self.uplink.links);
+                self.uplink.to_poll.insert(shard);
             }
             StreamEvent::Lead(lead) => {
                 source.set_lead(lead, now);
-                view.leads[usize::from(shard)] = source.lead();
+                view.follow(shard, source);
                 self.writes.stir();
             }
             StreamEvent::Fill { key, depth, state } => {
@@ -104,7 +93,6 @@ impl Follower {
                     view.hold(shard, key);
                     self.uplink.awake.filled(shard);
                 }
-                self.uplink.detours.note_state(shard, key, &state);
                 view.fill(shard, key, &state);
                 self.has_catalog |= key == Key::CATALOG;
                 let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
@@ -128,25 +116,42 @@ impl Follower {
         }
     }
 
-    /// `missed` is `None` if the new source no longer has every change since this follower's watermark.
+    /// `missed` is `None` if the new source cannot replay every change since the position that the follower `had`.
     fn opened(
         &mut self,
         shard: ShardId,
+        (from, had): (NodeId, Position),
         watermark: Watermark,
         missed: Option<Vec<Change>>,
         view: &mut View,
         now: Now,
     ) {
-        let is_near = self.uplink.source(shard).is_near();
-        self.uplink.detours.opened(shard, is_near, view.watermark(shard).version);
-        view.set_detour(shard, self.uplink.detours.since(shard));
-        self.uplink.detours.note_changes(shard, missed.as_deref().unwrap_or_default());
+        let is_same_history = self.uplink.source(shard).position().history == had.history;
+        let falls_back = watermark.version < had.version;
+        let missed = missed.filter(|_| is_same_history && !falls_back);
+        let from = &view.topology.node(from).name;
+        if falls_back {
+            let behind_ms = view.watermark(shard).wall_us.saturating_sub(watermark.wall_us) / 1000;
+            tracing::warn!(shard, from, behind_ms, "no replica is current; fell back on an older one");
+            self.uplink.activity.fallbacks += 1;
+        } else {
+            tracing::debug!(shard, from, resumed = missed.is_some(), "opened a stream");
+        }
         if missed.is_none() {
             view.distrust(shard);
             self.has_catalog &= shard != view.topology.catalog_shard();
         }
+        if !is_same_history && shard == view.topology.catalog_shard() {
+            view.catalog = Catalog::default();
+        }
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
-        self.misses.resume(shard, &mut self.uplink);
+        view.follow(shard, self.uplink.source(shard));
+        if falls_back {
+            // These reads passed their gate at a higher watermark.
+            self.misses.take(shard).into_iter().for_each(|read| self.pass_gate(read, view));
+        } else {
+            self.misses.resume(shard, &mut self.uplink);
+        }
         if shard == view.topology.catalog_shard() {
             self.fetch_catalog(view);
         }
@@ -166,14 +171,14 @@ impl Follower {
         if let Some(change) = changes.last() {
             self.auditor.saw_change(change.key);
         }
-        self.uplink.detours.note_changes(shard, changes);
         self.waste.weigh(shard, changes, view, &mut self.uplink);
         view.advance(shard, watermark, changes, now);
         let source = &mut self.uplink.sources[usize::from(shard)];
         if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {
-            source.sleep(&mut self.uplink.links, now);
-            view.forget(shard);
+            source.close(&mut self.uplink.links);
+            view.distrust(shard);
         }
+        view.follow(shard, source);
         if self.gates[usize::from(shard)].len() > 0 {
             self.stirred.insert(shard);
         }
@@ -195,10 +200,4 @@ impl Follower {
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
     }
-}
-
-/// To be called whenever a shard's watermark, what its replicas offer, or the links to them, may have changed.
-fn judge(shard: ShardId, source: &mut Source, links: &Links, view: &mut View, now: Now) {
-    source.note_reached(view.watermark(shard).version);
-    view.set_unfit(shard, source.unfit_time(links, now));
 }

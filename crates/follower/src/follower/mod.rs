@@ -13,13 +13,13 @@ use liana_wire::peer::{LinkEvent, Links, Message};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
-use crate::detours::Detours;
 use crate::interest::{Awake, Interest};
 use crate::job::{Answer, Job, Read, Tally, Work};
 use crate::reads::{Gate, Misses};
+use crate::record::{self, Record};
 use crate::report;
 use crate::scans::Scans;
-use crate::source::Source;
+use crate::source::{HeartbeatRequests, Source};
 use crate::uplink::Uplink;
 use crate::view::View;
 use crate::waste::Waste;
@@ -50,14 +50,16 @@ impl Follower {
     /// `nonce` must be random, and new at every start.
     pub fn new(view: &View, interest: Interest, nonce: u64, now: Now) -> Follower {
         let (me, topology) = (view.me, &view.topology);
-        let sparing = interest.is_sparing();
+        let source = |shard| Source::new(topology, shard, me, !interest.is_sparing(), now);
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
-            sources: topology.shards().map(|shard| Source::new(topology, shard, me, sparing, now)).collect(),
+            sources: topology.shards().map(source).collect(),
             awake: Awake::new(interest, topology, now),
-            lost: BTreeSet::new(),
-            detours: Detours::default(),
+            to_poll: BTreeSet::new(),
+            next_asleep: 0,
+            heartbeat_requests: HeartbeatRequests::default(),
+            written: Record::new(record::FOLLOWER_ITEMS),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
@@ -127,20 +129,15 @@ impl Follower {
         match job.0 {
             Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
             Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
-            Work::Read(read) if read.need.is_met(&view.watermark(read.shard)) => self.read(read, view),
-            Work::Read(read) if self.gates[usize::from(read.shard)].len() < MAX_GATED => {
-                self.stirred.insert(read.shard);
-                self.gates[usize::from(read.shard)].hold(read, &self.uplink);
-            }
-            Work::Read(read) => self.shed(&read),
+            Work::Read(read) => self.pass_gate(read, view),
         }
     }
 
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
         self.uplink.now = now;
         match event {
-            LinkEvent::Up => self.link_up(peer, view, now),
-            LinkEvent::Down => self.link_down(peer, view, now),
+            LinkEvent::Up => self.link_up(peer, view),
+            LinkEvent::Down => self.link_down(peer, view),
             LinkEvent::Message(message) => self.receive(peer, message, view, now),
         }
     }
@@ -149,10 +146,10 @@ impl Follower {
     pub fn tick(&mut self, view: &View, now: Now) {
         self.uplink.now = now;
         self.auditor.tick(view, &mut self.uplink, now);
-        self.uplink.each_source(|shard, source, links| {
-            source.tick(links, now);
-            self.stirred.extend((self.gates[usize::from(shard)].len() > 0).then_some(shard));
-        });
+        self.uplink.tick();
+        self.stirred
+            .extend(self.uplink.awake.shards().filter(|&shard| self.gates[usize::from(shard)].len() > 0));
+        self.uplink.written.prune(|shard| view.shard(shard).stable);
         self.stirred.iter().for_each(|&shard| self.gates[usize::from(shard)].expire(&mut self.uplink, now));
         self.fetch_catalog(view);
         self.misses.tick(view, &mut self.uplink, now);
@@ -163,6 +160,7 @@ impl Follower {
     /// Ends a turn. The answers must reach each session in this order.
     pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
         self.uplink.now = now;
+        self.uplink.poll_sources(view);
         for shard in std::mem::take(&mut self.stirred) {
             let gate = &mut self.gates[usize::from(shard)];
             for read in gate.release(shard, &view.watermark(shard), &mut self.uplink, now) {
@@ -172,6 +170,19 @@ impl Follower {
         self.writes.flush(view, &mut self.uplink, now);
         self.uplink.answer_bytes = 0;
         self.uplink.answers.drain(..)
+    }
+
+    #[inline]
+    fn pass_gate(&mut self, read: Read, view: &View) {
+        let gate = &mut self.gates[usize::from(read.shard)];
+        if read.need.is_met(&view.watermark(read.shard)) {
+            self.read(read, view);
+        } else if gate.len() < MAX_GATED {
+            self.stirred.insert(read.shard);
+            gate.hold(read, &self.uplink);
+        } else {
+            self.shed(&read);
+        }
     }
 
     fn read(&mut self, read: Read, view: &View) {

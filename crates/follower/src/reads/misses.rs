@@ -9,17 +9,18 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId};
+use liana_graph::{Key, Map, Millis, Now, ShardId};
 use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
-use super::consults::{Consulted, Consults};
 use super::replies::Origin;
-use super::unfit::{Verdict, verdict};
 use crate::job::Read;
 use crate::uplink::Uplink;
 use crate::view::View;
+
+/// Reads that wait for a current stream must leave room for the other shards' misses.
+const MAX_HELD: usize = 32_768;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
@@ -47,28 +48,27 @@ struct Ask {
 pub struct Misses {
     fetches: Map<Key, Fetch>,
     asks: BTreeMap<u64, Ask>,
-    consults: Consults,
-    /// Put off to the next tick, because too much was answered in one turn, because their shard is unfit, or to go another way.
+    /// Put off to the next tick, because too much was answered in one turn, or to wait for a current stream.
     deferred: Vec<Read>,
     waiting: usize,
 }
 
 impl Misses {
     pub fn len(&self) -> usize {
-        self.waiting + self.asks.len() + self.consults.len() + self.deferred.len()
+        self.waiting + self.asks.len() + self.deferred.len()
     }
 
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
-        let source = uplink.source(read.shard);
-        if source.peer().is_none() && source.is_lost() {
-            let reason = format!("shard {} is lost; an operator must run `liana recover`", read.shard);
-            return read.fail(&Code::Unavailable.because(reason), uplink);
+        let shard = view.shard(read.shard);
+        if shard.reads_held.contains(&uplink.now.steady) {
+            return match self.deferred.len() < MAX_HELD {
+                true => self.deferred.push(read),
+                false => read.fail(&catching_up(read.shard), uplink),
+            };
         }
-        match verdict(&read, self.deferred.len(), view, uplink) {
-            Verdict::Serve => {}
-            Verdict::Hold => return self.deferred.push(read),
-            Verdict::Refuse => return read.fail(&catching_up(read.shard), uplink),
+        if shard.has_fallen_back && read.least_version(uplink) > shard.watermark.version {
+            return read.refuse_older(uplink);
         }
         match view.cache.get(read.shard, read.key) {
             Some(state) => self.answer_or_dig(read, state, None, uplink),
@@ -87,17 +87,18 @@ impl Misses {
     /// Returns the time at which the question was asked, if its read still waits.
     pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) -> Option<Millis> {
         let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
-        states.first().inspect(|state| uplink.detours.note_state(read.shard, read.key, state));
-        read.answer_each(states, Origin::Stream, uplink);
+        read.answer_each(states, uplink);
         Some(asked_at)
     }
 
-    pub fn consulted(&mut self, request: u64, answer: Consulted, view: &View, uplink: &mut Uplink) {
-        self.deferred.extend(self.consults.answered(request, answer, view, uplink));
-    }
-
-    pub fn lose(&mut self, replica: NodeId) {
-        self.deferred.extend(self.consults.take_asked_of(replica));
+    /// Gives back all of the shard's reads. Whatever was asked for them will be ignored if it comes.
+    pub fn take(&mut self, shard: ShardId) -> Vec<Read> {
+        let fetches = self.fetches.extract_if(|_, fetch| fetch.shard == shard);
+        let mut reads: Vec<Read> = fetches.flat_map(|(_, fetch)| fetch.readers).collect();
+        self.waiting -= reads.len();
+        reads.extend(self.asks.extract_if(.., |_, ask| ask.read.shard == shard).map(|(_, ask)| ask.read));
+        reads.extend(self.deferred.extract_if(.., |read| read.shard == shard));
+        reads
     }
 
     pub fn shed(&mut self, key: Key, request: Option<u64>) {
@@ -120,23 +121,15 @@ impl Misses {
         self.fetches.retain(|_, fetch| {
             let before = fetch.readers.len();
             fetch.readers.retain(|read| !expire(read, fetch.progress, uplink, now));
-            if uplink.is_stranded(fetch.shard) {
-                self.deferred.extend(fetch.readers.drain(..));
-            }
             self.waiting -= before - fetch.readers.len();
             !fetch.readers.is_empty()
         });
         self.fetches.shrink_to(1024);
         self.asks.retain(|_, ask| !expire(&ask.read, ask.progress, uplink, now));
-        let stranded = self.asks.iter().filter(|(_, ask)| uplink.is_stranded(ask.read.shard));
-        for request in stranded.map(|(&request, _)| request).collect::<Vec<_>>() {
-            self.deferred.extend(self.asks.remove(&request).map(|ask| ask.read));
-        }
-        self.deferred.extend(self.consults.take_stale(uplink, now));
         self.resend(uplink, |_, progress| progress == Progress::Shed);
         for read in std::mem::take(&mut self.deferred) {
-            let progress =
-                if view.is_unfit(read.shard, now.steady) { Progress::Unsent } else { Progress::Shed };
+            let is_held = view.shard(read.shard).reads_held.contains(&now.steady);
+            let progress = if is_held { Progress::Unsent } else { Progress::Shed };
             if !expire(&read, progress, uplink, now) {
                 self.read(read, view, uplink);
             }
@@ -157,9 +150,6 @@ impl Misses {
     }
 
     fn fetch(&mut self, depth: u64, read: Read, uplink: &mut Uplink) {
-        if let Some(replica) = uplink.stand_in(&read) {
-            return self.consults.send(replica, read, uplink);
-        }
         self.waiting += 1;
         match self.fetches.entry(read.key) {
             Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
@@ -177,9 +167,6 @@ impl Misses {
     }
 
     fn ask(&mut self, read: Read, uplink: &mut Uplink) {
-        if let Some(replica) = uplink.stand_in(&read) {
-            return self.consults.send(replica, read, uplink);
-        }
         let (request, queries) = (uplink.next_request(), read.queries());
         let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
         self.asks.insert(request, Ask { progress, asked_at: uplink.now.steady, read });
@@ -221,10 +208,12 @@ fn expire(read: &Read, progress: Progress, uplink: &mut Uplink, now: Now) -> boo
     }
     let error = if progress != Progress::Unsent && uplink.source(read.shard).peer().is_some() {
         Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
-    } else if uplink.source(read.shard).reaches_far(&uplink.links) {
+    } else if uplink.source(read.shard).knows_current_replica(now) {
         catching_up(read.shard)
     } else {
-        Code::Unavailable.because(format!("no copy of shard {} can be reached; try again", read.shard))
+        let shard = read.shard;
+        Code::Unavailable
+            .because(format!("no copy of shard {shard} that has caught up can be reached; try again"))
     };
     read.fail(&error, uplink);
     true

@@ -1,11 +1,9 @@
 //! Reads that a session could not answer at once. Each passes a [`Gate`], where it waits until the
 //! shard's watermark is fresh enough for it, and then goes to [`Misses`] if the cache still lacks it.
 
-mod consults;
 mod gate;
 mod misses;
 mod replies;
-mod unfit;
 
 pub(crate) use gate::Gate;
 pub(crate) use misses::Misses;

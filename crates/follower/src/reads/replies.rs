@@ -1,11 +1,11 @@
 //! Ends a read, well or badly.
 
-use liana_graph::Key;
 use liana_graph::query::{MAX_ANSWER, Query};
+use liana_graph::{Key, Version};
 use liana_wire::client::{Code, Error, Reply};
 
 use crate::job::{Content, Read, error_reply};
-use crate::shown::{Name, version_of};
+use crate::record::Seen;
 use crate::uplink::Uplink;
 
 /// Where the state that answers a read came from.
@@ -13,8 +13,6 @@ use crate::uplink::Uplink;
 pub enum Origin {
     Cache,
     Stream,
-    /// A near replica, off the stream.
-    StandIn,
 }
 
 impl Read {
@@ -24,13 +22,29 @@ impl Read {
     }
 
     /// `states` holds a leader's answer to each part.
-    pub fn answer_each(&self, states: &[bytes::Bytes], origin: Origin, uplink: &mut Uplink) {
+    pub fn answer_each(&self, states: &[bytes::Bytes], uplink: &mut Uplink) {
         let write = |part: usize, query: &Query, reply: &mut Reply| {
             states.get(part).map(|state| reply.selected(query, state)).is_some()
         };
-        if !states.first().is_some_and(|state| self.answer_with(state, origin, uplink, write)) {
+        if !states.first().is_some_and(|state| self.answer_with(state, Origin::Stream, uplink, write)) {
             self.fail(&too_large(), uplink);
         }
+    }
+
+    /// The watermark below which the item must not be shown, whatever its state.
+    pub fn least_version(&self, uplink: &Uplink) -> Version {
+        let seen = if self.seen.is_absent { 0 } else { self.seen.version };
+        let written = if self.sees_all_writes { uplink.written.get(self.shard, self.key).version } else { 0 };
+        seen.max(written)
+    }
+
+    /// The follower has fallen back, and its copy of the item is older than one that this reader is owed.
+    pub fn refuse_older(&self, uplink: &mut Uplink) {
+        let reason = format!(
+            "shard {} has no current copy within reach, and this item was written or read at a newer version; try again",
+            self.shard
+        );
+        self.fail(&Code::Unavailable.because(reason), uplink);
     }
 
     pub fn fail(&self, error: &Error, uplink: &mut Uplink) {
@@ -53,9 +67,14 @@ impl Read {
         write: impl Fn(usize, &Query, &mut Reply) -> bool,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
-        let is_news = |since| origin != Origin::StandIn && version_of(self.key, state) > since;
-        if uplink.detours.since(self.shard).is_some_and(is_news) {
-            uplink.show(self.client, self.shard, Name::of_item(self.key));
+        let watermark = uplink.source(self.shard).position().version;
+        let seen = Seen::in_state(self.shard, self.key, state, watermark);
+        if self.seen.version > watermark && !seen.is_absent {
+            self.refuse_older(uplink);
+            return true;
+        }
+        if self.key != Key::CATALOG {
+            uplink.show(self.client, self.key, seen);
         }
         for (part, (hole, query)) in self.parts.iter().enumerate() {
             let mut bytes = Vec::with_capacity(1024);

@@ -48,7 +48,8 @@ impl Session {
             key: Key::CATALOG,
             parts: Default::default(),
             need: Need { floor: Need::FRESH, ..Need::default() },
-            is_first: false,
+            seen: Default::default(),
+            sees_all_writes: false,
             deadline: self.arrived_at + READ_TIME,
         })));
         None

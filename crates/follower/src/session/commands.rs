@@ -10,7 +10,6 @@ use super::ahead::Ahead;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
-use crate::shown::Shown;
 use crate::view::View;
 
 impl Session {
@@ -23,10 +22,7 @@ impl Session {
         }
         self.arrived_at = desk.now.steady;
         self.catalog_check.outdate();
-        if !view.has_detours() {
-            // The next detour begins at a watermark that covers it all.
-            self.shown = Shown::default();
-        }
+        self.record.prune(|shard| view.shard(shard).stable);
         self.take_input(bytes, view, desk);
     }
 
@@ -81,7 +77,7 @@ impl Session {
                 self.own_writes.remove(&hole);
                 self.unpark(desk);
             }
-            Content::Shown(name) => self.shown.note(name),
+            Content::Seen(key, seen) => self.record.note(key, seen),
             Content::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
                 self.catalog_check = CatalogCheck::None
             }

@@ -1,14 +1,14 @@
 //! The hit path.
 
-use liana_graph::{Key, Now, ShardId};
+use liana_graph::{Key, Now, ShardId, Version};
 use liana_wire::client::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
 use super::batch::Sighted;
 use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
-use crate::shown::{Name, version_of};
-use crate::view::View;
+use crate::record::Seen;
+use crate::view::{ShardView, View};
 
 /// About as many fetches from memory as a processor can have under way.
 const BATCH_ITEMS: usize = 24;
@@ -96,20 +96,33 @@ impl Session {
     fn answer_item(&mut self, read: Sighted, position: usize, view: &View, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
         let shard = view.topology.shard_of(key.id);
-        let is_fresh = need(&read.request.freshness, shard, view, now).is_met(&view.watermark(shard))
-            && !view.is_unfit(shard, now.steady);
-        let Some(state) = is_fresh.then(|| read.state(position, shard)).flatten() else { return false };
+        let ShardView { watermark, stable, has_fallen_back, reads_held } = view.shard(shard);
+        if !need(&read.request.freshness, shard, view, now).is_met(watermark)
+            || reads_held.contains(&now.steady)
+            || (*has_fallen_back && self.may_go_back(shard, *key, watermark.version))
+        {
+            return false;
+        }
+        let Some(state) = read.state(position, shard) else { return false };
         let hit = self.reply().answer(query, state);
-        if view.detour_since(shard).is_some_and(|since| hit && version_of(*key, state) > since) {
-            self.shown.note(Name::of_item(*key));
+        if hit && watermark.version > *stable {
+            let seen = Seen::in_state(shard, *key, state, watermark.version);
+            if seen.version > *stable {
+                self.record.note(*key, seen);
+            }
         }
         hit
     }
 
+    /// If so, the follower must judge the read.
+    #[cold]
+    fn may_go_back(&self, shard: ShardId, key: Key, watermark: Version) -> bool {
+        self.terms.sees_all_writes || self.record.get(shard, key).version > watermark
+    }
+
     /// The writes that the read must see have been answered.
     pub(super) fn job_for(&self, read: Read) -> Job {
-        let is_first = !self.terms.is_pooled && !self.shown.may_have(read.key);
-        Job(Work::Read(Read { is_first, ..read }))
+        Job(Work::Read(Read { seen: self.record.get(read.shard, read.key), ..read }))
     }
 
     fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {
@@ -122,7 +135,8 @@ impl Session {
             key,
             parts: SmallVec::new(),
             need,
-            is_first: false,
+            seen: Seen::default(),
+            sees_all_writes: self.terms.sees_all_writes,
             deadline,
         }
     }
@@ -157,24 +171,4 @@ pub(super) fn too_busy() -> Error {
 pub(super) fn not_reading() -> Error {
     Code::Overloaded
         .because("this connection has too many replies unread; read them, or ask for less at a time")
-}
-
-#[cfg(test)]
-mod tests {
-    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
-
-    use super::*;
-    use crate::session::Terms;
-
-    #[test]
-    fn no_read_counts_as_the_first_on_a_pooled_connection() {
-        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
-        let view = View::new(topology.into(), 1, 1 << 20, 0);
-        for is_pooled in [false, true] {
-            let mut desk = Desk::default();
-            let mut session = Session::on_terms(0, Terms { is_pooled, ..Terms::default() }.into());
-            session.receive(b"OBJ.GET 1\r\n", &view, &mut desk);
-            assert!(matches!(&desk.jobs[..], [Job(Work::Read(read))] if read.is_first != is_pooled));
-        }
-    }
 }

@@ -15,7 +15,7 @@ use super::terms::{Sizes, Terms};
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 use crate::overload::{Overload, Waits};
-use crate::shown::Shown;
+use crate::record::{self, Record};
 use crate::view::View;
 
 /// With this many holes, a session takes no more commands.
@@ -113,7 +113,7 @@ pub struct Session {
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
     pub(super) own_writes: BTreeSet<Hole>,
     pub(super) parked: VecDeque<Read>,
-    pub(super) shown: Shown,
+    pub(super) record: Record,
     /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<Hole>,
     pub(super) catalog_check: CatalogCheck,
@@ -146,7 +146,7 @@ impl Session {
             output: Output::default(),
             own_writes: BTreeSet::new(),
             parked: VecDeque::new(),
-            shown: Shown::default(),
+            record: Record::new(record::CONNECTION_ITEMS),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
             block: Block::default(),
@@ -195,12 +195,12 @@ impl Session {
         self.output.holes() > 0 || self.catalog_check.is_running()
     }
 
-    /// About how much memory its unanswered commands, its unsent replies and its notes take.
+    /// About how much memory its unanswered commands, its unsent replies and its record take.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.input.len()
             + self.ahead.bytes()
-            + self.shown.bytes()
+            + self.record.bytes()
             + self.output.kept_bytes()
             + self.output.holes() * size_of::<Read>()
     }

@@ -7,8 +7,8 @@ pub struct Terms {
     /// With none, everyone is an admin.
     pub users: Option<Users>,
     pub sizes: Sizes,
-    /// Its users are spread over many connections, so each is held to what any was told.
-    pub is_pooled: bool,
+    /// Its reads see every write that this follower has acknowledged, on any connection. HTTP promises that.
+    pub sees_all_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

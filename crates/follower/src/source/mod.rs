@@ -1,69 +1,47 @@
-//! Chooses the replica that a shard's stream comes from.
+//! Where a shard's stream comes from. `docs/failover.md` has the whole mechanism on one page.
 //!
-//! The nearest current replica is best. A follower that has it asks nobody anything. Any other follower
-//! probes the replicas that might be better, and moves when one proves to be. With nothing better, it
-//! keeps what it has, which is how a region that is cut off goes on serving.
+//! Leaders say in [heartbeats] how far each replica has come, and whether it is current. From those, one pure [rule]
+//! names the best replica, and the follower subscribes to it whenever that is not the one that it has.
+//!
+//! A follower keeps its cache when it moves, because the new replica waits until it has reached the follower's watermark
+//! and then replays what was missed. There is one exception. A follower that has streamed from another region is ahead of
+//! its own region's replica, which is all that it has left if the region is then cut off. So it *falls back*: it drops
+//! the shard's cache and takes the lower watermark. Each connection's [record](crate::record) keeps that connection
+//! from going back.
 
-mod lag;
-mod offers;
-mod probes;
-mod reminder;
-mod suspense;
+mod heartbeats;
+mod replica;
+mod rule;
+mod timing;
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use liana_graph::cluster::Topology;
 use liana_graph::history::Position;
+use liana_graph::holdings::Holdings;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
-use self::lag::Lag;
-use self::reminder::Reminder;
-use self::suspense::LastWell;
-
-/// Watermarks come several times a second, so a stream that is quiet for this long has stalled.
-const STALLED: Millis = 1500;
-const PROBE_EVERY: Millis = 200;
-const OFFER_LASTS: Millis = 1000;
-/// A change of source takes less than this, unless the other regions are very far.
-const LONG_LOST: Millis = 1100;
-const OPEN_WITHIN: Millis = 1500;
-/// A replica that is moving away counts as this much farther, so that its followers go over to the new one, with
-/// their caches intact, before it is deleted.
-const LEAVING: u64 = 1;
+pub use self::heartbeats::HeartbeatRequests;
+use self::replica::{Replica, reaches};
+use self::rule::Choice;
+use self::timing::{FALL_BACK_AFTER, HOLD_READS_AFTER, SILENT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
     Absent,
-    Opening { from: NodeId, number: u64 },
+    Opening { choice: Choice, number: u64 },
     Open { from: NodeId },
 }
 
-#[derive(Clone, Copy)]
-struct Replica {
-    node: NodeId,
-    /// Twice its distance, and more if it is leaving.
-    cost: u64,
-}
-
-impl Replica {
-    fn round_trip(&self) -> Millis {
-        self.cost / 2
+impl Stream {
+    fn node(self) -> Option<NodeId> {
+        match self {
+            Stream::Absent => None,
+            Stream::Opening { choice, .. } => Some(choice.node),
+            Stream::Open { from } => Some(from),
+        }
     }
-}
-
-#[derive(Clone, Copy)]
-struct Offer {
-    watermark: Version,
-    health: Health,
-    heard_at: Millis,
-    /// Since when its health has been the same.
-    since: Millis,
-    /// When its replica was heard again, if the stream had long been silent by then, as when a cut heals.
-    healed_at: Option<Millis>,
-    /// The follower's own watermark when it came, and whether it has reached what that was at the offer before.
-    own: Version,
-    keeps_up: bool,
 }
 
 /// The one path that a shard's writes take for now.
@@ -77,67 +55,158 @@ pub struct Source {
     shard: ShardId,
     /// Nearest first.
     replicas: Vec<Replica>,
+    /// In a small cluster, connections to far leaders are kept ready, so that a failover costs no dial.
+    keeps_far_links: bool,
+
     stream: Stream,
     streams_opened: u64,
-    /// The last stream that was asked for never opened, so the next is not asked of a replica that has yet to catch up.
-    let_down: bool,
-    /// The last stream had stopped flowing before it closed, so the search for a better one is not new.
-    left_unwell: bool,
+    /// When the stream last opened or advanced.
+    advanced_at: Millis,
     /// The highest version that this stream was asked to hurry for.
     awaited: Version,
-    /// When the stream last changed state, or advanced.
-    moved_at: Millis,
-    health: Health,
-    /// When the stream opened, or its replica last stopped being current.
-    unwell_at: Millis,
-    last_well: LastWell,
+    /// The shard has had no stream since it woke, or since the follower started.
+    is_waking: bool,
+
+    /// Where the follower's copy stands, and the furthest that it has ever stood.
+    position: Position,
+    furthest: Position,
+    /// Every replica in the region has reached this version, so the follower never falls back below it.
+    stable: Version,
+
+    /// When a current near replica, or any far one, was last heard.
+    contact_at: Millis,
+    /// When the stream was last current, or when a partition last ended if that is later.
+    behind_since: Millis,
+    /// When another replica last said that it is current and ahead of the follower.
+    newer_seen_at: Option<Millis>,
+    /// From then on, no replica has been current for longer than an election takes.
+    fall_back_at: Millis,
+
     lead: Option<Lead>,
     /// The highest term heard of, and when it first was.
     elected: (u64, Millis),
     /// When writes last had a route.
     routed_at: Millis,
-    offers: BTreeMap<NodeId, Offer>,
-    lag: Lag,
-    reminder: Reminder,
-    /// The furthest position that any replica has shown this follower.
-    seen: Position,
-    probed_at: Option<Millis>,
-    /// Whether far replicas are left alone at first.
-    sparing: bool,
-    /// Since when a client has waited, if it has slept and has had no stream since. Its own watermark is then no
-    /// measure of how stale an offer is.
-    waking: Option<Millis>,
 }
 
 impl Source {
-    pub fn new(topology: &Topology, shard: ShardId, me: NodeId, sparing: bool, now: Now) -> Source {
+    pub fn new(topology: &Topology, shard: ShardId, me: NodeId, keeps_far_links: bool, now: Now) -> Source {
         Source {
             shard,
-            replicas: replicas(topology, shard, me),
+            replicas: Replica::all(topology, shard, me, &[]),
+            keeps_far_links,
             stream: Stream::Absent,
             streams_opened: 0,
-            let_down: false,
-            left_unwell: false,
+            advanced_at: now.steady,
             awaited: 0,
-            moved_at: now.steady,
-            health: Health::Behind,
-            unwell_at: now.steady,
-            last_well: LastWell::Never { started_at: now.steady },
+            is_waking: true,
+            position: Position::default(),
+            furthest: Position::default(),
+            stable: 0,
+            contact_at: now.steady,
+            behind_since: now.steady,
+            newer_seen_at: None,
+            fall_back_at: now.steady + FALL_BACK_AFTER,
             lead: None,
             elected: (0, 0),
             routed_at: now.steady,
-            offers: BTreeMap::new(),
-            lag: Lag::new(now),
-            reminder: Reminder::default(),
-            seen: Position::default(),
-            probed_at: None,
-            sparing,
-            waking: None,
         }
     }
 
     pub fn reshape(&mut self, topology: &Topology, me: NodeId) {
-        self.replicas = replicas(topology, self.shard, me);
+        self.replicas = Replica::all(topology, self.shard, me, &self.replicas);
+    }
+
+    /// Asks for the heartbeats that are due, and moves the stream if the rule says so. To be called on each tick, and
+    /// after anything that the rule depends on. `holdings` names what the follower's cache may hold.
+    pub fn poll(
+        &mut self,
+        holdings: &Holdings,
+        requests: &mut HeartbeatRequests,
+        links: &mut Links,
+        now: Now,
+    ) {
+        if self.route(now).is_some() {
+            self.routed_at = now.steady;
+        }
+        self.ask(requests, links, now);
+        match (rule::choose(self, now), self.stream) {
+            (None, _) => {}
+            (Some(choice), Stream::Open { from }) if choice.node == from => {}
+            (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
+            (Some(choice), _) => self.subscribe(choice, holdings.clone(), links),
+        }
+    }
+
+    /// Returns whether this is the stream that was asked for.
+    pub fn opened(&mut self, from: NodeId, number: u64, position: &Position) -> bool {
+        let Stream::Opening { choice, number: awaited } = self.stream else { return false };
+        let lowest = Position { version: choice.at_least, ..self.position };
+        let is_awaited = (choice.node, awaited) == (from, number) && reaches(position, &lowest);
+        if is_awaited {
+            (self.stream, self.awaited, self.is_waking) = (Stream::Open { from }, 0, false);
+        }
+        is_awaited
+    }
+
+    /// The open stream has brought the follower to that position.
+    pub fn advanced(&mut self, position: Position, health: Health, now: Now) {
+        (self.position, self.advanced_at) = (position, now.steady);
+        if reaches(&position, &self.furthest) {
+            self.furthest = position;
+        }
+        let peer = self.peer();
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| Some(replica.node) == peer) {
+            replica.note_position(position);
+            // A stream that is stuck in a queue still says that it is current, but its heartbeats are late.
+            if health == Health::Current && replica.recent_heartbeat(now).is_some() {
+                self.behind_since = now.steady;
+            }
+        }
+        self.raise_stable();
+    }
+
+    /// The connection to that peer has broken, or the peer has ended the stream. What it said before no longer counts.
+    pub fn lose(&mut self, peer: NodeId, links: &mut Links) {
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == peer) {
+            (replica.heartbeat, replica.asked_in) = (None, None);
+        }
+        if self.stream.node() == Some(peer) {
+            self.close(links);
+        }
+    }
+
+    /// A stream is wanted again. In a region that is `cut_off`, reads do not wait in vain for a current replica.
+    pub fn wake(&mut self, cut_off: bool, now: Now) {
+        (self.is_waking, self.newer_seen_at) = (true, None);
+        (self.contact_at, self.behind_since, self.routed_at) = (now.steady, now.steady, now.steady);
+        self.fall_back_at = if cut_off { now.steady } else { now.steady + FALL_BACK_AFTER };
+    }
+
+    /// A read that was held up behind its connection's write has less time left to wait for the shard to wake.
+    #[inline]
+    pub fn note_read(&mut self, arrived_at: Millis) {
+        if self.is_waking {
+            self.fall_back_at = self.fall_back_at.min(arrived_at + FALL_BACK_AFTER);
+        }
+    }
+
+    /// When reads must wait for a better stream, unless something is heard before then. They wait while promise 4 is
+    /// about to forbid the follower's copy, but only until the follower would conclude that it is cut off.
+    pub fn reads_held(&self) -> Range<Millis> {
+        self.behind_since + HOLD_READS_AFTER..self.newer_seen_at.map_or(0, |at| at + FALL_BACK_AFTER)
+    }
+
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    pub fn furthest(&self) -> Position {
+        self.furthest
+    }
+
+    pub fn stable(&self) -> Version {
+        self.stable
     }
 
     /// The replica whose stream is open. Nothing that another sends about the shard may be believed.
@@ -145,76 +214,35 @@ impl Source {
         if let Stream::Open { from } = self.stream { Some(from) } else { None }
     }
 
-    pub fn lead(&self) -> Option<Lead> {
-        self.lead
+    /// Whether there could be no better source.
+    pub fn is_ideal(&self, now: Now) -> bool {
+        let mut nearest = self.replicas.iter().filter(|it| it.round_trip == self.replicas[0].round_trip);
+        nearest.any(|it| Some(it.node) == self.peer() && it.is_current(now)) && !self.has_stalled(now)
     }
 
-    /// A stream that has stalled is no way for writes, unless a leader has just been elected: its first commit
-    /// is still a round trip away, and they need not wait for that.
-    pub fn route(&self, now: Now) -> Option<Route> {
-        let route = Route { via: self.peer()?, lead: self.lead? };
-        (now.since(self.moved_at.max(self.elected.1)) < STALLED).then_some(route)
+    /// Whether the stream has stalled, no replica is current, and no far one answers.
+    pub fn is_cut_off(&self, now: Now) -> bool {
+        let is_far_and_heard =
+            |replica: &Replica| !replica.is_near() && replica.recent_heartbeat(now).is_some();
+        self.has_stalled(now)
+            && !self.knows_current_replica(now)
+            && !self.replicas.iter().any(is_far_and_heard)
     }
 
-    /// For how long writes have had no route.
-    pub fn outage(&self, now: Now) -> Millis {
-        if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
-    }
-
-    /// Whether it has been without a stream for longer than a change of source takes, and no far one is on its way.
-    pub fn is_long_lost(&self, now: Now) -> bool {
-        match self.stream {
-            Stream::Open { .. } => false,
-            Stream::Opening { from, .. } if self.far().iter().any(|replica| replica.node == from) => false,
-            _ => self.outage(now) > LONG_LOST.max(self.time_to_far_offer()),
-        }
+    pub fn knows_current_replica(&self, now: Now) -> bool {
+        self.replicas.iter().any(|replica| replica.is_current(now))
     }
 
     /// Whether it is between two streams, and the next can still be expected.
     pub fn is_changing(&self, now: Now) -> bool {
-        self.peer().is_none() && !self.is_long_lost(now)
-    }
-
-    /// Whether the stream comes from the follower's own region.
-    pub fn is_near(&self) -> bool {
-        self.cost() <= LEAVING
-    }
-
-    /// The near replica that has come furthest, and how far.
-    pub fn best_near_offer(&self) -> Option<(NodeId, Version)> {
-        let offer = |replica: &Replica| Some((replica.node, self.offers.get(&replica.node)?.watermark));
-        self.near().iter().filter_map(offer).max_by_key(|offer| offer.1)
+        self.peer().is_none() && now.steady < self.fall_back_at
     }
 
     /// A replica that says it cannot write to its disk.
-    pub fn read_only_replica(&self) -> Option<NodeId> {
-        self.offers.iter().find(|(_, offer)| offer.health == Health::ReadOnly).map(|(&node, _)| node)
-    }
-
-    /// Whether there could be no better source.
-    pub fn is_ideal(&self, now: Now) -> bool {
-        self.is_flowing(now) && self.cost() <= self.replicas[0].cost + LEAVING
-    }
-
-    /// Returns whether this is the stream that was asked for.
-    pub fn opened(&mut self, from: NodeId, number: u64, health: Health, now: Now) -> bool {
-        let awaited = self.stream == Stream::Opening { from, number };
-        if awaited {
-            (self.stream, self.awaited, self.waking) = (Stream::Open { from }, 0, None);
-            (self.let_down, self.unwell_at) = (false, now.steady);
-            self.advanced(health, now);
-        }
-        awaited
-    }
-
-    pub fn advanced(&mut self, health: Health, now: Now) {
-        if self.health == Health::Current {
-            self.unwell_at = now.steady;
-        }
-        if health == Health::Current {
-            self.last_well = LastWell::At(now.steady);
-        }
-        (self.health, self.moved_at) = (health, now.steady);
+    pub fn read_only_replica(&self, now: Now) -> Option<NodeId> {
+        let is_read_only =
+            |it: &&Replica| it.recent_heartbeat(now).is_some_and(|it| it.status.health == Health::ReadOnly);
+        self.replicas.iter().find(is_read_only).map(|replica| replica.node)
     }
 
     /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
@@ -225,6 +253,10 @@ impl Source {
         }
     }
 
+    pub fn lead(&self) -> Option<Lead> {
+        self.lead
+    }
+
     pub fn set_lead(&mut self, lead: Option<Lead>, now: Now) {
         self.lead = lead;
         if let Some(lead) = lead.filter(|lead| lead.term > self.elected.0) {
@@ -232,76 +264,41 @@ impl Source {
         }
     }
 
-    pub fn sleep(&mut self, links: &mut Links, now: Now) {
-        self.close(links, now);
-        self.offers.clear();
-        self.lag.clear();
-        self.last_well = LastWell::Asleep;
+    /// A stream that has stalled is no way for writes, unless a primary has just been elected: its first commit
+    /// is still a round trip away, and they need not wait for that.
+    pub fn route(&self, now: Now) -> Option<Route> {
+        let route = Route { via: self.peer()?, lead: self.lead? };
+        (!self.has_stalled(now) || now.since(self.elected.1) < SILENT_AFTER).then_some(route)
     }
 
-    /// Leaves the stream, if it comes from that peer, and looks for another at once.
-    pub fn lose(&mut self, peer: NodeId, links: &mut Links, now: Now) {
-        self.offers.remove(&peer);
-        self.lag.forget(peer);
-        if matches!(self.stream, Stream::Open { from } | Stream::Opening { from, .. } if from == peer) {
-            self.close(links, now);
-            self.probe(links, now);
+    /// For how long writes have had no route.
+    pub fn outage(&self, now: Now) -> Millis {
+        if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
+    }
+
+    fn has_stalled(&self, now: Now) -> bool {
+        now.since(self.advanced_at) >= SILENT_AFTER
+    }
+
+    fn raise_stable(&mut self) {
+        let near = self.replicas.iter().filter(|replica| replica.is_near());
+        let lowest = near.map(|replica| replica.reported.version).fold(self.position.version, Ord::min);
+        self.stable = self.stable.max(lowest);
+    }
+
+    fn subscribe(&mut self, choice: Choice, holdings: Holdings, links: &mut Links) {
+        self.close(links);
+        self.streams_opened += 1;
+        let (shard, stream, Choice { node, at_least }) = (self.shard, self.streams_opened, choice);
+        self.stream = Stream::Opening { choice, number: stream };
+        self.tell_furthest(node, links);
+        links.send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, holdings });
+    }
+
+    pub fn close(&mut self, links: &mut Links) {
+        if let Some(node) = self.stream.node() {
+            links.send(node, &Message::Unsubscribe { shard: self.shard });
         }
+        (self.stream, self.lead) = (Stream::Absent, None);
     }
-
-    pub fn tick(&mut self, links: &mut Links, now: Now) {
-        if self.route(now).is_some() {
-            self.routed_at = now.steady;
-        }
-        if matches!(self.stream, Stream::Opening { .. }) && now.since(self.moved_at) > OPEN_WITHIN {
-            self.let_down = true;
-            self.close(links, now);
-        }
-        self.offers.retain(|_, offer| now.since(offer.heard_at) < OFFER_LASTS);
-        // A link to each of the region's replicas is kept ready, so that losing one costs no dial.
-        self.near().iter().for_each(|replica| _ = links.want(replica.node));
-        if self.probed_at.is_none_or(|at| now.since(at) >= PROBE_EVERY) {
-            self.probe(links, now);
-        }
-    }
-
-    fn close(&mut self, links: &mut Links, now: Now) {
-        if self.peer().is_some() {
-            self.left_unwell = !self.is_flowing(now);
-        }
-        if let Stream::Open { from } | Stream::Opening { from, .. } = self.stream {
-            links.send(from, &Message::Unsubscribe { shard: self.shard });
-        }
-        (self.stream, self.lead, self.moved_at) = (Stream::Absent, None, now.steady);
-    }
-
-    fn is_flowing(&self, now: Now) -> bool {
-        self.peer().is_some() && self.health == Health::Current && now.since(self.moved_at) < STALLED
-    }
-
-    /// That of the open stream's replica.
-    fn cost(&self) -> u64 {
-        let source = self.replicas.iter().find(|replica| Some(replica.node) == self.peer());
-        source.map_or(u64::MAX, |replica| replica.cost)
-    }
-
-    /// The replicas in this follower's region.
-    fn near(&self) -> &[Replica] {
-        &self.replicas[..self.replicas.partition_point(|replica| replica.cost <= LEAVING)]
-    }
-
-    /// The others.
-    fn far(&self) -> &[Replica] {
-        &self.replicas[self.near().len()..]
-    }
-}
-
-fn replicas(topology: &Topology, shard: ShardId, me: NodeId) -> Vec<Replica> {
-    let replica = |node| {
-        let leaving = if topology.group(shard).has(node) { 0 } else { LEAVING };
-        Replica { node, cost: 2 * topology.distance(me, node) + leaving }
-    };
-    let mut replicas: Vec<_> = topology.replicas_near(shard, me).into_iter().map(replica).collect();
-    replicas.sort_by_key(|replica| replica.cost);
-    replicas
 }

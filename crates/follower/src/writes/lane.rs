@@ -181,7 +181,7 @@ fn too_busy(shard: ShardId) -> Error {
 }
 
 fn no_leader(shard: ShardId, view: &View, uplink: &Uplink) -> Error {
-    let why = match uplink.source(shard).read_only_replica() {
+    let why = match uplink.source(shard).read_only_replica(uplink.now) {
         Some(node) => format!("{} cannot write to its disk", view.topology.node(node).name),
         None => "no leader can be reached".into(),
     };

@@ -2,7 +2,8 @@
 //!
 //! A write waits its turn in its shard's [`Lane`]. Once it is committed, it waits here until this
 //! follower's own watermarks cover it. So a connection needs no token to see its own writes, and with a near
-//! stream it can still read them if the region is cut off a moment later.
+//! stream it can still read them if the region is cut off a moment later. With a far stream, its [record](crate::record)
+//! keeps it from reading anything older.
 
 mod lane;
 mod order;

@@ -1,12 +1,13 @@
 //! One write, and the ways in which it can end.
 
 use liana_graph::cluster::Topology;
-use liana_graph::command::{self, Command, Operation, Receipt};
-use liana_graph::{Id, Millis, ShardId, Version, Watermark};
+use liana_graph::command::{self, Command, LinkEdit, Operation, Receipt};
+use liana_graph::{Id, Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
+use smallvec::{SmallVec, smallvec};
 
 use crate::job::{ClientId, Content, Hole, WRITE_TIME, Write, error_reply};
-use crate::shown::Name;
+use crate::record::Seen;
 use crate::uplink::Uplink;
 
 /// How long, in the shard's age, a write stays good after it is sent.
@@ -72,17 +73,29 @@ impl Pending {
             .chain(receipt.mirror.filter(|mirror| Some(mirror.0) == far))
     }
 
+    /// The items that the write changed, or whose state it found.
+    fn items(&self, receipt: &Receipt) -> SmallVec<[Key; 4]> {
+        match &self.write.request.operation {
+            Operation::Add { .. } => smallvec![Key::object(receipt.result)],
+            Operation::Object { id, .. } => smallvec![Key::object(*id)],
+            Operation::Link { id1, kind, id2, edit } => {
+                let new_kind = if let LinkEdit::Retype(new_kind) = edit { Some(new_kind) } else { None };
+                let mut lists = SmallVec::new();
+                for kind in std::iter::once(kind).chain(new_kind) {
+                    lists.push(Key::list(*id1, kind.id));
+                    lists.extend(kind.inverse.map(|inverse| Key::list(*id2, inverse)));
+                }
+                lists
+            }
+            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => SmallVec::new(),
+        }
+    }
+
     pub fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
-        let ids = match self.write.request.operation {
-            Operation::Add { .. } => [Some(receipt.result), None],
-            Operation::Object { id, .. } => [Some(id), None],
-            Operation::Link { id1, id2, .. } => [Some(id1), Some(id2)],
-            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => [None; 2],
-        };
-        for (shard, version) in self.marks(receipt) {
-            for id in ids.into_iter().flatten().filter(|&id| topology.shard_of(id) == shard) {
-                uplink.detours.note_write(shard, id, version);
-                uplink.show(self.write.client, shard, Name::of_id(id));
+        for key in self.items(receipt) {
+            let mark = self.marks(receipt).find(|mark| mark.0 == topology.shard_of(key.id));
+            if let Some((shard, version)) = mark {
+                uplink.show_written(self.write.client, key, Seen::written(shard, version));
             }
         }
         let mut bytes = Vec::with_capacity(96);

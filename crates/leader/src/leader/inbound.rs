@@ -1,9 +1,10 @@
 //! What a leader does with what its links bring.
 
 use liana_graph::cluster::Role;
-use liana_graph::{Key, NodeId, Now, ShardId};
+use liana_graph::{Key, Millis, NodeId, Now, ShardId};
+use liana_store::Replica;
 use liana_store::disk::Result;
-use liana_wire::peer::{Message, gossip};
+use liana_wire::peer::{Health, Message, ReplicaStatus, gossip};
 
 use super::Leader;
 use crate::fills::Fills;
@@ -29,18 +30,12 @@ impl Leader {
         let Router { store, links, .. } = &mut self.router;
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
-            Message::Probe { shard, seen } => {
-                store.observe(shard, seen)?;
-                self.offer(from, shard, now)
-            }
-            Message::Remind { shard, committed } => store.remind(shard, committed),
-            Message::Subscribe { shard, stream, from: version, seen, holdings } => {
-                store.observe(shard, seen)?;
-                self.streams.subscribe(
-                    shard,
-                    from,
-                    Applicant { number: stream, from: version, seen, holdings },
-                );
+            Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
+            Message::Remind { shard, reported } => store.remind(shard, reported),
+            Message::Observe { shard, position } => store.observe(shard, position)?,
+            Message::Subscribe { shard, stream, from: position, at_least, holdings } => {
+                let applicant = Applicant { number: stream, from: position, at_least, holdings };
+                self.streams.subscribe(shard, from, applicant);
                 self.admit_subscribers(shard, now);
             }
             Message::Await { shard, version } => {
@@ -56,9 +51,6 @@ impl Leader {
             Message::Ask { request, key, queries } => {
                 self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
             }
-            Message::Consult { request, key, queries } => {
-                self.fills.consult(self.topology.shard_of(key.id), (from, request), key, queries, links)
-            }
             Message::Propose(proposal) => self.router.propose(from, proposal),
             Message::Outcome { shard, origin, request, outcome } => {
                 self.router.pass_back(shard, origin, request, outcome)
@@ -68,21 +60,27 @@ impl Leader {
                 gossip::hear(from, &message, &self.topology, links).map_or(Ok(()), |next| self.adopt(next))?
             }
             Message::Ping
-            | Message::Offer { .. }
+            | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }
-            | Message::Scanned { .. }
-            | Message::Consulted { .. } => {}
+            | Message::Scanned { .. } => {}
         }
         Ok(())
     }
 
-    fn offer(&mut self, follower: NodeId, shard: ShardId, now: Now) {
-        let replica = self.router.store.replica(shard);
-        if let Some(replica) = replica.filter(|replica| !self.parting.dismisses(replica, &self.router)) {
-            let (watermark, health) = (replica.watermark().version, replica.health(now));
-            self.router.links.send(follower, &Message::Offer { shard, watermark, health });
-        }
+    fn send_heartbeat(&mut self, follower: NodeId, stamp: Millis, shards: &[ShardId], now: Now) {
+        let status = |&shard: &ShardId| {
+            let replica = self.router.store.replica(shard);
+            let replica = replica.filter(|replica| !self.parting.dismisses(replica, &self.router));
+            ReplicaStatus {
+                shard,
+                position: replica.map(Replica::position).unwrap_or_default(),
+                health: replica.map_or(Health::InDoubt, |replica| replica.health(now)),
+                may_answer: replica.is_some_and(|replica| replica.may_answer(now)),
+            }
+        };
+        let replicas = shards.iter().take(self.topology.shards().len()).map(status).collect();
+        self.router.links.send(follower, &Message::Heartbeat { stamp, replicas });
     }
 
     /// A miss is answered on the stream of its shard, so a follower that has none is not served.

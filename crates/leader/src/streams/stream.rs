@@ -7,7 +7,7 @@ use liana_graph::history::{Position, Relation};
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::{Key, Map, Millis, NodeId, Now, Version};
 use liana_store::Replica;
-use liana_wire::peer::{Health, Lead, Links, Message, StreamEvent};
+use liana_wire::peer::{Lead, Links, Message, StreamEvent};
 
 use super::Outlet;
 use super::audience::Audience;
@@ -22,11 +22,10 @@ const SLACK: usize = 1 << 20;
 const MAX_HELD_ANSWERS: usize = 1024;
 
 pub struct Applicant {
-    /// The stream's number, and the follower's watermark.
+    /// The stream's number, the follower's position, and the lowest watermark that it accepts.
     pub number: u64,
-    pub from: Version,
-    /// Where that watermark lies. The stream resumes only if this replica has passed through it.
-    pub seen: Position,
+    pub from: Position,
+    pub at_least: Version,
     pub holdings: Holdings,
 }
 
@@ -34,7 +33,7 @@ pub struct Stream {
     past: Past,
     pub replay_bytes: usize,
     audience: Audience,
-    /// A watermark never falls, so followers that are ahead of this replica wait here.
+    /// Followers wait here until the replica may answer, and has reached the watermark that they ask for.
     applicants: BTreeMap<NodeId, Applicant>,
     announced: Option<Lead>,
     /// Each item's changes in this tick, and how many make it hot.
@@ -82,21 +81,21 @@ impl Stream {
         self.applicants.remove(&follower);
     }
 
-    /// An empty replica admits nobody: it would say that everything is absent.
     pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
         let (past, watermark, health) = (&self.past, self.past.watermark, replica.health(now));
         // A replica that has just been replaced has a stream of the old copy until the next flush.
-        if health == Health::Lost || past.applied.history != replica.history() {
+        if !replica.may_answer(now) || past.applied.history != replica.history() {
             return;
         }
         for (follower, applicant) in std::mem::take(&mut self.applicants) {
-            if watermark.version < applicant.from.max(1) {
+            // A later history supersedes whatever the follower has seen.
+            if (replica.history(), watermark.version) < (applicant.from.history, applicant.at_least.max(1)) {
                 self.applicants.insert(follower, applicant);
                 continue;
             }
-            let Applicant { number, from, seen, mut holdings } = applicant;
-            let resumes = past.reaches(from) && replica.relation(&seen) == Relation::Reached;
-            let missed = resumes.then(|| past.merged(from, &holdings, 0, out.cache));
+            let Applicant { number, from, mut holdings, .. } = applicant;
+            let resumes = past.reaches(from.version) && replica.relation(&from) == Relation::Reached;
+            let missed = resumes.then(|| past.merged(from.version, &holdings, 0, out.cache));
             if missed.is_none() {
                 holdings.clear();
             }

@@ -84,7 +84,7 @@ impl<'a> Worker<'a> {
             ticker,
             clients,
             admitted: 0,
-            terms: Arc::new(Terms { users, sizes, is_pooled: false }),
+            terms: Arc::new(Terms { users, sizes, sees_all_writes: false }),
             budget: Budget::new(limits.memory),
             stirred,
             scratch,
@@ -153,7 +153,7 @@ impl<'a> Worker<'a> {
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
         let terms = match from_outside {
             true => self.terms.clone(),
-            false => Terms { users: None, is_pooled: true, ..*self.terms }.into(),
+            false => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
         };
         place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
     }

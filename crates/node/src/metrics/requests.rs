@@ -24,6 +24,7 @@ pub struct Requests {
     watermarks: IntCounter,
     audits: IntCounter,
     mismatches: IntCounter,
+    fallbacks: IntCounter,
     pub heat: Mutex<Heat>,
     /// In the order of their ids.
     pub link_types: Mutex<Vec<String>>,
@@ -43,6 +44,7 @@ impl Requests {
             watermarks: counter("liana_watermarks_total", "Watermarks that this follower was sent"),
             audits: counter("liana_audits_total", "Cached entries compared with the leader's"),
             mismatches: counter("liana_audit_mismatches_total", "Those that differed, and were replaced"),
+            fallbacks: counter("liana_fallbacks_total", "Times that a shard fell back on an older replica"),
             heat: Mutex::default(),
             link_types: Mutex::default(),
         };
@@ -65,6 +67,7 @@ impl Requests {
         self.watermarks.inc_by(activity.watermarks);
         self.audits.inc_by(activity.audits);
         self.mismatches.inc_by(activity.mismatches);
+        self.fallbacks.inc_by(activity.fallbacks);
     }
 
     /// The catalog only grows.

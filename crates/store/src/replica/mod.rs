@@ -15,6 +15,7 @@ mod loss;
 mod membership;
 mod proposals;
 mod regroup;
+mod restart;
 mod snapshot;
 mod state;
 mod timers;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_graph::cluster::{LogPosition, Topology};
+use liana_graph::history::Position;
 use liana_graph::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use liana_wire::peer::{Health, Lead, Links, Message};
@@ -111,6 +112,8 @@ pub struct Replica {
     pub(super) in_doubt: bool,
     /// The replica has been rebuilt, and its word counts once this sync has saved that fact.
     pub(super) trusted_after: Option<u64>,
+    /// What a follower says that this replica had reported before it restarted.
+    pub(super) reported: Option<Position>,
     /// New each time that the replica is opened, even within one start of the node.
     pub(super) nonce: u64,
     pub(super) ballot: Ballot,
@@ -162,6 +165,7 @@ impl Replica {
                 || machine.applied().0 == 0
                 || inventory.rebuilding,
             trusted_after: None,
+            reported: None,
             inventory,
             inventory_changed: false,
             evidence: Evidence::default(),

@@ -8,7 +8,7 @@ mod snapshots;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use liana_graph::cluster::{LogPosition, Role, Topology};
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
 use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, ShardId};
@@ -190,11 +190,14 @@ impl Store {
         self.draft.write()
     }
 
-    /// A follower knows that this entry was committed.
-    pub fn remind(&mut self, shard: ShardId, committed: LogPosition) {
+    /// Before it restarted, the replica had reported that position to a follower.
+    pub fn remind(&mut self, shard: ShardId, reported: Position) {
         let takes_part = self.takes_part();
-        if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) {
-            replica.remind(committed);
+        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.history() == reported.history);
+        let Some(replica) = replica else { return };
+        replica.note_reported(reported);
+        if takes_part {
+            replica.remind(reported.entry);
             self.touched.insert(shard);
         }
     }

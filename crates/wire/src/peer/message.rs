@@ -2,13 +2,12 @@
 
 use bytes::Bytes;
 use liana_graph::change::Change;
-use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Command, Outcome};
 use liana_graph::history::Position;
 use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::query::Query;
 use liana_graph::scan::{NoPage, Page, Scan};
-use liana_graph::{Key, NodeId, ShardId, Version, Watermark};
+use liana_graph::{Key, Millis, NodeId, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
 use super::raft::GroupMessage;
@@ -18,25 +17,25 @@ pub enum Message {
     /// Breaks the silence on an idle link.
     Ping,
 
-    /// A follower that is looking for a source asks how a replica stands.
-    Probe {
-        shard: ShardId,
-        /// The furthest position that the follower has seen. It may show the replica a loss.
-        seen: Position,
+    /// A follower asks how the leader's replicas of these shards stand. `stamp` is the follower's own clock.
+    HeartbeatRequest {
+        stamp: Millis,
+        shards: Vec<ShardId>,
     },
-    Offer {
-        shard: ShardId,
-        watermark: Version,
-        health: Health,
+    /// Echoes the request's stamp, and has a status for each of its shards.
+    Heartbeat {
+        stamp: Millis,
+        replicas: Vec<ReplicaStatus>,
     },
 
-    /// Asks for the shard's stream, continuing after the version `from` if it can. `holdings` has
-    /// every item of the shard that the follower may hold, and it is sent only their changes.
+    /// Asks for the shard's stream, continuing after `from` if it can. The stream opens once the replica has reached
+    /// the version `at_least`. `holdings` has every item of the shard that the follower may hold, and it is sent only
+    /// their changes.
     Subscribe {
         shard: ShardId,
         stream: u64,
-        from: Version,
-        seen: Position,
+        from: Position,
+        at_least: Version,
         holdings: Holdings,
     },
     /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
@@ -92,21 +91,6 @@ pub enum Message {
     Epoch(u64),
     Shape(Bytes),
 
-    /// Asks a replica about an item, with no stream. A question that has waited too long gets no answer.
-    Consult {
-        request: u64,
-        key: Key,
-        queries: Vec<Query>,
-    },
-    /// An object's state, or for a list what an `Answer` would hold, as of the replica's `watermark`. If that
-    /// is 0, the question was shed, and may be sent again.
-    Consulted {
-        request: u64,
-        watermark: Version,
-        applied: Position,
-        states: Vec<Bytes>,
-    },
-
     /// The sender's link to that leader broke, so no proposal that it had passed on to it will be answered.
     Severed {
         leader: NodeId,
@@ -118,11 +102,27 @@ pub enum Message {
         holding: Holding,
     },
 
-    /// Tells a replica of an entry that a stream said was applied, in case it has forgotten that it was committed.
+    /// Tells a restarted replica how far it had said that it had come. It may have forgotten that so much was committed,
+    /// and if its log still reaches that far, it may answer again.
     Remind {
         shard: ShardId,
-        committed: LogPosition,
+        reported: Position,
     },
+    /// Tells a replica the furthest position that the follower has seen, so that it notices if its history has lost it.
+    Observe {
+        shard: ShardId,
+        position: Position,
+    },
+}
+
+/// One replica's part of a heartbeat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard: ShardId,
+    pub position: Position,
+    pub health: Health,
+    /// Whether it would open a stream. One that has restarted would not until it has caught up.
+    pub may_answer: bool,
 }
 
 /// What a leader tells a follower about a shard, all in one order. Whatever an event says about an

@@ -1,0 +1,120 @@
+//! Which replicas are asked for heartbeats, and what their answers change.
+//!
+//! The follower asks, and the answer echoes the follower's clock. So a heartbeat proves that the path works in both
+//! directions, and one that sat in a queue is dated by its request and not by its arrival.
+
+use std::collections::BTreeMap;
+
+use liana_graph::{Millis, NodeId, Now, ShardId};
+use liana_wire::peer::{Health, Links, Message, ReplicaStatus};
+
+use super::Source;
+use super::replica::{Heartbeat, Replica, reaches};
+use super::timing::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+
+/// Gathers one turn's requests, so that each leader gets one message for all of its shards.
+#[derive(Default)]
+pub struct HeartbeatRequests(BTreeMap<NodeId, Vec<ShardId>>);
+
+impl HeartbeatRequests {
+    /// Does nothing if the replica has been asked in this round, and dials it if there is no connection.
+    fn add(&mut self, shard: ShardId, replica: &mut Replica, links: &mut Links, now: Now) {
+        let round = Some(now.steady / HEARTBEAT_EVERY);
+        if replica.asked_in != round && links.want(replica.node) {
+            replica.asked_in = round;
+            self.0.entry(replica.node).or_default().push(shard);
+        }
+    }
+
+    pub fn send(&mut self, links: &mut Links, now: Now) {
+        for (leader, shards) in std::mem::take(&mut self.0) {
+            links.send(leader, &Message::HeartbeatRequest { stamp: now.steady, shards });
+        }
+    }
+}
+
+impl Source {
+    /// Asks the region's replicas once in each round, and the far ones too while none of the region's is current.
+    pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
+        let near = || self.replicas.iter().filter(|replica| replica.is_near());
+        // Without this, a shard would dial every region each time that it wakes.
+        let awaits_near = self.is_waking
+            && now.since(self.behind_since) < HEARTBEAT_EVERY
+            && near().any(|replica| replica.recent_heartbeat(now).is_none());
+        let needs_far = !awaits_near && !near().any(|replica| replica.is_current(now));
+        for replica in &mut self.replicas {
+            if !replica.is_near() && !needs_far {
+                if self.keeps_far_links {
+                    links.want(replica.node);
+                }
+            } else {
+                requests.add(self.shard, replica, links, now);
+            }
+        }
+    }
+
+    /// A shard that is asleep asks its region's replicas now and then, so that it can [remind](Source::remind) them too.
+    pub fn ask_while_asleep(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_near()) {
+            requests.add(self.shard, replica, links, now);
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        status: ReplicaStatus,
+        asked_at: Millis,
+        links: &mut Links,
+        now: Now,
+    ) {
+        let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) else { return };
+        let is_first = replica.heartbeat.is_none();
+        let heartbeat = replica.hear(status, asked_at, self.position.version, now);
+        let replica = *replica;
+        if !heartbeat.status.may_answer {
+            self.remind(&replica, links);
+            if self.stream.node() == Some(from) {
+                self.close(links);
+            }
+        }
+        if is_first || status.health != Health::Current {
+            self.tell_furthest(from, links);
+        }
+        self.note_contact(&replica, &heartbeat);
+        if heartbeat.is_current() {
+            self.fall_back_at = self.fall_back_at.max(heartbeat.dated + FALL_BACK_AFTER);
+            if self.peer() != Some(from) && !reaches(&self.position, &status.position) {
+                self.newer_seen_at = Some(heartbeat.dated).max(self.newer_seen_at);
+            }
+        }
+        self.raise_stable();
+    }
+
+    /// The time that the follower has to catch up starts when a partition ends.
+    fn note_contact(&mut self, replica: &Replica, heartbeat: &Heartbeat) {
+        if replica.is_near() && !heartbeat.is_current() {
+            return;
+        }
+        if heartbeat.dated > self.contact_at + SILENT_AFTER {
+            // The dial took two round trips, and the heartbeat one.
+            self.behind_since = self.behind_since.max(heartbeat.dated.saturating_sub(3 * replica.round_trip));
+        }
+        self.contact_at = self.contact_at.max(heartbeat.dated);
+    }
+
+    /// A replica syncs its log, but not how much of it is committed, so it restarts a moment behind its followers. In a
+    /// region that is cut off, only they can tell it more, and only they can show that its disk is not an old one.
+    fn remind(&self, replica: &Replica, links: &mut Links) {
+        if replica.is_near() && replica.reported.version > 0 {
+            links.send(replica.node, &Message::Remind { shard: self.shard, reported: replica.reported });
+        }
+    }
+
+    /// Lets the replica notice if its history does not pass through what this follower has seen.
+    pub(super) fn tell_furthest(&self, replica: NodeId, links: &mut Links) {
+        if self.furthest.version > 0 {
+            links.send(replica, &Message::Observe { shard: self.shard, position: self.furthest });
+        }
+    }
+}

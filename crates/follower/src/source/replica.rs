@@ -1,0 +1,116 @@
+//! What a follower knows of one replica of a shard.
+
+use liana_graph::cluster::Topology;
+use liana_graph::history::Position;
+use liana_graph::{Millis, NodeId, Now, ShardId, Version};
+use liana_wire::peer::{Health, ReplicaStatus};
+
+use super::timing::SILENT_AFTER;
+
+#[derive(Clone, Copy)]
+pub struct Replica {
+    pub node: NodeId,
+    /// Zero within the follower's region.
+    pub round_trip: Millis,
+    /// It is moving away, so its followers should go over to the new replica before this one is deleted.
+    pub is_leaving: bool,
+    /// The last one on the present connection.
+    pub heartbeat: Option<Heartbeat>,
+    /// The furthest position that it has reported while it was allowed to answer.
+    pub reported: Position,
+    /// The round in which it was last asked for a heartbeat.
+    pub asked_in: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Heartbeat {
+    pub status: ReplicaStatus,
+    /// When it would have arrived, had it not been delayed in either direction.
+    pub dated: Millis,
+    /// How many heartbeats in a row have said that the replica is current.
+    pub times_current: u32,
+    /// The follower's watermark when it arrived.
+    pub follower_was_at: Version,
+    /// Whether the replica has reached what the follower's watermark was one heartbeat earlier.
+    pub keeps_up: bool,
+}
+
+impl Replica {
+    /// The shard's replicas, nearest first. What is known of the `earlier` ones is kept.
+    pub fn all(topology: &Topology, shard: ShardId, me: NodeId, earlier: &[Replica]) -> Vec<Replica> {
+        let replica = |node| {
+            let known = earlier.iter().find(|replica| replica.node == node);
+            Replica {
+                node,
+                round_trip: topology.distance(me, node),
+                is_leaving: !topology.group(shard).has(node),
+                heartbeat: known.and_then(|known| known.heartbeat),
+                reported: known.map(|known| known.reported).unwrap_or_default(),
+                asked_in: None,
+            }
+        };
+        topology.replicas_near(shard, me).into_iter().map(replica).collect()
+    }
+
+    /// Lower is better.
+    pub fn distance(&self) -> (Millis, bool) {
+        (self.round_trip, self.is_leaving)
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.round_trip == 0
+    }
+
+    /// `asked_at` is the follower's own clock, which the heartbeat echoes. `own` is the follower's watermark.
+    pub fn hear(&mut self, mut status: ReplicaStatus, asked_at: Millis, own: Version, now: Now) -> Heartbeat {
+        // Another follower may have accepted a restarted replica's disk, because it knew less than this one does.
+        status.may_answer &= status.health > Health::InDoubt || reaches(&status.position, &self.reported);
+        if status.may_answer {
+            self.note_position(status.position);
+        }
+        let earlier = self.recent_heartbeat(now);
+        let is_current = status.may_answer && status.health == Health::Current;
+        let heartbeat = Heartbeat {
+            status,
+            dated: asked_at.saturating_add(self.round_trip).min(now.steady),
+            times_current: if is_current {
+                earlier.map_or(0, |it| it.times_current).saturating_add(1)
+            } else {
+                0
+            },
+            follower_was_at: own,
+            keeps_up: status.position.version >= earlier.map_or(own, |it| it.follower_was_at),
+        };
+        *self.heartbeat.insert(heartbeat)
+    }
+
+    pub fn note_position(&mut self, position: Position) {
+        if reaches(&position, &self.reported) {
+            self.reported = position;
+        }
+    }
+
+    /// `None` if the replica is silent.
+    pub fn recent_heartbeat(&self, now: Now) -> Option<&Heartbeat> {
+        self.heartbeat.as_ref().filter(|heartbeat| now.since(heartbeat.dated) < SILENT_AFTER)
+    }
+
+    pub fn may_answer(&self, now: Now) -> bool {
+        self.recent_heartbeat(now).is_some_and(|heartbeat| heartbeat.status.may_answer)
+    }
+
+    pub fn is_current(&self, now: Now) -> bool {
+        self.recent_heartbeat(now).is_some_and(Heartbeat::is_current)
+    }
+}
+
+impl Heartbeat {
+    pub fn is_current(&self) -> bool {
+        self.times_current > 0
+    }
+}
+
+/// Whether a copy at `position` has come at least as far as `other`. A later history supersedes all of an earlier one.
+pub fn reaches(position: &Position, other: &Position) -> bool {
+    (position.history, position.version) >= (other.history, other.version)
+}

@@ -1,0 +1,70 @@
+//! The one rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have said.
+//!
+//! 1. Take the nearest current replica.
+//! 2. If none is current, take a replica that has come as far as the follower, the region's own first.
+//! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), take the region's own replica
+//!    even if it is behind the follower, and even if a far stream still trickles. Only this step moves a watermark back.
+
+use std::cmp::Reverse;
+
+use liana_graph::{NodeId, Now, Version};
+
+use super::Source;
+use super::replica::{Replica, reaches};
+use super::timing::MOVE_FAR_AFTER;
+
+/// After an election the replicas become current within a moment of each other, in any order, and a lossy link makes
+/// them come and go. So a far one must say that it is current this many times in a row to displace a near one.
+const STEADY_HEARTBEATS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Choice {
+    pub node: NodeId,
+    /// The stream may open at this watermark or above. Unless the follower is falling back, it is the follower's own.
+    pub at_least: Version,
+}
+
+/// Returns the replica that the stream should come from, or `None` if nothing should change.
+pub fn choose(source: &Source, now: Now) -> Option<Choice> {
+    let history =
+        source.replicas.iter().map(|it| it.reported.history).fold(source.furthest.history, Ord::max);
+    let usable = || source.replicas.iter().filter(|it| it.may_answer(now) && it.reported.history == history);
+    let is_other = |replica: &Replica| Some(replica.node) != source.stream.node();
+    let own = source.position;
+
+    if usable().any(|replica| replica.is_current(now)) {
+        let present = usable().find(|replica| Some(replica.node) == source.peer());
+        let best = usable()
+            .filter(|replica| replica.is_current(now))
+            .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
+            .min_by_key(|replica| (replica.distance(), is_other(replica)))?;
+        return Some(Choice { node: best.node, at_least: own.version });
+    }
+
+    let falls_back = now.steady >= source.fall_back_at;
+    // The watermark of a shard that has only just woken says nothing about how stale a replica is.
+    if source.is_waking && !falls_back {
+        return None;
+    }
+    let is_level = |replica: &Replica| reaches(&replica.reported, &own);
+    // The connections' records go down only to `stable`, so no promise could be kept below it.
+    let is_fallback =
+        |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;
+    let best = usable()
+        .filter(|replica| is_level(replica) || is_fallback(replica))
+        .min_by_key(|it| (!it.is_near(), Reverse(it.reported.version), is_other(it), it.distance()))?;
+    Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
+}
+
+/// Whether to leave a stream that works for a replica that is current. The shard has no stream until the new replica has
+/// reached the follower's watermark, so that must be a matter of moments.
+fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now) -> bool {
+    let Some(heartbeat) = other.heartbeat else { return false };
+    if present.is_current(now) {
+        return other.distance() < present.distance() && heartbeat.keeps_up;
+    }
+    let near_has_had_its_time =
+        heartbeat.times_current >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_FAR_AFTER;
+    !reaches(&source.position, &other.reported)
+        && (other.is_near() || !present.is_near() || near_has_had_its_time)
+}

@@ -58,6 +58,8 @@ impl Cluster {
                 Some(store) => self.witness.watch(node, store, &mut self.model, self.world.now())?,
                 None => self.clients.hear(node, &mut self.world, &mut self.model)?,
             }
+            let early = self.world.answers_too_soon(node);
+            demand!(early.is_none(), Promise::CatchesUpFirst, "{node} would answer for the shard {early:?}");
         }
         self.clients.check_deadlines(&self.world)
     }

@@ -13,6 +13,8 @@ pub enum Promise {
     OneLeader,
     WritesResume,
     ReadsOutliveTheWan,
+    /// The other half of promise 7: a restarted replica answers nothing until it has caught up.
+    CatchesUpFirst,
     NoGoingBack,
     Fresh,
     MaxAge,

@@ -100,12 +100,20 @@ impl Clients {
         let words =
             read.words(read.options.session.map(|user| self.knowledge.sessions[user].token().0).as_deref());
         let shards = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id));
+        let follower = self.connections[&client].follower;
+        let is_cut_off = self.expectations.reads == Some(Promise::ReadsOutliveTheWan);
+        let unproven = shards
+            .clone()
+            .filter(|&shard| is_cut_off && world.has_only_unproven_replicas(follower, shard))
+            .collect();
         let must_succeed = match read.options == Options::default() {
             true => self.expectations.reads,
             false => self.are_writable(client, shards).then_some(Promise::Answers),
         };
         let moment = Moment { now: world.now(), converged: self.expectations.converged };
-        let read = SentRead::new(read, &moment, &self.connections[&client].memory, &self.knowledge, model);
+        let mut read =
+            SentRead::new(read, &moment, &self.connections[&client].memory, &self.knowledge, model);
+        read.unproven = unproven;
         self.send(client, &words, Command::Read(read), must_succeed, world)
     }
 
@@ -223,7 +231,14 @@ impl Clients {
             }
         };
         self.counts.failed += u64::from(!succeeded);
-        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded) {
+        let awaits_restarted_replica = match &sent.command {
+            Command::Read(read) => {
+                read.check_restarts(&reply, *follower, world)?
+                    && sent.must_succeed == Some(Promise::ReadsOutliveTheWan)
+            }
+            _ => false,
+        };
+        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded && !awaits_restarted_replica) {
             broken!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.receipt);
         }
         self.kept.entry(sent.receipt).and_modify(|kept| *kept = Some(reply));

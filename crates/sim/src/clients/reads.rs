@@ -1,6 +1,6 @@
 //! Holds the reply to a read against the history.
 
-use liana_graph::{Key, Version};
+use liana_graph::{Key, NodeId, ShardId, Version};
 
 use super::command::{Options, Question, Read};
 use super::knowledge::{Floors, Knowledge};
@@ -8,6 +8,7 @@ use super::resp::Reply;
 use crate::history::{Link, Model, State, Value};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, broken, demand};
+use crate::world::World;
 
 /// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
 const VISIBLE_WITHIN: Micros = SECOND;
@@ -18,6 +19,8 @@ pub struct SentRead {
     floors: Vec<(Version, Promise)>,
     knows_own_writes: bool,
     sent_at: Micros,
+    /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when it was sent.
+    pub unproven: Vec<ShardId>,
 }
 
 /// What a connection has been told.
@@ -61,6 +64,7 @@ impl SentRead {
             read,
             knows_own_writes: false,
             sent_at: moment.now,
+            unproven: Vec::new(),
         }
     }
 
@@ -115,6 +119,29 @@ impl SentRead {
             memory.seen.raise(&shown);
         }
         Ok(shown.len() == items.len())
+    }
+
+    /// Demands a refusal of each item that only a restarted replica could have answered. Returns whether there are no
+    /// other refusals than those for which the region has had to wait for such a replica.
+    pub fn check_restarts(&self, reply: &Reply, follower: NodeId, world: &World) -> Checked<bool> {
+        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
+        let mut is_excused = true;
+        for (place, (key, _)) in self.read.items.iter().enumerate() {
+            let shard = world.topology().shard_of(key.id);
+            match if is_whole { reply.code() } else { reply.parts()[place].code() } {
+                None => demand!(
+                    world.has_heard_from_caught_up_replica(follower, shard),
+                    Promise::CatchesUpFirst,
+                    "{follower} answered {key:?}, though no replica that has caught up has spoken to it"
+                ),
+                Some(code) => {
+                    is_excused &= code == "UNAVAILABLE"
+                        && (self.unproven.contains(&shard)
+                            || world.has_only_unproven_replicas(follower, shard))
+                }
+            }
+        }
+        Ok(is_excused)
     }
 }
 

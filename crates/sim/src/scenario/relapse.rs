@@ -1,7 +1,8 @@
 //! A region or two are cut off before they have got over a storm, so their followers may be ahead of their replicas.
 //! Half the time, one of their leaders loses power as well.
 //!
-//! Promise 8 may then forbid an answer to a connection that has seen too much, but never to a new one.
+//! Promise 8 may then forbid an answer to a connection that has seen too much, but never to a new one. A new one
+//! is refused only where a replica has restarted, and no follower can show that its disk is not an old one.
 
 use liana_graph::cluster::{Role, Survive};
 use liana_graph::{NodeId, RegionId};

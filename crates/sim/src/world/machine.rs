@@ -91,6 +91,7 @@ impl Machine {
         (self.life, self.started_at, self.tick_due) = (self.life + 1, outside.now(), false);
         (self.powered, self.paused, self.read_only) = (true, false, start == Start::ReadOnly);
         self.mesh = Mesh::new(self.me);
+        outside.reports.note_start(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
                 let view =

@@ -9,6 +9,7 @@ mod machine;
 mod mesh;
 mod outside;
 mod plan;
+mod reports;
 mod state;
 
 pub use outside::Weather;

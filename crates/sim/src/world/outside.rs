@@ -11,6 +11,7 @@ use liana_leader::ReadBatch;
 use liana_wire::peer::{LinkEvent, Message};
 
 use super::agenda::Agenda;
+use super::reports::Reports;
 use crate::dice::Dice;
 use crate::time::{MS, Micros, SECOND};
 
@@ -71,6 +72,7 @@ pub struct Outside {
     pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes that hear of no shape for now, and the shapes that wait for each, after their senders.
     pub withheld: BTreeMap<NodeId, Vec<(NodeId, LinkEvent)>>,
+    pub reports: Reports,
     connections: Vec<Pipes>,
     cuts: BTreeSet<(NodeId, NodeId)>,
     /// By sender and receiver: the packets that a cut holds, and when each was sent.
@@ -90,6 +92,7 @@ impl Outside {
             duplicating: false,
             wiretap: None,
             withheld: BTreeMap::new(),
+            reports: Reports::default(),
             connections,
             cuts,
             held,
@@ -122,6 +125,7 @@ impl Outside {
             (Some(_), Message::Group { shard, .. }) if *shard == self.topology.catalog_shard() => return,
             _ => {}
         }
+        self.reports.note(from, to, &message);
         let copy = (self.duplicating && matches!(message, Message::Propose(_))).then(|| message.clone());
         for message in copy.into_iter().chain([message]) {
             self.wiretap.iter_mut().for_each(|wiretap| wiretap.push((from, to, message.clone())));

@@ -34,7 +34,7 @@ fn it_does_not_serve_the_old_copy_while_the_others_are_slow_to_speak() -> Checke
 }
 
 #[test]
-fn in_a_cut_it_refuses_nothing_however_many_reads_come() -> Checked {
+fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
     let (mut cluster, id) = far_region_down()?;
     cluster.world.isolate(&FAR.nodes());
     FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
@@ -42,7 +42,7 @@ fn in_a_cut_it_refuses_nothing_however_many_reads_come() -> Checked {
 
     let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
     let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
-    assert_eq!(gist(cluster.reply(last)?), "before");
-    assert_eq!(cluster.clients.counts.failed, failed);
+    assert_eq!(gist(cluster.reply(last)?), "UNAVAILABLE");
+    assert_eq!(cluster.clients.counts.failed, failed + 12_000);
     Ok(())
 }

@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// For the standard streams, the listeners, the event loops, and files that are open for a moment.
 const FIXED: usize = 48;
 const FOR_EACH_THREAD: usize = 4;
-/// An HTTP connection also holds a socket pair to the follower while it has a request.
+/// An HTTP connection also holds a socket pair to the follower.
 const FOR_EACH_HTTP: usize = 3;
 const MOST_HTTP: usize = 2048;
 const FEWEST_SOCKETS: usize = 64;

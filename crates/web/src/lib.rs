@@ -28,7 +28,7 @@ use crate::failure::Failure;
 use crate::gateway::Gateway;
 use crate::survey::Peers;
 
-pub use gateway::Connect;
+pub use gateway::{Caller, Connect};
 pub use guard::Site;
 pub use login::{Certified, protect};
 pub use ration::ration;

@@ -20,6 +20,8 @@ pub struct Client {
     pub session: Session,
     pub stirred: bool,
     pub intake: Intake,
+    /// It serves an HTTP connection, which has its own limit on idleness.
+    pub is_inside: bool,
     opened_at: Millis,
     /// When its socket was last ready for anything.
     pub active_at: Millis,
@@ -35,6 +37,7 @@ impl Client {
             session,
             stirred: false,
             intake: Intake::default(),
+            is_inside: false,
             opened_at: now.steady,
             active_at: now.steady,
             held: 0,
@@ -53,7 +56,9 @@ impl Client {
 
     /// One that waits for an answer is not idle.
     pub fn has_outstayed(&self, idle: Duration, now: Now) -> bool {
-        (u128::from(now.since(self.active_at)) > idle.as_millis() && !self.session.awaits_answers())
+        let is_idle =
+            u128::from(now.since(self.active_at)) > idle.as_millis() && !self.session.awaits_answers();
+        (is_idle && !self.is_inside)
             || (self.session.is_stranger() && now.since(self.opened_at) > LOG_IN_WITHIN)
     }
 

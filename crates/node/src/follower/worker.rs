@@ -155,7 +155,8 @@ impl<'a> Worker<'a> {
             true => self.terms.clone(),
             false => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
         };
-        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now));
+        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now)).is_inside =
+            !from_outside;
     }
 
     /// Takes commands from the clients that have sent any, a share from each.

@@ -1,14 +1,19 @@
 //! Takes HTTP connections: within limits, and over TLS if the node has keys.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::{HeaderValue, Request, header};
+use axum::response::Response;
 use axum::{Extension, Router};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use liana_web::Certified;
+use liana_web::{Caller, Certified};
 use liana_wire::client::Access;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -59,10 +64,24 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pati
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, patience: Duration) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(patience).max_buf_size(64 << 10);
-    let mut connection =
-        std::pin::pin!(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    let (router, caller) = (TowerToHyperService::new(router), Caller::default());
+    let service = service_fn(|request| answer(request, &router, &caller));
+    let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
     if timeout(LIFETIME, connection.as_mut()).await.is_err() {
         connection.as_mut().graceful_shutdown();
         _ = timeout(PATIENCE, connection).await;
     }
+}
+
+async fn answer(
+    mut request: Request<Incoming>,
+    router: &TowerToHyperService<Router>,
+    caller: &Caller,
+) -> Result<Response, Infallible> {
+    request.extensions_mut().insert(caller.clone());
+    let mut response = router.call(request).await?;
+    if caller.is_broken().await {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response)
 }

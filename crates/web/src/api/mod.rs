@@ -10,12 +10,12 @@ mod values;
 
 use std::sync::{Arc, LazyLock};
 
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::DefaultBodyLimit;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use serde_yaml_ng::Value;
 
-use crate::gateway::Gateway;
+use crate::gateway::{Follower, Gateway};
 
 pub use input::Path;
 pub use values::Decimal;
@@ -29,8 +29,6 @@ static OPENAPI: LazyLock<Value> = LazyLock::new(|| {
     document.apply_merge().expect("its merges are of maps");
     document
 });
-
-type Follower = State<Arc<Gateway>>;
 
 pub fn routes() -> Router<Arc<Gateway>> {
     Router::new()

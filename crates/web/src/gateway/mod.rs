@@ -1,18 +1,20 @@
 //! Carries commands to the follower, over connections that it serves like any other client's.
 //!
-//! A connection carries one request at a time, since replies keep their order and a write that crosses
-//! an ocean must not hold up a hit. It does not matter which one a request gets: a follower
-//! acknowledges a write only once all its readers can see it.
+//! Promise 8 binds an HTTP client's TCP connection, and the follower keeps that promise for each of its own connections.
+//! So each HTTP connection has one connection to the follower, which opens with its first command and lasts as long as
+//! it does. If the follower closes that, the HTTP connection must close too.
 
 mod command;
 mod reply;
 
 use std::io;
-use std::sync::Mutex;
+use std::sync::Arc;
 
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 
 use crate::failure::{Failure, Result};
 
@@ -21,50 +23,88 @@ pub use reply::Reply;
 
 /// With this many requests unanswered, further ones are shed.
 const MAX_BUSY: usize = 1024;
-const MAX_IDLE: usize = 64;
 
 /// Opens a connection to the follower of this process.
 pub type Connect = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
 
-type Connection = BufReader<UnixStream>;
-
 pub struct Gateway {
     connect: Connect,
-    idle: Mutex<Vec<Connection>>,
     busy: Semaphore,
+}
+
+/// One HTTP connection's way to the follower. The server must put the same one in the extensions of all its requests.
+#[derive(Clone, Default)]
+pub struct Caller(Arc<Mutex<Session>>);
+
+#[derive(Default)]
+enum Session {
+    #[default]
+    Unopened,
+    Open(BufReader<UnixStream>),
+    Broken,
+}
+
+/// The follower, as one request's connection reaches it.
+pub struct Follower {
+    gateway: Arc<Gateway>,
+    caller: Caller,
 }
 
 impl Gateway {
     pub fn new(connect: Connect) -> Gateway {
-        Gateway { connect, idle: Mutex::default(), busy: Semaphore::new(MAX_BUSY) }
+        Gateway { connect, busy: Semaphore::new(MAX_BUSY) }
     }
 
-    /// A request that is abandoned takes its connection with it, so nobody gets another's reply.
+    /// Sends a command on a new connection, for the node's own questions.
     pub async fn send(&self, command: Command) -> Result<Reply> {
+        self.send_for(&Caller::default(), command).await
+    }
+
+    async fn send_for(&self, caller: &Caller, command: Command) -> Result<Reply> {
         let _place = self.busy.try_acquire().map_err(|_| {
             Failure::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
         })?;
-        let mut connection = self.take().map_err(|error| {
+        let mut session = caller.0.lock().await;
+        // A request that is abandoned leaves the session broken, so that no other gets its reply.
+        let connection = match std::mem::replace(&mut *session, Session::Broken) {
+            Session::Unopened => (self.connect)().map(BufReader::new),
+            Session::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
+            _ => Err(io::Error::other("it has closed this connection; try again on a new one")),
+        };
+        let mut connection = connection.map_err(|error| {
             Failure::new("UNAVAILABLE", format!("this follower cannot take the request: {error}"))
         })?;
         let reply = command.exchange(&mut connection).await.map_err(|_| {
             Failure::new("UNKNOWN", "the follower did not answer; send a write again with the same once key")
         })?;
-        let mut idle = self.idle.lock().expect("a panic ends the process");
-        if idle.len() < MAX_IDLE {
-            idle.push(connection);
-        }
+        *session = Session::Open(connection);
         reply.or_failure()
     }
+}
 
-    fn take(&self) -> io::Result<Connection> {
-        let mut idle = self.idle.lock().expect("a panic ends the process");
-        let spare = std::iter::from_fn(|| idle.pop()).find(is_open);
-        spare.map_or_else(|| (self.connect)().map(BufReader::new), Ok)
+impl Caller {
+    /// If so, its HTTP connection should be closed: no further command can be sent for it.
+    pub async fn is_broken(&self) -> bool {
+        matches!(*self.0.lock().await, Session::Broken)
+    }
+}
+
+impl Follower {
+    pub async fn send(&self, command: Command) -> Result<Reply> {
+        self.gateway.send_for(&self.caller, command).await
+    }
+}
+
+impl FromRequestParts<Arc<Gateway>> for Follower {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Follower> {
+        let caller = parts.extensions.get().cloned().expect("the server gives each request its caller");
+        Ok(Follower { gateway: gateway.clone(), caller })
     }
 }
 
 /// An idle connection has nothing to read, unless the follower has closed it.
-fn is_open(connection: &Connection) -> bool {
-    connection.get_ref().try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+fn is_open(connection: &UnixStream) -> bool {
+    connection.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }

@@ -53,8 +53,8 @@ fn probe_lags<'h>(evidence: &Evidence<'h>) -> HashMap<CallId, (Micros, &'h Call)
     lags
 }
 
-/// After five calm seconds, every answer holds all writes that are five seconds old, and the only
-/// excuse is `OVERLOADED`.
+/// After five calm seconds, every answer holds all writes that are five seconds old. A follower that cannot do that
+/// after a heal must answer `OVERLOADED`, and each such answer counts as a miss of the five seconds.
 pub fn after_faults(evidence: &Evidence) -> Verdict {
     let mut verdict = Verdict::new("4 convergence: all within 5 s");
     let mut last_tries = BTreeMap::new();
@@ -65,13 +65,20 @@ pub fn after_faults(evidence: &Evidence) -> Verdict {
             (Err(failure), _) if failure.code == Code::Unavailable && sight.is_plain() => {
                 verdict.case(Some(format!("{sight}, after five seconds without a fault")));
             }
+            (Err(failure), _) if failure.code == Code::Overloaded && sight.is_plain() => {
+                let heals = evidence.history.faults.iter().map(|fault| fault.healed);
+                if let Some(healed) = heals.filter(|&healed| healed < sight.call.sent).max() {
+                    verdict
+                        .case(Some(format!("{sight}, {} after a heal", seconds(sight.call.sent - healed))));
+                }
+            }
             _ => {}
         }
         if sight.call.purpose == Purpose::ReadBack && sight.is_plain() {
             last_tries.insert((&sight.call.follower, sight.ask.item), sight);
         }
     }
-    // Load may be shed at any time, so only a follower that never came round is held to this.
+    // With no fault, load may be shed, so only a follower that never came round is held to this.
     let unserved = last_tries.values().filter(|sight| sight.answer.is_err());
     let unserved = unserved.filter(|sight| is_settled(evidence, sight, SERVING_FULLY));
     verdict.extend(unserved.map(|sight| format!("{sight}, after 30 seconds without a fault")));

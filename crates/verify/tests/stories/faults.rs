@@ -81,15 +81,24 @@ fn a_dropped_change_or_a_late_fill_stays_stale_for_too_long() {
 }
 
 #[test]
-fn a_follower_has_five_seconds_after_a_heal_and_may_then_only_shed() {
+fn a_follower_has_five_seconds_after_a_heal_and_a_refusal_after_that_is_a_miss() {
     let mut story = profile_written_twice();
     story.fault(FaultKind::Isolate, "west-follower", 10 * SECOND);
     story.now += 14 * SECOND;
     story.read(PROFILE, object(7, 1));
-    story.now += 2 * SECOND;
-    story.read(PROFILE, fail(Code::Overloaded)).purpose(Purpose::ReadBack);
+    story.read(PROFILE, fail(Code::Overloaded));
     story.is_allowed();
-    story.now += 25 * SECOND;
+    story.now += 2 * SECOND;
+    story.read(PROFILE, fail(Code::Overloaded));
+    story.breaks("all within 5 s");
+}
+
+#[test]
+fn with_no_fault_load_may_be_shed_but_not_for_good() {
+    let mut story = profile_written_twice();
+    story.now += 40 * SECOND;
+    story.read(PROFILE, fail(Code::Overloaded));
+    story.is_allowed();
     story.read(PROFILE, fail(Code::Overloaded)).purpose(Purpose::ReadBack);
     story.breaks("all within 5 s");
 }

@@ -38,6 +38,10 @@ pub enum Scenario {
     Flurry,
     /// A region is cut off for 40 seconds.
     LongIsolation,
+    /// A region is cut off just after its leader was paused or isolated, or the links were lossy.
+    CutAfterFault,
+    /// A region is cut off, and all of its nodes restart meanwhile.
+    RestartInCut,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -49,10 +53,12 @@ pub struct Blow {
 }
 
 impl Scenario {
-    /// All of them. The first two are always the same, so that a short run tests every promise.
+    /// All of them. The first two are always the same, so that a short run tests every promise, and so are
+    /// the last two.
     pub fn deck(rng: &mut impl Rng) -> Vec<Self> {
         let mut deck = Self::value_variants().to_vec();
-        deck[2..].shuffle(rng);
+        let shuffled = 2..deck.len() - 2;
+        deck[shuffled].shuffle(rng);
         deck
     }
 
@@ -89,6 +95,10 @@ impl Scenario {
             Self::OldDisk => (OldDisk, leader, SECOND),
             Self::CorruptDisk => (CorruptDisk, leader, SECOND),
             Self::Amnesia => return amnesia(setup, rng),
+            Self::CutAfterFault => {
+                return region.map_or(Vec::new(), |it| cut_after_fault(setup, &it[0], rng));
+            }
+            Self::RestartInCut => return region.map_or(Vec::new(), restart_in_cut),
             Self::Flurry => return flurry(&[leaders, regions].concat(), rng),
         };
         targets.map(|targets| Blow { kind, targets: targets.to_vec(), during: 0..hold }).into_iter().collect()
@@ -112,6 +122,25 @@ fn amnesia(setup: &Setup, rng: &mut impl Rng) -> Vec<Blow> {
         during: from * SECOND..to * SECOND,
     };
     parts.into_iter().zip(leaders).map(blow).collect()
+}
+
+/// The region's followers are streaming from afar when the partition begins.
+fn cut_after_fault(setup: &Setup, region: &str, rng: &mut impl Rng) -> Vec<Blow> {
+    let leaders = setup.leaders().filter(|node| node.region == region).take(1).map(|node| node.name.clone());
+    let cut_at = 5 * SECOND;
+    let first = match rng.random_range(0..3) {
+        // It resumes only once it can no longer catch up.
+        0 => Blow { kind: FaultKind::Pause, targets: leaders.collect(), during: 0..cut_at + MILLISECOND },
+        1 => Blow { kind: FaultKind::Isolate, targets: leaders.collect(), during: 0..cut_at },
+        _ => Blow { kind: FaultKind::Degrade, targets: vec![region.into()], during: 0..cut_at },
+    };
+    let cut = Blow { kind: FaultKind::Isolate, targets: vec![region.into()], during: cut_at..cut_at + HOLD };
+    [first, cut].into_iter().filter(|blow| !blow.targets.is_empty()).collect()
+}
+
+fn restart_in_cut(region: &[String]) -> Vec<Blow> {
+    let parts = [(FaultKind::Isolate, 0..2 * SECOND + HOLD), (FaultKind::Kill, SECOND..2 * SECOND)];
+    parts.map(|(kind, during)| Blow { kind, targets: region.to_vec(), during }).into()
 }
 
 fn flurry(targets: &[String], rng: &mut impl Rng) -> Vec<Blow> {

@@ -133,6 +133,31 @@ fn a_region_that_is_cut_off_may_fail_a_read_only_to_keep_a_session() {
 }
 
 #[test]
+fn a_region_that_is_cut_off_after_another_fault_may_fail_only_what_the_connection_has_seen() {
+    let mut story = profile_written_twice();
+    story.fault(FaultKind::Pause, "west-leader", 5 * SECOND);
+    story.now += 5 * SECOND;
+    story.fault(FaultKind::Isolate, "west", 5 * SECOND);
+    story.read(PROFILE, object(8, 2)).on(1);
+    story.read(PROFILE, fail(Code::Unavailable)).on(1);
+    story.is_allowed();
+    story.read(PROFILE, fail(Code::Unavailable));
+    story.breaks("outlive the WAN");
+}
+
+#[test]
+fn a_region_that_restarts_while_it_is_cut_off_must_refuse() {
+    let mut story = profile_written_twice();
+    story.fault(FaultKind::Isolate, "west", 10 * SECOND);
+    story.fault(FaultKind::Kill, "west", SECOND);
+    story.now += 2 * SECOND;
+    story.read(PROFILE, fail(Code::Unavailable));
+    story.is_allowed();
+    story.read(PROFILE, object(8, 2));
+    story.breaks("outlive the WAN");
+}
+
+#[test]
 fn only_a_follower_that_is_itself_stopped_may_keep_a_client_waiting() {
     let slow_answer_with = |paused| {
         let mut story = Story::new();

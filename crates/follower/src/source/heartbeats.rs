@@ -34,21 +34,20 @@ impl HeartbeatRequests {
 }
 
 impl Source {
-    /// Asks the region's replicas once in each round, and the far ones too while none of the region's is current.
+    /// Asks each replica once in each round, unless a nearer one is current.
     pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
-        let near = || self.replicas.iter().filter(|replica| replica.is_near());
-        // Without this, a shard would dial every region each time that it wakes.
-        let awaits_near = self.is_waking
-            && now.since(self.behind_since) < HEARTBEAT_EVERY
-            && near().any(|replica| replica.recent_heartbeat(now).is_none());
-        let needs_far = !awaits_near && !near().any(|replica| replica.is_current(now));
+        // The region's own replicas are given one round, or a shard would dial every region each time that it wakes.
+        let has_just_woken = self.is_waking && now.since(self.behind_since) < HEARTBEAT_EVERY;
+        let is_enough = |replica: &&Replica| {
+            replica.is_current(now)
+                || (has_just_woken && replica.is_near() && replica.recent_heartbeat(now).is_none())
+        };
+        let reach = self.replicas.iter().find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip);
         for replica in &mut self.replicas {
-            if !replica.is_near() && !needs_far {
-                if self.keeps_far_links {
-                    links.want(replica.node);
-                }
-            } else {
+            if replica.round_trip <= reach {
                 requests.add(self.shard, replica, links, now);
+            } else if self.keeps_far_links {
+                links.want(replica.node);
             }
         }
     }

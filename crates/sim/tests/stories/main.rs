@@ -3,14 +3,14 @@
 
 mod caches;
 mod cast;
-mod detours;
 mod disks;
 mod elections;
+mod fallback;
 mod holdings;
 mod logs;
 mod moves;
 mod regrouping;
 mod replay;
+mod restarts;
 mod shapes;
-mod suspense;
 mod writes;

@@ -68,3 +68,6 @@ fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now
     !reaches(&source.position, &other.reported)
         && (other.is_near() || !present.is_near() || near_has_had_its_time)
 }
+
+#[cfg(test)]
+mod tests;

@@ -2,15 +2,17 @@
 
 use liana_follower::ClientId;
 use liana_graph::cluster::Survive;
-use liana_graph::{Id, Key};
-use liana_sim::clients::{LIKES, Question, Read};
+use liana_graph::command::{ObjectEdit, Operation};
+use liana_graph::{Id, Key, NodeId};
+use liana_sim::clients::{LIKES, Options, Question, Read};
 use liana_sim::world::Plan;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_wire::peer::{Message, StreamEvent};
 
 use crate::cast::*;
 
 /// Three objects say "before", and that is the last that the far region's leader hears.
-fn on_a_detour(plan: Plan) -> Checked<(Cluster, [Id; 3])> {
+fn on_a_far_stream(plan: Plan) -> Checked<(Cluster, [Id; 3])> {
     let (mut cluster, _) = begin(plan)?;
     let ids: Vec<_> = cluster.ids_on(SHARD).take(3).collect();
     ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
@@ -36,7 +38,7 @@ fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
 
 #[test]
 fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
-    let (mut cluster, [unchanged, unseen, written]) = on_a_detour(three_regions())?;
+    let (mut cluster, [unchanged, unseen, written]) = on_a_far_stream(three_regions())?;
     save(&mut cluster, HOME.follower, put(unseen, "during"))?;
     let writer = cluster.connect(FAR.follower);
     let write = cluster.model.ledger.enter(put(written, "during"), false).expect("its data is new");
@@ -59,7 +61,7 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 #[test]
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
-        on_a_detour(Plan { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        on_a_far_stream(Plan { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let early = cluster.connect(FAR.follower);
     (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
@@ -83,8 +85,8 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
 
 /// A leader takes on only so many long reads at a time.
 #[test]
-fn a_question_that_a_stand_in_sheds_is_put_to_it_again() -> Checked {
-    let (mut cluster, _) = on_a_detour(three_regions())?;
+fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
+    let (mut cluster, _) = on_a_far_stream(three_regions())?;
     cluster.world.isolate(&FAR.nodes());
     let lists: Vec<_> = cluster.ids_on(SHARD).take(600).map(|id| Key::list(id, LIKES.id)).collect();
     let items = lists.into_iter().map(|key| (key, Question::Range { offset: 0, limit: 10_000 })).collect();
@@ -125,5 +127,81 @@ fn a_follower_between_two_far_streams_waits_for_the_second() -> Checked {
         (0..20).for_each(|_| cluster.world.sever_connections(FAR.follower));
         assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during", "with trips of {trip} ms");
     }
+    Ok(())
+}
+
+fn fall_back(cluster: &mut Cluster) -> Checked {
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(3 * SECOND)
+}
+
+#[test]
+fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_object_may_stay_absent()
+-> Checked {
+    let (mut cluster, [changed, deleted, _]) = on_a_far_stream(three_regions())?;
+    let never_made = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(changed, "during"))?;
+    save(
+        &mut cluster,
+        HOME.follower,
+        Operation::Object { id: deleted, if_version: None, edit: ObjectEdit::Delete },
+    )?;
+    cluster.run_for(SECOND)?;
+    let reader = cluster.connect(FAR.follower);
+    for (id, expected) in [(changed, "during"), (deleted, "nil"), (never_made, "nil")] {
+        assert_eq!(read_on(&mut cluster, reader, id)?, expected);
+    }
+    fall_back(&mut cluster)?;
+
+    let began = cluster.world.now();
+    for (id, expected) in [(changed, "UNAVAILABLE"), (deleted, "UNAVAILABLE"), (never_made, "nil")] {
+        // Another connection brings the old version into the cache, so that the second read is a hit.
+        assert_eq!(read_on(&mut cluster, reader, id)?, expected);
+        cluster.read(FAR.follower, get(id))?;
+        assert_eq!(read_on(&mut cluster, reader, id)?, expected);
+    }
+    assert!(cluster.world.now() - began < 200 * MS);
+    Ok(())
+}
+
+#[test]
+fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
+    let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
+    let (writer, user) = (cluster.connect(HOME.follower), Some(0));
+    let write = cluster.model.ledger.enter(put(id, "during"), false).expect("its data is new");
+    let ticket = cluster.send_write(writer, write, user);
+    assert_eq!(cluster.reply(ticket)?.code(), None);
+    cluster.run_for(SECOND)?;
+
+    cluster.world.isolate(&FAR.nodes());
+    let read = Read { options: Options { session: user, ..Options::default() }, ..get(id) };
+    assert_eq!(gist(cluster.read(FAR.follower, read)?), "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_the_others() -> Checked {
+    let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
+    cluster.read(FAR.follower, get(id))?;
+    save(&mut cluster, HOME.follower, put(id, "during"))?;
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+    cluster.await_well()?;
+
+    let resumes = cluster.world.wiretap().into_iter().filter_map(|(from, to, message)| match message {
+        Message::Stream { shard: SHARD, event: StreamEvent::Opened { missed, .. } } if to == FAR.follower => {
+            Some((from, missed.is_some()))
+        }
+        _ => None,
+    });
+    assert_eq!(resumes.collect::<Vec<_>>(), [(FAR.leader, true)]);
+
+    cluster.run_for(SECOND)?;
+    cluster.world.wiretap();
+    cluster.run_for(2 * SECOND)?;
+    let leaves_region = |(from, to, message): &(NodeId, NodeId, Message)| {
+        *from == FAR.follower && *to != FAR.leader && *message != Message::Ping
+    };
+    assert!(!cluster.world.wiretap().iter().any(leaves_region));
     Ok(())
 }

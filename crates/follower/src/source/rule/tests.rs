@@ -1,0 +1,103 @@
+//! A follower of three regions, with the test as its leaders. A heartbeat's stamp is chosen so that it is on time.
+
+use liana_graph::Millis;
+use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+use liana_graph::history::{HistoryId, Position};
+use liana_wire::peer::Health::{Behind, Current};
+use liana_wire::peer::{Health, Links, ReplicaStatus};
+
+use super::super::Stream;
+use super::*;
+
+const NEAR: NodeId = 0;
+const FAR: NodeId = 2;
+
+struct Stage {
+    source: Source,
+    now: Now,
+}
+
+fn at(version: Version) -> Position {
+    Position { history: HistoryId(1), version, ..Position::default() }
+}
+
+impl Stage {
+    /// Both replicas were current at version 100, and the stream from that one has since come to 200.
+    fn streaming_from(node: NodeId) -> Stage {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let now = Now { steady: 10_000, wall_us: 0 };
+        let mut stage = Stage { source: Source::new(&topology, 0, 1, true, now), now };
+        (stage.source.stream, stage.source.is_waking) = (Stream::Open { from: node }, false);
+        stage.source.advanced(at(200), Current, now);
+        stage.hear(NEAR, at(100), Current);
+        stage.hear(FAR, at(100), Current);
+        stage
+    }
+
+    fn hear(&mut self, from: NodeId, position: Position, health: Health) {
+        self.hear_late(0, from, position, health);
+    }
+
+    fn hear_late(&mut self, delay: Millis, from: NodeId, position: Position, health: Health) {
+        let round_trip = self.source.replicas.iter().find(|it| it.node == from).unwrap().round_trip;
+        let status = ReplicaStatus { shard: 0, position, health, may_answer: true };
+        self.source.hear(from, status, self.now.steady - round_trip - delay, &mut Links::new(6), self.now);
+    }
+
+    /// Lets rounds of these heartbeats pass until the rule names another replica. Returns it, and how long that took.
+    fn await_move(&mut self, heartbeats: &[(NodeId, Position, Health)]) -> Option<(Choice, Millis)> {
+        (250..=10_000).step_by(250).find_map(|waited| {
+            self.now.steady += 250;
+            heartbeats.iter().for_each(|&(from, position, health)| self.hear(from, position, health));
+            let choice = choose(&self.source, self.now).filter(|it| Some(it.node) != self.source.peer());
+            Some((choice?, waited))
+        })
+    }
+}
+
+#[test]
+fn a_near_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
+    let far = Choice { node: FAR, at_least: 200 };
+    let heartbeats = [(FAR, at(300), Current), (NEAR, at(200), Behind)];
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&heartbeats), Some((far, 2000)));
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&heartbeats[..1]), Some((far, 1500)));
+}
+
+#[test]
+fn a_follower_returns_only_to_a_near_replica_that_keeps_up_with_it() {
+    let returns_to = |version| {
+        Stage::streaming_from(FAR).await_move(&[(NEAR, at(version), Current), (FAR, at(200), Current)])
+    };
+    assert_eq!(returns_to(200), Some((Choice { node: NEAR, at_least: 200 }, 250)));
+    assert_eq!(returns_to(150), None);
+}
+
+#[test]
+fn with_no_current_replica_it_falls_back_on_its_own_region_though_the_far_one_still_answers() {
+    let heartbeats = [(NEAR, at(100), Behind), (FAR, at(200), Behind)];
+    let fallback = Choice { node: NEAR, at_least: 100 };
+    assert_eq!(Stage::streaming_from(FAR).await_move(&heartbeats), Some((fallback, 2500)));
+}
+
+#[test]
+fn it_never_falls_back_on_another_region_or_on_an_earlier_history() {
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&[(FAR, at(150), Behind)]), None);
+
+    let mut stage = Stage::streaming_from(FAR);
+    stage.source.advanced(Position { history: HistoryId(2), ..at(300) }, Current, stage.now);
+    assert_eq!(stage.await_move(&[(NEAR, at(400), Current)]), None);
+}
+
+#[test]
+fn a_late_heartbeat_attracts_no_stream_but_still_keeps_an_old_copy_from_being_served() {
+    let mut stage = Stage::streaming_from(NEAR);
+    assert_eq!(stage.await_move(&[(NEAR, at(200), Behind)]), None);
+    for _ in 0..20 {
+        stage.now.steady += 250;
+        stage.hear(NEAR, at(200), Behind);
+        stage.hear_late(2000, FAR, at(300), Current);
+        assert_eq!(choose(&stage.source, stage.now).map(|it| it.node), Some(NEAR));
+    }
+    assert!(stage.source.reads_held().contains(&stage.now.steady));
+    assert!(!stage.source.reads_held().contains(&(stage.now.steady + 500)), "unless the region is cut off");
+}

@@ -69,8 +69,11 @@ impl Replica {
         }
         // An empty replica does not know who votes now. It leaves the verdict to the primary, if it hears one.
         let hears_primary = self.lead().is_some() && self.raft.raft.election_elapsed < LEASE_TICKS;
-        let voters = &self.host.topology.group(self.shard).voters;
-        !hears_primary && 2 * voters.iter().filter(|&&voter| is_intact(voter)).count() <= voters.len()
+        let lacks_majority =
+            |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| is_intact(node)).count() <= nodes.len();
+        // While the shard moves, its new voters are all empty, and the old ones still have it.
+        let placement = self.host.topology.placement(self.shard);
+        !hears_primary && lacks_majority(&placement.target.voters) && lacks_majority(&placement.from)
     }
 
     /// To be called when the node starts. The sole voter of a recovery needs nobody's vote, so nothing would notice

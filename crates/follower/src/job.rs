@@ -2,7 +2,7 @@
 
 use liana_graph::query::Query;
 use liana_graph::{Key, Millis, ShardId, Version, Watermark};
-use liana_wire::client::{Error, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_wire::client::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 use crate::record::Seen;
@@ -112,6 +112,12 @@ pub(crate) enum Content {
 pub struct Tally {
     pub hits: u64,
     pub misses: u64,
+}
+
+pub(crate) fn shard_is_lost(shard: ShardId) -> Error {
+    Code::Unavailable.because(format!(
+        "shard {shard} is lost; an operator must run `liana recover`, or `liana bootstrap` if the cluster is new"
+    ))
 }
 
 pub(crate) fn error_reply(error: &Error) -> Vec<u8> {

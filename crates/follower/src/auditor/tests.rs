@@ -8,7 +8,7 @@ use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::list::{Capacity, Link, List, Position};
 use liana_graph::object::Object;
 use liana_graph::{Key, NodeId, Now, Watermark, history};
-use liana_wire::peer::{self, Health, LinkEvent, Message, ReplicaStatus, StreamEvent};
+use liana_wire::peer::{self, Health, HeartbeatEntry, LinkEvent, Message, StreamEvent};
 
 use crate::{Follower, View};
 
@@ -32,7 +32,7 @@ impl Stage {
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);
         let position = history::Position { version: 100, ..Default::default() };
-        let replicas = vec![ReplicaStatus { shard: 0, position, health, may_answer: true }];
+        let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
         stage.hear(LinkEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
         stage.follower.flush(&stage.view, now);
         stage.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
@@ -103,7 +103,7 @@ fn a_write_that_lands_during_an_audit_is_no_mismatch() {
     stage.stream(StreamEvent::Advance {
         follows: 100,
         watermark: Watermark { version: 101, ..Watermark::default() },
-        applied: Default::default(),
+        applied: history::Position { version: 101, ..Default::default() },
         changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
         health: Health::Current,
     });

@@ -5,9 +5,10 @@ use liana_graph::change::Change;
 use liana_graph::command::Outcome;
 use liana_graph::history::Position;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
-use liana_wire::peer::{Message, ReplicaStatus, StreamEvent, gossip};
+use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent, gossip};
 
 use super::Follower;
+use crate::job::shard_is_lost;
 use crate::view::View;
 
 impl Follower {
@@ -49,14 +50,38 @@ impl Follower {
         }
     }
 
-    fn hear_status(&mut self, from: NodeId, status: ReplicaStatus, stamp: Millis, view: &mut View, now: Now) {
+    fn hear_status(
+        &mut self,
+        from: NodeId,
+        status: HeartbeatEntry,
+        stamp: Millis,
+        view: &mut View,
+        now: Now,
+    ) {
         let shard = status.shard;
         if view.topology.shards().contains(&shard) {
             let source = &mut self.uplink.sources[usize::from(shard)];
+            let was_lost = source.is_lost();
             source.hear(from, status, stamp, &mut self.uplink.links, now);
             view.follow(shard, source);
+            if source.is_lost() && !was_lost {
+                self.drop_lost_shard(shard, view);
+            }
             self.uplink.to_poll.insert(shard);
         }
+    }
+
+    fn drop_lost_shard(&mut self, shard: ShardId, view: &mut View) {
+        tracing::debug!(shard, "a replica says that the shard is lost");
+        self.drop_cache(shard, view);
+        let mut reads = self.misses.take(shard);
+        reads.extend(self.gates[usize::from(shard)].take());
+        reads.into_iter().for_each(|read| read.fail(&shard_is_lost(shard), &mut self.uplink));
+    }
+
+    fn drop_cache(&mut self, shard: ShardId, view: &mut View) {
+        view.distrust(shard);
+        self.has_catalog &= shard != view.topology.catalog_shard();
     }
 
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
@@ -138,16 +163,15 @@ impl Follower {
             tracing::debug!(shard, from, resumed = missed.is_some(), "opened a stream");
         }
         if missed.is_none() {
-            view.distrust(shard);
-            self.has_catalog &= shard != view.topology.catalog_shard();
+            self.drop_cache(shard, view);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.catalog = Catalog::default();
         }
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         view.follow(shard, self.uplink.source(shard));
-        if falls_back {
-            // These reads passed their gate at a higher watermark.
+        if falls_back || !is_same_history {
+            // These reads passed their gate at a watermark that no longer holds.
             self.misses.take(shard).into_iter().for_each(|read| self.pass_gate(read, view));
         } else {
             self.misses.resume(shard, &mut self.uplink);

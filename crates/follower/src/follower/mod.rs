@@ -14,7 +14,7 @@ use liana_wire::peer::{LinkEvent, Links, Message};
 use crate::activity::Activity;
 use crate::auditor::Auditor;
 use crate::interest::{Awake, Interest};
-use crate::job::{Answer, Job, Read, Tally, Work};
+use crate::job::{Answer, Job, Read, Tally, Work, shard_is_lost};
 use crate::reads::{Gate, Misses};
 use crate::record::{self, Record};
 use crate::report;
@@ -175,7 +175,9 @@ impl Follower {
     #[inline]
     fn pass_gate(&mut self, read: Read, view: &View) {
         let gate = &mut self.gates[usize::from(read.shard)];
-        if read.need.is_met(&view.watermark(read.shard)) {
+        if self.uplink.source(read.shard).is_lost() {
+            read.fail(&shard_is_lost(read.shard), &mut self.uplink);
+        } else if read.need.is_met(&view.watermark(read.shard)) {
             self.read(read, view);
         } else if gate.len() < MAX_GATED {
             self.stirred.insert(read.shard);

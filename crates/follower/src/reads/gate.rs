@@ -31,6 +31,10 @@ impl Gate {
         self.waiting.push((uplink.requests.end, read));
     }
 
+    pub fn take(&mut self) -> impl Iterator<Item = Read> {
+        self.waiting.drain(..).map(|(_, read)| read)
+    }
+
     /// The command of that request was committed, at or before that version.
     pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
         for (after, read) in &mut self.waiting {

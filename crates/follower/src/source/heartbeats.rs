@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use liana_graph::history::HistoryId;
 use liana_graph::{Millis, NodeId, Now, ShardId};
-use liana_wire::peer::{Health, Links, Message, ReplicaStatus};
+use liana_wire::peer::{Health, HeartbeatEntry, Links, Message};
 
 use super::Source;
 use super::replica::{Heartbeat, Replica, reaches};
@@ -62,7 +63,7 @@ impl Source {
     pub fn hear(
         &mut self,
         from: NodeId,
-        status: ReplicaStatus,
+        status: HeartbeatEntry,
         asked_at: Millis,
         links: &mut Links,
         now: Now,
@@ -73,11 +74,12 @@ impl Source {
         let replica = *replica;
         if !heartbeat.status.may_answer {
             self.remind(&replica, links);
-            if self.stream.node() == Some(from) {
-                self.close(links);
-            }
         }
-        if is_first || status.health != Health::Current {
+        self.note_loss(from, &heartbeat, now);
+        if self.is_lost() || (!heartbeat.status.may_answer && self.stream.node() == Some(from)) {
+            self.close(links);
+        }
+        if is_first || status.health != Health::Current || status.position.history < self.furthest.history {
             self.tell_furthest(from, links);
         }
         self.note_contact(&replica, &heartbeat);
@@ -88,6 +90,22 @@ impl Source {
             }
         }
         self.raise_stable();
+    }
+
+    /// A loss outlasts the connection that told of it, so that no older replica is used in the meantime.
+    fn note_loss(&mut self, from: NodeId, heartbeat: &Heartbeat, now: Now) {
+        let HeartbeatEntry { position, health, may_answer, .. } = heartbeat.status;
+        // A replica with no history is an empty one, and speaks of whichever history the shard had.
+        let is_superseded = position.history != HistoryId::NONE && position.history < self.furthest.history;
+        let history = position.history.max(self.furthest.history);
+        let disproves = |it: &Replica| it.is_current(now) && it.reported.history >= history;
+        if health == Health::Lost && !is_superseded && !self.replicas.iter().any(disproves) {
+            self.lost = Some((from, history));
+        }
+        self.lost.take_if(|&mut (witness, lost)| {
+            let is_back = position.history == lost && (heartbeat.is_current() || from == witness);
+            may_answer && (position.history > lost || is_back)
+        });
     }
 
     /// The time that the follower has to catch up starts when a partition ends.

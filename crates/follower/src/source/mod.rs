@@ -17,7 +17,7 @@ mod timing;
 use std::ops::Range;
 
 use liana_graph::cluster::Topology;
-use liana_graph::history::Position;
+use liana_graph::history::{HistoryId, Position};
 use liana_graph::holdings::Holdings;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
@@ -81,6 +81,8 @@ pub struct Source {
     newer_seen_at: Option<Millis>,
     /// From then on, no replica has been current for longer than an election takes.
     fall_back_at: Millis,
+    /// A replica that has said that the shard is lost, and its history.
+    lost: Option<(NodeId, HistoryId)>,
 
     lead: Option<Lead>,
     /// The highest term heard of, and when it first was.
@@ -107,6 +109,7 @@ impl Source {
             behind_since: now.steady,
             newer_seen_at: None,
             fall_back_at: now.steady + FALL_BACK_AFTER,
+            lost: None,
             lead: None,
             elected: (0, 0),
             routed_at: now.steady,
@@ -178,7 +181,7 @@ impl Source {
 
     /// A stream is wanted again. In a region that is `cut_off`, reads do not wait in vain for a current replica.
     pub fn wake(&mut self, cut_off: bool, now: Now) {
-        (self.is_waking, self.newer_seen_at) = (true, None);
+        (self.is_waking, self.newer_seen_at, self.lost) = (true, None, None);
         (self.contact_at, self.behind_since, self.routed_at) = (now.steady, now.steady, now.steady);
         self.fall_back_at = if cut_off { now.steady } else { now.steady + FALL_BACK_AFTER };
     }
@@ -227,6 +230,11 @@ impl Source {
         self.has_stalled(now)
             && !self.knows_current_replica(now)
             && !self.replicas.iter().any(is_far_and_heard)
+    }
+
+    /// If so, the follower has no stream, and refuses the shard's reads and writes.
+    pub fn is_lost(&self) -> bool {
+        self.lost.is_some()
     }
 
     pub fn knows_current_replica(&self, now: Now) -> bool {

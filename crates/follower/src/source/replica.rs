@@ -3,7 +3,7 @@
 use liana_graph::cluster::Topology;
 use liana_graph::history::Position;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
-use liana_wire::peer::{Health, ReplicaStatus};
+use liana_wire::peer::{Health, HeartbeatEntry};
 
 use super::timing::SILENT_AFTER;
 
@@ -24,7 +24,7 @@ pub struct Replica {
 
 #[derive(Clone, Copy)]
 pub struct Heartbeat {
-    pub status: ReplicaStatus,
+    pub status: HeartbeatEntry,
     /// When it would have arrived, had it not been delayed in either direction.
     pub dated: Millis,
     /// How many heartbeats in a row have said that the replica is current.
@@ -62,7 +62,13 @@ impl Replica {
     }
 
     /// `asked_at` is the follower's own clock, which the heartbeat echoes. `own` is the follower's watermark.
-    pub fn hear(&mut self, mut status: ReplicaStatus, asked_at: Millis, own: Version, now: Now) -> Heartbeat {
+    pub fn hear(
+        &mut self,
+        mut status: HeartbeatEntry,
+        asked_at: Millis,
+        own: Version,
+        now: Now,
+    ) -> Heartbeat {
         // Another follower may have accepted a restarted replica's disk, because it knew less than this one does.
         status.may_answer &= status.health > Health::InDoubt || reaches(&status.position, &self.reported);
         if status.may_answer {

@@ -11,6 +11,7 @@ use liana_wire::client::{Code, Error};
 
 use super::order::Order;
 use super::pending::Pending;
+use crate::job::shard_is_lost;
 use crate::source::{Route, Source};
 use crate::uplink::Uplink;
 use crate::view::View;
@@ -64,7 +65,8 @@ impl Lane {
     /// Keeps at most `window` writes in flight.
     pub fn send(&mut self, window: usize, view: &View, uplink: &mut Uplink, now: Now) {
         let Some(route) = uplink.source(self.shard).route(now) else {
-            if uplink.source(self.shard).outage(now) > LONG_OUTAGE {
+            let source = uplink.source(self.shard);
+            if source.outage(now) > LONG_OUTAGE || source.is_lost() {
                 self.queue
                     .drain(..)
                     .for_each(|write| write.fail(&no_leader(self.shard, view, uplink), uplink));
@@ -169,7 +171,7 @@ impl Lane {
 
 /// A change of source alone can take longer than a write may wait for a mirror's shard, where regions are far apart.
 fn is_leaderless(far: &Source, now: Now) -> bool {
-    far.outage(now) > FAR_OUTAGE && !far.is_changing(now)
+    far.is_lost() || (far.outage(now) > FAR_OUTAGE && !far.is_changing(now))
 }
 
 fn overtaken() -> Error {
@@ -181,6 +183,9 @@ fn too_busy(shard: ShardId) -> Error {
 }
 
 fn no_leader(shard: ShardId, view: &View, uplink: &Uplink) -> Error {
+    if uplink.source(shard).is_lost() {
+        return shard_is_lost(shard);
+    }
     let why = match uplink.source(shard).read_only_replica(uplink.now) {
         Some(node) => format!("{} cannot write to its disk", view.topology.node(node).name),
         None => "no leader can be reached".into(),

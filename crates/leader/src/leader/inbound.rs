@@ -4,7 +4,7 @@ use liana_graph::cluster::Role;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_store::Replica;
 use liana_store::disk::Result;
-use liana_wire::peer::{Health, Message, ReplicaStatus, gossip};
+use liana_wire::peer::{Health, HeartbeatEntry, Message, gossip};
 
 use super::Leader;
 use crate::fills::Fills;
@@ -72,7 +72,7 @@ impl Leader {
         let status = |&shard: &ShardId| {
             let replica = self.router.store.replica(shard);
             let replica = replica.filter(|replica| !self.parting.dismisses(replica, &self.router));
-            ReplicaStatus {
+            HeartbeatEntry {
                 shard,
                 position: replica.map(Replica::position).unwrap_or_default(),
                 health: replica.map_or(Health::InDoubt, |replica| replica.health(now)),

@@ -66,7 +66,7 @@ impl World {
             self.store(node)?.replicas().filter(|it| it.health(self.clocks(node)) <= Health::InDoubt);
         let found = restarted.find(|replica| {
             let is_sole_voter = replica.members().is_quorum(|voter| voter == node);
-            replica.may_answer()
+            replica.may_answer(self.clocks(node))
                 && !is_sole_voter
                 && is_unproven(replica.shard(), replica.watermark().version)
         });

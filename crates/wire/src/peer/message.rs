@@ -25,7 +25,7 @@ pub enum Message {
     /// Echoes the request's stamp, and has a status for each of its shards.
     Heartbeat {
         stamp: Millis,
-        replicas: Vec<ReplicaStatus>,
+        replicas: Vec<HeartbeatEntry>,
     },
 
     /// Asks for the shard's stream, continuing after `from` if it can. The stream opens once the replica has reached
@@ -117,7 +117,7 @@ pub enum Message {
 
 /// One replica's part of a heartbeat.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ReplicaStatus {
+pub struct HeartbeatEntry {
     pub shard: ShardId,
     pub position: Position,
     pub health: Health,

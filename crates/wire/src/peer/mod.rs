@@ -14,4 +14,4 @@ pub mod timing;
 pub use codec::{Malformed, decode, encode};
 pub use hello::Hello;
 pub use links::{LinkEvent, Links};
-pub use message::{Health, Lead, Message, Proposal, ReplicaStatus, StreamEvent};
+pub use message::{Health, HeartbeatEntry, Lead, Message, Proposal, StreamEvent};

@@ -26,6 +26,9 @@ pub struct Choice {
 
 /// Returns the replica that the stream should come from, or `None` if nothing should change.
 pub fn choose(source: &Source, now: Now) -> Option<Choice> {
+    if source.is_lost() {
+        return None;
+    }
     let history =
         source.replicas.iter().map(|it| it.reported.history).fold(source.furthest.history, Ord::max);
     let usable = || source.replicas.iter().filter(|it| it.may_answer(now) && it.reported.history == history);

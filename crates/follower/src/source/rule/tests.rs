@@ -4,7 +4,7 @@ use liana_graph::Millis;
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::history::{HistoryId, Position};
 use liana_wire::peer::Health::{Behind, Current};
-use liana_wire::peer::{Health, Links, ReplicaStatus};
+use liana_wire::peer::{Health, HeartbeatEntry, Links};
 
 use super::super::Stream;
 use super::*;
@@ -40,7 +40,7 @@ impl Stage {
 
     fn hear_late(&mut self, delay: Millis, from: NodeId, position: Position, health: Health) {
         let round_trip = self.source.replicas.iter().find(|it| it.node == from).unwrap().round_trip;
-        let status = ReplicaStatus { shard: 0, position, health, may_answer: true };
+        let status = HeartbeatEntry { shard: 0, position, health, may_answer: true };
         self.source.hear(from, status, self.now.steady - round_trip - delay, &mut Links::new(6), self.now);
     }
 

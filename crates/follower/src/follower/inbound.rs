@@ -87,6 +87,9 @@ impl Follower {
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
         let source = &mut self.uplink.sources[usize::from(shard)];
         let have = source.position();
+        if let StreamEvent::Opened { applied, .. } | StreamEvent::Advance { applied, .. } = event {
+            source.note_reported(from, applied);
+        }
         match event {
             StreamEvent::Opened { stream, watermark, applied, missed, health } => {
                 if applied.version == watermark.version && source.opened(from, stream, &applied) {

@@ -152,19 +152,23 @@ impl Source {
         is_awaited
     }
 
+    /// To be called with every position on a stream, even one that the follower has left.
+    pub fn note_reported(&mut self, from: NodeId, position: Position) {
+        if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) {
+            replica.note_position(position);
+        }
+    }
+
     /// The open stream has brought the follower to that position.
     pub fn advanced(&mut self, position: Position, health: Health, now: Now) {
         (self.position, self.advanced_at) = (position, now.steady);
         if reaches(&position, &self.furthest) {
             self.furthest = position;
         }
-        let peer = self.peer();
-        if let Some(replica) = self.replicas.iter_mut().find(|replica| Some(replica.node) == peer) {
-            replica.note_position(position);
-            // A stream that is stuck in a queue still says that it is current, but its heartbeats are late.
-            if health == Health::Current && replica.recent_heartbeat(now).is_some() {
-                self.behind_since = now.steady;
-            }
+        // A stream that is stuck in a queue still says that it is current, but its heartbeats are late.
+        let is_on_time = |it: &Replica| Some(it.node) == self.peer() && it.recent_heartbeat(now).is_some();
+        if health == Health::Current && self.replicas.iter().any(is_on_time) {
+            self.behind_since = now.steady;
         }
         self.raise_stable();
     }

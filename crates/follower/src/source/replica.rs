@@ -14,6 +14,8 @@ pub struct Replica {
     pub round_trip: Millis,
     /// It is moving away, so its followers should go over to the new replica before this one is deleted.
     pub is_leaving: bool,
+    /// It is in the shard's home region.
+    pub is_at_home: bool,
     /// The last one on the present connection.
     pub heartbeat: Option<Heartbeat>,
     /// The furthest position that it has reported while it was allowed to answer.
@@ -44,6 +46,7 @@ impl Replica {
                 node,
                 round_trip: topology.distance(me, node),
                 is_leaving: !topology.group(shard).has(node),
+                is_at_home: topology.region_of(node) == topology.home(shard),
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),
                 asked_in: None,
@@ -52,9 +55,9 @@ impl Replica {
         topology.replicas_near(shard, me).into_iter().map(replica).collect()
     }
 
-    /// Lower is better.
-    pub fn distance(&self) -> (Millis, bool) {
-        (self.round_trip, self.is_leaving)
+    /// Lower is better. Of two regions that are equally far, the shard's home saves each write a hop.
+    pub fn distance(&self) -> (Millis, bool, bool) {
+        (self.round_trip, self.is_leaving, !self.is_at_home)
     }
 
     pub fn is_near(&self) -> bool {

@@ -28,6 +28,7 @@ impl Stage {
         let now = Now { steady: 10_000, wall_us: 0 };
         let mut stage = Stage { source: Source::new(&topology, 0, 1, true, now), now };
         (stage.source.stream, stage.source.is_waking) = (Stream::Open { from: node }, false);
+        stage.source.note_reported(node, at(200));
         stage.source.advanced(at(200), Current, now);
         stage.hear(NEAR, at(100), Current);
         stage.hear(FAR, at(100), Current);

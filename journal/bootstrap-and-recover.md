@@ -44,8 +44,10 @@ indexes instead: both branches share a prefix, so the longer one served for long
 Unreadable rows may be of any age, while a lagging copy lacks only the newest writes. So an intact copy is preferred if it is within a minute of the
 furthest. That minute is a judgment and not a measurement, which is why the listing shows every copy and its cost.
 
-The span of time that a copy would lose comes from the copies' failover logs, which give the version at which two branches parted.
-It counts time and not writes, because nothing that survives knows how many of the lost entries were writes.
+The span of time that a copy would lose first ran from the point where two branches parted. By hand, that said that the learner, which had
+every write, would lose "up to 5.4 s" of them: the age of the old disks, for the sake of one tick. With disks from last month it would have
+said a month. But two branches need the same voters, so one ends before the other begins, and a copy now lacks only what came after its own
+last entry, or what lies between the end of one of its terms and the witness. The span counts time and not writes, because nothing that survives knows how many of the lost entries were writes.
 
 ## Repairing inverses
 

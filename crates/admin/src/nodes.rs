@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use liana_graph::cluster::{ClusterSpec, NodeSpec, Topology};
+use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Topology};
 use liana_health::admin::{Action, INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome};
 use liana_health::{Member, Status};
 use liana_keys::Pass;
 use liana_web::survey::{self, Peers};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A recovery applies the copy's whole log before the node answers.
@@ -29,7 +30,7 @@ pub struct Surveyed {
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Silent {
     pub node: String,
-    pub role: liana_graph::cluster::Role,
+    pub role: Role,
     pub reason: String,
 }
 
@@ -47,12 +48,19 @@ impl Nodes {
             Member { name, role, region, client, http }
         };
         let members = Topology::new(cluster.clone())?.present_nodes().map(member).collect();
-        Ok(Nodes { members, peers: Peers::new(pass) })
+        Ok(Nodes::new(members, pass))
     }
 
     /// The nodes that the follower at this address knows of.
     pub async fn discover(follower: &str, pass: &Pass) -> Result<Nodes> {
-        Ok(Nodes { members: survey::discover(follower, pass).await?, peers: Peers::new(pass.clone()) })
+        Ok(Nodes::new(survey::discover(follower, pass).await?, pass.clone()))
+    }
+
+    fn new(members: Vec<Member>, pass: Pass) -> Nodes {
+        // Each node takes one connection, and the usual limit of 1,024 files would make the last ones look silent.
+        let limit = getrlimit(Resource::Nofile);
+        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        Nodes { members, peers: Peers::new(pass) }
     }
 
     pub async fn status(&self) -> Status {

@@ -83,19 +83,9 @@ impl FailoverLog {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.ended.is_empty()
-    }
-
-    /// The last version that two diverged copies share, if they both remember a primary from before they parted.
-    pub fn fork(&self, own: &Position, other_log: &FailoverLog, other: &Position) -> Option<Version> {
-        let terms = |log: &FailoverLog, at: &Position| {
-            log.ended.iter().copied().chain([(at.nonce, at.version)]).collect::<Vec<_>>()
-        };
-        let theirs = terms(other_log, other);
-        terms(self, own).into_iter().rev().find_map(|(nonce, ours)| {
-            theirs.iter().find(|term| term.0 == nonce).map(|&(_, last)| last.min(ours))
-        })
+    /// The last version of the last term that ended before `version`, if it is remembered.
+    pub fn last_end_before(&self, version: Version) -> Option<Version> {
+        self.ended.iter().rev().map(|&(_, last)| last).find(|&last| last < version)
     }
 
     /// Judges the position `other` for a replica that has this failover log and stands at `own`.

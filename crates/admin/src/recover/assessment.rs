@@ -6,7 +6,7 @@
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Role;
-use liana_graph::history::{FailoverLog, HistoryId, Position, Relation};
+use liana_graph::history::{HistoryId, Position, Relation};
 use liana_graph::recovery::{CopyNumber, CopyReport, CopyState, Loss, Recovery, Unreadable};
 use liana_health::{ShardState, Status};
 use serde::Serialize;
@@ -68,9 +68,6 @@ pub struct Witness {
     pub node: String,
     pub position: Position,
     pub wall_us: u64,
-    /// A follower has none.
-    #[serde(skip)]
-    failovers: FailoverLog,
 }
 
 #[derive(Debug, Serialize)]
@@ -131,6 +128,12 @@ impl LostShard {
             let spans = witnesses.iter().filter_map(|witness| lacks(&copy.report, witness));
             copy.lacks = spans.reduce(Span::union);
         }
+        if loss == Loss::Divergence && !shows_divergence(&copies, &witnesses) {
+            // The follower that proved the loss has restarted since, so the loss is certain and its extent unknown.
+            copies
+                .iter_mut()
+                .for_each(|copy| copy.lacks = Some(Span { from_us: None, to_us: copy.report.wall_us }));
+        }
         put_best_first(&mut copies, loss);
         let seen = witnesses.into_iter().filter(|witness| witness.position.version > 0);
         let furthest_seen = seen.max_by_key(|it| (it.position.history, it.position.entry.index));
@@ -179,37 +182,44 @@ fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Copy>
 fn witnesses(shard: ShardId, copies: &[Copy], survey: &Survey) -> Vec<Witness> {
     let of_followers = survey.answered.iter().filter_map(|node| {
         let seen = node.inventory.seen.iter().find(|seen| seen.shard == shard)?;
-        let (node, failovers) = (node.member.name.clone(), FailoverLog::default());
-        Some(Witness { node, position: seen.position, wall_us: seen.wall_us, failovers })
+        Some(Witness { node: node.member.name.clone(), position: seen.position, wall_us: seen.wall_us })
     });
     let of_copies = copies.iter().map(|Copy { node, report, .. }| Witness {
         node: node.clone(),
         position: report.position,
         wall_us: report.wall_us,
-        failovers: report.failovers.clone(),
     });
     of_followers.chain(of_copies).collect()
+}
+
+fn shows_divergence(copies: &[Copy], witnesses: &[Witness]) -> bool {
+    copies.iter().any(|Copy { report, .. }| {
+        witnesses
+            .iter()
+            .any(|seen| report.failovers.relation(&report.position, &seen.position) == Relation::Diverged)
+    })
 }
 
 /// The writes that the witness has seen, and that a recovery from the copy would not have.
 fn lacks(copy: &CopyReport, witness: &Witness) -> Option<Span> {
     let (own, seen) = (&copy.position, &witness.position);
-    let is_behind_witness = witness.failovers.relation(seen, own) != Relation::Diverged;
-    let from_us = match copy.failovers.relation(own, seen) {
-        Relation::Reached | Relation::Obsolete => return None,
-        // A recovery applies the rest of the copy's log.
-        Relation::NotReached
-            if own.history == seen.history && own.nonce == seen.nonce && copy.last_entry >= seen.entry =>
-        {
-            return None;
-        }
-        Relation::NotReached if is_behind_witness || witness.failovers.is_empty() => {
-            Some(copy.wall_us).filter(|&us| us > 0)
-        }
-        // Versions are the primary's microseconds, unless a clock has been far ahead.
-        Relation::NotReached | Relation::Diverged => copy.failovers.fork(own, &witness.failovers, seen),
+    let has_applied = matches!(copy.failovers.relation(own, seen), Relation::Reached | Relation::Obsolete);
+    // A recovery applies the rest of the copy's log too.
+    let has_logged = (own.history, own.nonce) == (seen.history, seen.nonce) && copy.last_entry >= seen.entry;
+    if has_applied || has_logged {
+        return None;
+    }
+    // Two branches of a history need the same voters, so one ends before the other begins. If the witness's branch
+    // is the earlier one, the copy left it at the end of a term. Versions are the primary's microseconds.
+    let from_us = if seen.version > own.version {
+        Some(copy.wall_us)
+    } else {
+        copy.failovers.last_end_before(seen.version)
     };
-    Some(Span { from_us: from_us.map(|us| us.min(witness.wall_us)), to_us: witness.wall_us })
+    Some(Span {
+        from_us: from_us.filter(|&us| us > 0).map(|us| us.min(witness.wall_us)),
+        to_us: witness.wall_us,
+    })
 }
 
 fn put_best_first(copies: &mut [Copy], loss: Loss) {

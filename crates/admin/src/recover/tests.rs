@@ -99,7 +99,22 @@ fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_vers
     restored.failovers.end_term(1, 40 * SECOND);
     let assessment =
         assess(Loss::Divergence, vec![voter("restored", restored), learner("far", copy(at(1, 90, 90)))]);
-    assert_eq!(ranking(&assessment), [("far", Some((40, 500))), ("restored", Some((40, 90)))]);
+    assert_eq!(ranking(&assessment), [("far", Some((90, 500))), ("restored", Some((40, 90)))]);
+}
+
+#[test]
+fn writes_that_only_a_follower_saw_are_dated_from_the_end_of_the_restored_disks_last_term() {
+    let mut restored = copy(at(4, 43, 501));
+    restored.failovers.end_term(1, 40 * SECOND);
+    restored.failovers.end_term(3, 500 * SECOND);
+    let assessment = assess(Loss::Divergence, vec![voter("restored", restored), follower(at(2, 90, 90))]);
+    assert_eq!(ranking(&assessment), [("restored", Some((40, 90)))]);
+}
+
+#[test]
+fn a_divergence_whose_witness_has_restarted_is_still_reported_as_a_loss() {
+    let assessment = assess(Loss::Divergence, vec![voter("restored", copy(at(2, 42, 500)))]);
+    assert_eq!(assessment.lost[0].copies[0].lacks, Some(Span { from_us: None, to_us: 500 * SECOND }));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use liana_graph::ShardId;
-use liana_graph::recovery::{CopyState, Unreadable};
+use liana_graph::recovery::{CopyState, Loss, Unreadable};
 use liana_health::{explain_loss, name_shards};
 use liana_web::table::table;
 
@@ -45,7 +45,7 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
         let (copy, shard) = (&step.copy, title(step.shard(), assessment));
         let source = format!("copy {} on {}", copy.report.number, copy.node);
         if !step.recovers() {
-            format!("  Delete {source} of {shard}, with writes until {}.", time(copy.report.wall_us))
+            format!("  Of {shard}, delete {source}, which has writes until {}.", time(copy.report.wall_us))
         } else if copy.is_empty() {
             format!("  Start {shard} empty, on {}. This loses everything that it held.", copy.node)
         } else {
@@ -64,7 +64,7 @@ pub fn epilogue(steps: &[Step], assessment: &Assessment, connect: &str, has_wait
     }
     let state = if has_waited { "Serving again" } else { "Recovery has begun" };
     let mut lines = vec![format!("\n{state}: {}.", name_shards(&recovered))];
-    lines.push(format!("What could not be salvaged is listed above. {UNSEEN}"));
+    lines.push(format!("What could not be salvaged is listed above.\n{UNSEEN}"));
     if recovered.contains(&assessment.catalog_shard) {
         lines.push(
             "The catalog was recovered, so look at LINK.TYPES. Lists know their types by number: define any \
@@ -159,9 +159,10 @@ fn next_steps(assessment: &Assessment, command: &str) -> Option<String> {
     if assessment.lost.is_empty() || assessment.awaits_bootstrap {
         return None;
     }
-    let mut lines = vec![
-        "Nothing was changed. If a missing disk can be put back, do that first: it loses nothing.".to_owned(),
-    ];
+    let mut lines = vec!["Nothing was changed.".to_owned()];
+    if assessment.lost.iter().any(|lost| lost.loss == Loss::Majority) {
+        lines.push("If the voters' own disks can be put back, do that instead: it loses nothing.".into());
+    }
     if let Some((lost, copy)) = assessment.lost.iter().find_map(|lost| Some((lost, lost.copies.first()?))) {
         let (shard, node, number) = (lost.shard, &copy.node, copy.report.number);
         lines.push(UNSEEN.into());

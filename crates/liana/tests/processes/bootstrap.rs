@@ -8,7 +8,7 @@ use std::time::Duration;
 use liana_keys::{Folder, Identity, Pass};
 use rustix::process::Signal;
 
-use crate::harness::{Client, Dev, Process, Site, eventually};
+use crate::harness::{Client, Dev, Process, Site, eventually, obtain};
 use crate::limits::last_words;
 
 const LEADER: &str = "a-leader-1";
@@ -94,7 +94,7 @@ fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
         Pass::new(Some(&keys.authority()), Some(password.trim().into())).unwrap()
     };
     let (admin, leader) = (pass("admin"), serve(&site, LEADER, "--keys cluster.keys"));
-    let nonce = crate::harness::obtain("an inventory", || boot_nonce(&site, &admin));
+    let nonce = obtain("an inventory", || boot_nonce(&site, &admin));
     for lesser in [pass("read"), pass("write"), Identity::load(&keys, FOLLOWER).unwrap().pass()] {
         assert!(order_bootstrap(&site, &lesser, nonce).contains("NOPERM"));
         assert_eq!(boot_nonce(&site, &lesser), None);
@@ -106,6 +106,21 @@ fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
     assert!(order_bootstrap(&site, &admin, nonce).ends_with("\"restarted\""));
     // No order has taken effect, so the cluster is still new.
     site.run("bootstrap");
+}
+
+#[test]
+fn a_bootstrap_that_reached_one_voter_of_three_is_finished_by_running_it_again() {
+    let site = Site::new();
+    let leaders: String =
+        [2, 4, 6].map(|offset| format!(" --leader a=127.0.0.1:{}", site.port + offset)).concat();
+    site.run(&format!("init --insecure --follower a={} {leaders}", site.address()));
+    let _nodes = [LEADER, "a-leader-2", "a-leader-3", FOLLOWER].map(|node| serve(&site, node, ""));
+    let nonce = obtain("an inventory", || boot_nonce(&site, &Pass::default()));
+    assert!(order_bootstrap(&site, &Pass::default(), nonce).ends_with("\"done\""));
+    assert_eq!(Client::connect(&site.address()).refusal("OBJ.GET 1"), "UNAVAILABLE");
+
+    site.run("bootstrap");
+    Client::connect(&site.address()).write("OBJ.PUT 1 post first");
 }
 
 #[test]

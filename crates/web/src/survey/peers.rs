@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 
 /// Enough to connect and ask across the world, and short enough for a live page.
 const PATIENCE: Duration = Duration::from_millis(1500);
-const MAX_ANSWER: usize = 8 << 20;
+/// The largest is the inventory of a leader with thousands of replicas.
+const MAX_ANSWER: usize = 64 << 20;
 
 pub struct Peers {
     pass: Pass,

@@ -78,6 +78,18 @@ groups:
           summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been repaired for an hour."
           action: Run `liana status`. The repair needs a working majority of each shard, and room on this disk.
 
+      # The scrub rests for at most a day between two passes.
+      - alert: LianaScrubStopped
+        expr: |
+          rate(liana_scrub_bytes_total[1h]) == 0
+            and changes(liana_scrub_completed_timestamp_seconds[1h]) == 0
+            and liana_replicas > 0
+        for: 25h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not checked its disk for damage in over a day."
+          action: Damage in cold data may be piling up unseen. Read the node's log, and restart it.
+
       - alert: LianaDiskFailed
         expr: liana_disk_failed == 1
         for: 30s

@@ -117,12 +117,17 @@ fn choose_history(nodes: &[Surveyed]) -> Result<HistoryId> {
         let is_unused = inventory
             .positions()
             .all(|position| position.version == 0 && [HistoryId::NONE, history].contains(&position.history));
-        let is_intact =
-            inventory.damaged_stores.is_empty() && inventory.copies.iter().all(|it| it.unreadable.is_empty());
         ensure!(
-            is_unused && is_intact,
+            is_unused,
             "{} already has a history, so the cluster is not new. Nothing was changed. \
              If shards refuse to serve, run `liana recover`",
+            member.name
+        );
+        ensure!(
+            inventory.damaged_folders.is_empty()
+                && inventory.copies.iter().all(|it| it.unreadable.is_empty()),
+            "{} keeps damaged files, which may hold a history. Nothing was changed. \
+             If the cluster is really new, start that node with an empty folder",
             member.name
         );
     }
@@ -184,9 +189,9 @@ mod tests {
     }
 
     #[test]
-    fn a_store_that_was_set_aside_counts_as_a_history() {
+    fn damaged_files_count_as_a_history() {
         let mut node = node_at(0, 0);
-        node.inventory.damaged_stores.push("data/damaged-1".into());
+        node.inventory.damaged_folders.push("data/damaged-1".into());
         assert!(choose_history(&[node]).is_err());
     }
 }

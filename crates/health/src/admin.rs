@@ -22,8 +22,8 @@ pub struct Inventory {
     pub copies: Vec<CopyReport>,
     /// How far a follower has seen each shard. A shard that it has never seen is left out.
     pub seen: Vec<Seen>,
-    /// The paths of stores that the node set aside whole, because it could not open them.
-    pub damaged_stores: Vec<String>,
+    /// The paths of the folders in which a leader keeps the originals of damaged files.
+    pub damaged_folders: Vec<String>,
 }
 
 /// The furthest point of a shard's history that a follower has been shown.

@@ -21,6 +21,7 @@ pub fn of_node(report: &Report) -> Option<String> {
     let problems = [
         (report.is_stuck(), "stuck"),
         (any(Condition::ReadOnly), "cannot write to disk"),
+        (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
         (follower.audit_mismatches > 0, "the auditor has found wrong entries"),
         (follower.unreadable > 0, "cannot read some shards"),
@@ -40,9 +41,11 @@ pub fn of_cluster<'a>(
     troubled: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<String> {
     let mut lines = of_lost_shards(shards);
-    for (state, problem) in
-        [(ShardState::Leaderless, "no leader"), (ShardState::UnderReplicated, "under-replicated")]
-    {
+    for (state, problem) in [
+        (ShardState::Leaderless, "no leader"),
+        (ShardState::Recovering, "recovered, but no writes until its voters are rebuilt"),
+        (ShardState::UnderReplicated, "under-replicated"),
+    ] {
         let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }

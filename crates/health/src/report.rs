@@ -75,6 +75,8 @@ pub struct ReplicaReport {
     pub condition: Condition,
     /// The term in which it leads, if it does.
     pub leads: Option<u64>,
+    /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
+    pub awaits_voters: bool,
     pub lag_ms: Millis,
 }
 

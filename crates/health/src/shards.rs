@@ -18,6 +18,8 @@ pub struct ShardStatus {
     pub led_from: Option<String>,
     pub replicas: usize,
     pub current: usize,
+    #[serde(skip)]
+    pub awaits_voters: bool,
 }
 
 /// From worst to best.
@@ -28,6 +30,8 @@ pub enum ShardState {
     Lost,
     #[default]
     Leaderless,
+    /// An operator has recovered it, and it takes no writes until a majority of its voters are rebuilt.
+    Recovering,
     UnderReplicated,
     /// Led from outside its home. Its writes are slower, and no less safe.
     Away,
@@ -53,7 +57,7 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
                 (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
             }
             if leads {
-                *term = replica.leads;
+                (*term, shard.awaits_voters) = (replica.leads, replica.awaits_voters);
                 (shard.leader, shard.led_from) = (Some(member.name.clone()), Some(member.region.clone()));
             }
         }
@@ -73,6 +77,7 @@ fn state(shard: &ShardStatus) -> ShardState {
     match &shard.led_from {
         _ if shard.loss.is_some() => ShardState::Lost,
         None => ShardState::Leaderless,
+        _ if shard.awaits_voters => ShardState::Recovering,
         _ if shard.current < shard.replicas => ShardState::UnderReplicated,
         region if *region != shard.home => ShardState::Away,
         _ => ShardState::Well,

@@ -15,6 +15,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             group: 3,
             condition: Condition::Current,
             leads,
+            awaits_voters: false,
             lag_ms: 90,
         };
         let report = Report { shards: 1, replicas: vec![replica], has_history: true, ..Report::default() };
@@ -72,6 +73,16 @@ fn empty_voters_await_a_bootstrap_only_if_no_node_has_a_history() {
 
     report(&mut cluster[1]).has_history = true;
     assert!(Status::new(&cluster).problems[0].contains("liana recover"));
+}
+
+#[test]
+fn a_recovered_shard_is_a_problem_until_it_takes_writes() {
+    let mut cluster = cluster();
+    report(&mut cluster[0]).replicas[0].awaits_voters = true;
+    assert_eq!(
+        Status::new(&cluster).problems,
+        ["shard 0: recovered, but no writes until its voters are rebuilt"]
+    );
 }
 
 #[test]

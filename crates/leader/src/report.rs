@@ -38,6 +38,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
             Health::ReadOnly => Condition::ReadOnly,
         },
         leads: replica.lead().filter(|_| replica.leads()).map(|lead| lead.term),
+        awaits_voters: replica.members().awaits_voters,
         lag_ms: replica.watermark().lag(now),
     }
 }

@@ -6,7 +6,7 @@ import { byId, h, note, show, table } from "./page.js";
 /** Beyond this many shards, each is drawn as a dot. */
 const MANY = 100;
 
-const STATES = { lost: "lost", leaderless: "no leader", under_replicated: "under-replicated", away: "led away from home", well: "well" };
+const STATES = { lost: "lost", leaderless: "no leader", recovering: "recovered, and waiting for its voters", under_replicated: "under-replicated", away: "led away from home", well: "well" };
 
 /** Hues go by the golden angle, so that neighbours differ however many regions there are. */
 function colour(status, region) {

@@ -31,6 +31,23 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{alertname="LianaDamageUnrepaired", instance="stuck"}', value: 1}]
 
+  - name: a scrub that rests for a day is fine, and one that has stopped is not
+    interval: 1m
+    input_series:
+      - {series: 'liana_replicas{instance="resting"}', values: 4x1700}
+      - {series: 'liana_scrub_bytes_total{instance="resting"}', values: 5x1440 6+1x259}
+      - {series: 'liana_scrub_completed_timestamp_seconds{instance="resting"}', values: 1x1700}
+      - {series: 'liana_replicas{instance="stopped"}', values: 4x1700}
+      - {series: 'liana_scrub_bytes_total{instance="stopped"}', values: 5x1700}
+      - {series: 'liana_scrub_completed_timestamp_seconds{instance="stopped"}', values: 1x1700}
+      - {series: 'liana_replicas{instance="follower"}', values: 0x1700}
+      - {series: 'liana_scrub_bytes_total{instance="follower"}', values: 0x1700}
+      - {series: 'liana_scrub_completed_timestamp_seconds{instance="follower"}', values: 0x1700}
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 26h
+        exp_samples: [{labels: '{alertname="LianaScrubStopped", instance="stopped"}', value: 1}]
+
   - name: everything is wrong, and stays so
     interval: 15s
     input_series:

@@ -27,7 +27,7 @@ pub struct Assessment {
     pub leaderless: Vec<ShardId>,
     /// The copies that nodes keep aside, of shards that are not lost.
     pub set_aside: Vec<Copy>,
-    pub damaged_stores: Vec<DamagedStore>,
+    pub damaged_folders: Vec<DamagedFolder>,
     pub silent: Vec<Silent>,
 }
 
@@ -71,7 +71,7 @@ pub struct Witness {
 }
 
 #[derive(Debug, Serialize)]
-pub struct DamagedStore {
+pub struct DamagedFolder {
     pub node: String,
     pub path: String,
 }
@@ -83,9 +83,9 @@ impl Assessment {
         let is_lost = |shard| lost.iter().any(|it| it.shard == shard);
         let mut set_aside: Vec<_> = copies(survey, |it| is_set_aside(it.state) && !is_lost(it.shard));
         set_aside.sort_by_key(|copy| copy.report.shard);
-        let damaged_stores = survey.answered.iter().flat_map(|Surveyed { member, inventory }| {
-            let store = |path: &String| DamagedStore { node: member.name.clone(), path: path.clone() };
-            inventory.damaged_stores.iter().map(store)
+        let damaged_folders = survey.answered.iter().flat_map(|Surveyed { member, inventory }| {
+            let folder = |path: &String| DamagedFolder { node: member.name.clone(), path: path.clone() };
+            inventory.damaged_folders.iter().map(folder)
         });
         Assessment {
             awaits_bootstrap: status.awaits_bootstrap,
@@ -98,7 +98,7 @@ impl Assessment {
                 .map(|it| it.shard)
                 .collect(),
             set_aside,
-            damaged_stores: damaged_stores.collect(),
+            damaged_folders: damaged_folders.collect(),
             silent: survey.silent.clone(),
         }
     }

@@ -98,15 +98,15 @@ impl Args {
         Ok(())
     }
 
-    /// A recovered shard takes writes once its other voters have been rebuilt, which takes as long as copying it.
+    /// A recovered shard takes writes once a majority of its voters are rebuilt, which takes as long as copying it.
     async fn await_service(&self, nodes: &Nodes, mut waiting: Vec<ShardId>) {
         let mut notes = Notes::default();
         loop {
             let status = nodes.status().await;
             let still_waits = async |shard: ShardId| {
-                let is_led =
-                    status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::Leaderless);
-                (!is_led || !self.takes_writes(shard).await).then_some(shard)
+                let is_open =
+                    status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::Recovering);
+                (!is_open || !self.takes_writes(shard).await).then_some(shard)
             };
             waiting = ask_each(waiting, still_waits).await.into_iter().flatten().collect();
             if waiting.is_empty() {

@@ -30,7 +30,7 @@ pub fn listing(assessment: &Assessment, command: &str) -> String {
     }
     sections.extend(leaderless(assessment));
     sections.extend(set_aside(assessment, command));
-    sections.extend(damaged_stores(assessment));
+    sections.extend(damaged_folders(assessment));
     sections.extend(silent(assessment));
     sections.extend(next_steps(assessment, command));
     sections.join("\n\n")
@@ -142,11 +142,11 @@ fn set_aside(assessment: &Assessment, command: &str) -> Option<String> {
     ))
 }
 
-fn damaged_stores(assessment: &Assessment) -> Option<String> {
-    let lines = assessment.damaged_stores.iter().map(|store| format!("\n  {}: {}", store.node, store.path));
-    let heading = "These nodes could not open their stores, and set them aside whole. No shard can be recovered from them\n\
-        as they are. Keep them until every shard serves, and then delete them by hand:";
-    (!assessment.damaged_stores.is_empty()).then(|| format!("{heading}{}", lines.collect::<String>()))
+fn damaged_folders(assessment: &Assessment) -> Option<String> {
+    let lines = assessment.damaged_folders.iter().map(|it| format!("\n  {}: {}", it.node, it.path));
+    let heading = "These folders keep the originals of damaged files. All that could be read in them is in the copies.\n\
+        Delete them by hand once every shard serves:";
+    (!assessment.damaged_folders.is_empty()).then(|| format!("{heading}{}", lines.collect::<String>()))
 }
 
 fn silent(assessment: &Assessment) -> Option<String> {

@@ -251,7 +251,6 @@ fn damage_a_table(data: &Path) {
 }
 
 #[test]
-#[ignore = "the engine does not yet confine damage to a range of keys"]
 fn a_damaged_lone_server_keeps_running_and_salvages_what_can_be_read() {
     let site = Site::new();
     let mut server = site.serve("");

@@ -149,7 +149,7 @@ impl DataFolder {
     }
 
     /// The paths of the folders that keep the originals of damaged files.
-    pub fn damaged_stores(&self) -> Vec<String> {
+    pub fn damaged_folders(&self) -> Vec<String> {
         let names = self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with(DAMAGED));
         names.map(|name| self.path.join(name).display().to_string()).collect()
     }

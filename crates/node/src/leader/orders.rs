@@ -1,7 +1,5 @@
 //! Carries out an operator's orders in the leader's loop, and answers each once it is on the disk.
 
-use std::path::Path;
-
 use liana_graph::{NodeId, Now};
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::Leader;
@@ -15,10 +13,9 @@ use crate::disk::DataFolder;
 const MAX_UNSYNCED: usize = 16;
 
 /// Lives as long as one opening of the store. If the store fails, the waiting orders are dropped unanswered.
-pub struct Orders {
+pub struct Orders<'a> {
     me: NodeId,
-    /// A store is set aside whole only while it is closed, so this list cannot grow.
-    damaged_stores: Vec<String>,
+    folder: &'a DataFolder,
     boot_nonce: u64,
     /// Orders that were carried out in this turn, and are not yet flushed.
     unflushed: Vec<oneshot::Sender<Outcome>>,
@@ -27,20 +24,16 @@ pub struct Orders {
     last_synced: u64,
 }
 
-impl Orders {
-    pub fn new(me: NodeId, folder: &DataFolder) -> Orders {
+impl<'a> Orders<'a> {
+    pub fn new(me: NodeId, folder: &'a DataFolder) -> Self {
         Orders {
             me,
-            damaged_stores: folder.damaged_stores(),
+            folder,
             boot_nonce: rand::random(),
             unflushed: Vec::new(),
             unsynced: Vec::new(),
             last_synced: 0,
         }
-    }
-
-    pub fn found_damaged_store(&self) -> bool {
-        !self.damaged_stores.is_empty()
     }
 
     /// Takes the waiting requests. A flush of the leader and a call of [`Orders::flushed`] must follow.
@@ -85,12 +78,7 @@ impl Orders {
                 .collect(),
             copies: leader.copies()?,
             seen: Vec::new(),
-            damaged_stores: self
-                .damaged_stores
-                .iter()
-                .filter(|path| Path::new(path).exists())
-                .cloned()
-                .collect(),
+            damaged_folders: self.folder.damaged_folders(),
         })
     }
 

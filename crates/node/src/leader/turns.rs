@@ -70,7 +70,7 @@ struct Turns<'a> {
     sync_pace: Ticker,
     sync_spacing: Spacing,
     arrears: Arrears,
-    orders: Orders,
+    orders: Orders<'a>,
     reported: Stats,
 }
 
@@ -270,7 +270,6 @@ impl Turns<'_> {
             // A lone server answers nobody before its first history, so if it has none, it has lost it.
             let has_history = self.plan.is_lone_server
                 || stats.copies_set_aside > 0
-                || self.orders.found_damaged_store()
                 || self.leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
             let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };
             metrics.board.post(&self.leader.topology().clone(), self.plan.me, report, self.leader.links());

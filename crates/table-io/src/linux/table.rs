@@ -1,0 +1,132 @@
+//! One open table file, which is read either through the page cache or around it.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+/// Suits the memory and the offsets of direct I/O on every disk.
+pub const PAGE: usize = 4096;
+
+static BYPASS: AtomicBool = AtomicBool::new(false);
+
+/// Says whether the process's tables should be read with direct I/O from now on. A file system that refuses direct
+/// I/O goes on using the page cache.
+pub fn bypass_page_cache(bypass: bool) {
+    BYPASS.store(bypass, Relaxed);
+}
+
+/// Whether the file, which must exist, can be read with direct I/O.
+pub fn check_direct_io(file: &Path) -> io::Result<()> {
+    Ok(fcntl_setfl(File::open(file)?, OFlags::DIRECT)?)
+}
+
+pub struct Table {
+    pub file: File,
+    pub size: u64,
+    /// What the offset and the length of a direct read must be multiples of.
+    sector: u64,
+    /// The last value of [`BYPASS`] that this file acted on, and whether it now has `O_DIRECT`.
+    wanted_direct: AtomicBool,
+    is_direct: AtomicBool,
+    switching: Mutex<()>,
+}
+
+impl Table {
+    pub fn open(path: &Path) -> io::Result<Table> {
+        let file = File::open(path)?;
+        // RocksDB reads ahead for itself where that helps.
+        _ = fadvise(&file, 0, None, Advice::Random);
+        let reported = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        let reported = reported.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+        let sector = if reported == 0 { PAGE as u64 } else { reported.into() };
+        let (wanted_direct, is_direct, switching) = Default::default();
+        Ok(Table { size: file.metadata()?.len(), file, sector, wanted_direct, is_direct, switching })
+    }
+
+    /// Follows [`bypass_page_cache`], and returns whether reads are now direct.
+    pub fn is_direct(&self) -> bool {
+        let wanted = BYPASS.load(Relaxed) && self.sector <= PAGE as u64;
+        if self.wanted_direct.load(Relaxed) != wanted {
+            let _alone = self.switching.lock().expect("no holder panics");
+            if fcntl_setfl(&self.file, if wanted { OFlags::DIRECT } else { OFlags::empty() }).is_ok() {
+                self.is_direct.store(wanted, Relaxed);
+            }
+            self.wanted_direct.store(wanted, Relaxed);
+        }
+        self.is_direct.load(Relaxed)
+    }
+
+    /// The whole sectors that hold these bytes.
+    pub fn sectors(&self, offset: u64, length: usize) -> Range<u64> {
+        offset / self.sector * self.sector..(offset + length as u64).next_multiple_of(self.sector)
+    }
+
+    /// Fills the buffer if the page cache has all of those bytes, and returns whether it did.
+    pub fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let length = buffer.len();
+        !self.is_direct()
+            && preadv2(&self.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)
+                == Ok(length)
+    }
+
+    /// Waits for the disk. The result is short only at the end of the file.
+    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        if !self.is_direct() {
+            match self.read_to_end(offset, buffer) {
+                // Another thread has just switched the file to direct I/O.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {}
+                result => return result,
+            }
+        }
+        let sectors = self.sectors(offset, buffer.len());
+        let mut memory = AlignedBuffer::new((sectors.end - sectors.start) as usize);
+        let read = self.read_to_end(sectors.start, memory.bytes())?;
+        Ok(copy_from(&memory.bytes()[..read], (offset - sectors.start) as usize, buffer))
+    }
+
+    fn read_to_end(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut done = 0;
+        while done < buffer.len() && offset + (done as u64) < self.size {
+            match self.file.read_at(&mut buffer[done..], offset + done as u64) {
+                Ok(0) => break,
+                Ok(read) => done += read,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(done)
+    }
+}
+
+/// Copies what `source` has from `start` on, as far as it fits. Returns how many bytes that was.
+pub fn copy_from(source: &[u8], start: usize, buffer: &mut [u8]) -> usize {
+    let available = source.get(start..).unwrap_or_default();
+    let length = available.len().min(buffer.len());
+    buffer[..length].copy_from_slice(&available[..length]);
+    length
+}
+
+/// Memory that starts on a page boundary.
+pub struct AlignedBuffer {
+    memory: Vec<u8>,
+    aligned: Range<usize>,
+}
+
+impl AlignedBuffer {
+    pub fn new(length: usize) -> AlignedBuffer {
+        let memory = vec![0; length + PAGE];
+        let start = memory.as_ptr().align_offset(PAGE);
+        AlignedBuffer { memory, aligned: start..start + length }
+    }
+
+    pub fn bytes(&mut self) -> &mut [u8] {
+        &mut self.memory[self.aligned.clone()]
+    }
+}

@@ -1,0 +1,92 @@
+use std::path::Path;
+
+use rocksdb::{BlockBasedOptions, DB, ErrorKind, Options};
+
+use crate::{batched, bypass_page_cache, environment};
+
+const KEYS: usize = 3000;
+
+fn key(number: usize) -> [u8; 8] {
+    number.to_be_bytes()
+}
+
+/// Every seventh row is deleted, every third is overwritten, and a few are too large for a batch.
+fn expected(number: usize) -> Option<Vec<u8>> {
+    let generation = if number.is_multiple_of(3) { 2 } else { 1 };
+    (!number.is_multiple_of(7)).then(|| value(number, generation))
+}
+
+fn value(number: usize, generation: u8) -> Vec<u8> {
+    let length = if number % 500 == 1 { 100_000 } else { 10 + number % 900 };
+    (0..length).map(|at| (at * number) as u8 ^ generation).collect()
+}
+
+/// With no cache and no filter, a get reads an index block and a data block from up to three tables. And with so few
+/// files open, it must often open a table first.
+fn open(folder: &Path) -> DB {
+    let (mut options, mut table) = (Options::default(), BlockBasedOptions::default());
+    table.disable_cache();
+    options.set_block_based_table_factory(&table);
+    options.create_if_missing(true);
+    options.set_compression_type(rocksdb::DBCompressionType::None);
+    options.set_disable_auto_compactions(true);
+    options.set_max_open_files(20);
+    options.set_env(&environment().unwrap());
+    DB::open(&options, folder).unwrap()
+}
+
+fn fill(db: &DB) {
+    for part in 0..20 {
+        let numbers = part * KEYS / 20..(part + 1) * KEYS / 20;
+        numbers.clone().for_each(|number| db.put(key(number), value(number, 1)).unwrap());
+        db.flush().unwrap();
+        numbers.clone().filter(|n| n.is_multiple_of(3)).for_each(|n| db.put(key(n), value(n, 2)).unwrap());
+        db.flush().unwrap();
+        numbers.filter(|n| n.is_multiple_of(7)).for_each(|n| db.delete(key(n)).unwrap());
+        db.flush().unwrap();
+    }
+}
+
+#[test]
+fn batches_of_any_size_read_what_was_written_with_and_without_the_page_cache() {
+    let folder = tempfile::tempdir().unwrap();
+    let db = open(folder.path());
+    fill(&db);
+    for (size, bypass) in [(1, true), (32, true), (32, false), (KEYS, true)] {
+        bypass_page_cache(bypass);
+        let scattered: Vec<_> = (0..KEYS).map(|number| number * 1009 % KEYS).collect();
+        for numbers in scattered.chunks(size) {
+            let found = batched(numbers.len(), |at| db.get(key(numbers[at])));
+            for (&number, found) in numbers.iter().zip(found) {
+                assert_eq!(found.unwrap(), expected(number), "row {number}, in batches of {size}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_damaged_block_fails_its_own_gets_and_no_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let db = open(folder.path());
+    (0..KEYS).for_each(|number| db.put(key(number), value(number, 1)).unwrap());
+    db.flush().unwrap();
+    let table = folder.path().join(db.live_files().unwrap()[0].name.trim_start_matches('/'));
+    let mut bytes = std::fs::read(&table).unwrap();
+    bytes[200_000] ^= 1;
+    std::fs::write(&table, bytes).unwrap();
+
+    bypass_page_cache(true);
+    let mut failures = 0;
+    for first in (0..KEYS).step_by(50) {
+        for (number, found) in (first..).zip(batched(50, |at| db.get(key(first + at)))) {
+            match found {
+                Ok(found) => assert_eq!(found, Some(value(number, 1))),
+                Err(error) => {
+                    assert_eq!(error.kind(), ErrorKind::Corruption);
+                    failures += 1;
+                }
+            }
+        }
+    }
+    assert!((1..50).contains(&failures), "{failures} gets failed");
+}

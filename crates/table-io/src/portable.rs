@@ -1,0 +1,24 @@
+//! Other systems use RocksDB's own reads.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use rocksdb::{Env, Error};
+
+pub fn environment() -> Result<Env, Error> {
+    Env::new()
+}
+
+pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
+    (0..count).map(get).collect()
+}
+
+pub fn bypass_page_cache(_: bool) {}
+
+pub fn check_io_uring() -> io::Result<()> {
+    Err(ErrorKind::Unsupported.into())
+}
+
+pub fn check_direct_io(_: &Path) -> io::Result<()> {
+    Err(ErrorKind::Unsupported.into())
+}

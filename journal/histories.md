@@ -73,7 +73,8 @@ Three counters outlive the lost history, and each would have caused a silent fau
 - **Ids** from `OBJ.ADD` must never be handed out twice.
 - **Sequence numbers of inverse writes** are in other shards. A recovered sender would reuse numbers, and its inverse writes would be
   dropped as duplicates. A recovered receiver would wait for ever for numbers that the sender has deleted. So the sender's numbers
-  jump, and each delivery says which numbers will never come again.
+  jump, and each delivery says which numbers will never come again. A waiting write also keeps its first number, because
+  [the damage trials](damage-trials.md) showed that an old copy otherwise undid newer writes on shards that had lost nothing.
 
 A recovery applies the copy's whole log, because its end may hold acknowledged writes. If the copy is a deposed primary's, its end may
 also hold a write that was later refused. That is one reason why only an operator may order it.

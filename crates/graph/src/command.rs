@@ -121,6 +121,8 @@ pub struct Duty {
     pub assignments: SmallVec<[Assignment; 1]>,
     /// Set when the list that the client named is on the far shard, which then supplies the version.
     pub report: Option<Report>,
+    /// The sequence number that it was issued with, if a recovery has since given it another.
+    pub first_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,10 +13,11 @@ use crate::disk::{Draft, ReadableRows, Result, Space, decode};
 use crate::machine::{Entry, Machine, NewHistory};
 use crate::replica::log;
 
-/// The chosen copy must be the inventory's live one.
+/// The chosen copy must be the inventory's live one. If it `is_unverified`, it may lack rows anywhere.
 pub fn promote(
     rows: &ReadableRows,
     mut inventory: Inventory,
+    is_unverified: bool,
     order: &Recovery,
     (me, topology): (NodeId, &Topology),
     now: Now,
@@ -25,7 +26,7 @@ pub fn promote(
     let area = inventory.live();
     let mut machine = Machine::open(rows, area, topology)?;
     let version = order.above_version.max(machine.watermark().version).max(now.wall_us).saturating_add(1);
-    machine.salvage(rows, version, topology, draft)?;
+    machine.salvage(rows, is_unverified, version, topology, draft)?;
     apply_log_tail(rows, &mut machine, topology, draft)?;
 
     let arrived_in = topology.placement(area.shard).arrived.term;

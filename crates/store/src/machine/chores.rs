@@ -45,7 +45,8 @@ impl Writer<'_> {
                 Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
             }
             Chore::Drain(to) => {
-                self.issue(to, Duty { assignments: SmallVec::new(), report: None }, self.receipt(0, version))
+                let empty = Duty { assignments: SmallVec::new(), report: None, first_number: None };
+                self.issue(to, empty, self.receipt(0, version))
             }
             Chore::Reserve(id) => {
                 self.progress.last_id = self.progress.last_id.max(id);

@@ -47,7 +47,7 @@ impl Writer<'_> {
         let Some(far) = far else { return Ok(receipt.into()) };
         let assignments = distant.into_iter().filter(|_| changed).collect();
         let report = (!self.is_local(named.id)).then_some(Report::Version { list: named, once });
-        Ok(self.issue(far, Duty { assignments, report }, receipt))
+        Ok(self.issue(far, Duty { assignments, report, first_number: None }, receipt))
     }
 
     /// Answers a write that was made before. The first attempt's duty may not be done yet, so this
@@ -61,7 +61,7 @@ impl Writer<'_> {
     ) -> Verdict {
         let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
         let report = (!self.is_local(*id1)).then_some(Report::Replay(digest));
-        self.issue(far, Duty { assignments: SmallVec::new(), report }, receipt)
+        self.issue(far, Duty { assignments: SmallVec::new(), report, first_number: None }, receipt)
     }
 
     fn plan(&self, edge: Edge, edit: LinkEdit) -> Result<Assignments> {

@@ -22,14 +22,23 @@ impl Writer<'_> {
         first: u64,
         duties: Vec<Duty>,
     ) -> Result<Outcome> {
-        let mut through = self.accounts.get(&from).map_or(0, |account| account.received).max(confirmed);
+        let account = self.accounts.get(&from).copied().unwrap_or_default();
+        let mut through = account.received.max(confirmed);
+        let before_jump =
+            if confirmed > account.received { account.received } else { account.received_before_jump };
         let mut reports = Vec::new();
         if let Some(done) = through.saturating_add(1).checked_sub(first) {
             for duty in duties.into_iter().skip(done as usize) {
                 through = through.saturating_add(1);
-                reports.extend(self.perform(duty)?.map(|version| (through, version)));
+                // A sender that was recovered from an old copy does not know that this one has arrived. To do it
+                // again would undo the later writes to the link, of which this shard may have the last copy.
+                if duty.first_number.is_none_or(|number| number > before_jump) {
+                    reports.extend(self.perform(duty)?.map(|version| (through, version)));
+                }
             }
-            self.update_account(from, |account| account.received = through);
+            self.update_account(from, |account| {
+                (account.received, account.received_before_jump) = (through, before_jump)
+            });
         }
         Ok(Outcome::Mirrored { through, watermark: self.progress.watermark.version, reports })
     }
@@ -61,8 +70,11 @@ impl Writer<'_> {
 
     fn update_account(&mut self, with: ShardId, update: impl FnOnce(&mut Account)) -> Account {
         let start = self.progress.outbox_start;
-        let account =
-            self.accounts.entry(with).or_insert(Account { issued: start, settled: start, received: 0 });
+        let account = self.accounts.entry(with).or_insert(Account {
+            issued: start,
+            settled: start,
+            ..Account::default()
+        });
         update(account);
         self.draft.save(Space::Graph, self.area.account(with), account);
         *account

@@ -10,6 +10,8 @@ mod mirrors;
 mod new_history;
 mod objects;
 mod once;
+#[cfg(test)]
+mod recovery_tests;
 mod salvage;
 mod writer;
 

@@ -5,6 +5,7 @@
 //! microseconds, which outruns the other two, so all three continue from the new history's first version.
 
 use liana_graph::cluster::Topology;
+use liana_graph::command::Duty;
 use liana_graph::history::{FailoverLog, HistoryId};
 use liana_graph::{Id, NodeId, Version};
 
@@ -41,19 +42,21 @@ impl Machine {
         Ok(())
     }
 
-    /// Another shard would take a reused sequence number for a duplicate, and drop the inverse write.
+    /// Another shard would take a reused sequence number for a duplicate, and drop the inverse write. Each
+    /// waiting write also keeps its first number, so that the other shard can still tell a real duplicate.
     fn renumber_outboxes(&mut self, draft: &mut Draft) -> Result<()> {
         let (area, start) = (self.area, self.progress.outbox_start);
         for (&to, account) in &mut self.accounts {
             let mut issued = start;
             for number in account.settled + 1..=account.issued {
-                if let Some(inverse_write) = draft.get(area.duty(to, number))? {
+                if let Some(mut inverse_write) = draft.load::<Duty>(area.duty(to, number))? {
+                    inverse_write.first_number.get_or_insert(number);
                     issued += 1;
                     draft.delete(Space::Graph, area.duty(to, number));
-                    draft.put(Space::Graph, area.duty(to, issued), inverse_write);
+                    draft.save(Space::Graph, area.duty(to, issued), &inverse_write);
                 }
             }
-            *account = Account { issued, settled: start, received: account.received };
+            *account = Account { issued, settled: start, ..*account };
             draft.save(Space::Graph, area.account(to), account);
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! An object or a short list is one row, so it either survives whole or is gone. A long list has a head and two
 //! rows for each link, and damage can leave those at odds. Each long list near the damage is therefore written
-//! again from the links that can still be read.
+//! again from the links that can still be read. In a copy that could not be verified, that is every long list.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -11,7 +11,7 @@ use bytes::Bytes;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Assignment;
 use liana_graph::list::{List, Position};
-use liana_graph::{Key, Version};
+use liana_graph::{Id, Key, Version};
 
 use super::Machine;
 use crate::disk::{Area, Draft, Read, ReadableRows, Result, Space, keys};
@@ -21,12 +21,17 @@ impl Machine {
     pub fn salvage(
         &mut self,
         rows: &ReadableRows,
+        is_unverified: bool,
         version: Version,
         topology: &Topology,
         draft: &mut Draft,
     ) -> Result<()> {
         let area = self.area;
         let mut affected = BTreeSet::new();
+        if is_unverified {
+            let every_list = Key::list(0, 0)..=Key::list(Id::MAX, u16::MAX);
+            find_long_lists(rows, area, &every_list, &mut affected)?;
+        }
         for range in rows.skipped_in(Space::Graph, &area.all()) {
             for lists in area.items_in(&range).into_iter().chain(area.long_lists_in(&range)) {
                 find_long_lists(rows, area, &lists, &mut affected)?;

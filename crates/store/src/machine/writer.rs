@@ -34,6 +34,8 @@ pub struct Account {
     /// Known to be saved by the other shard.
     pub settled: u64,
     pub received: u64,
+    /// What `received` was when the other shard's numbers last jumped, after a recovery.
+    pub received_before_jump: u64,
 }
 
 /// What came of a command on the shard that ordered it.

@@ -53,6 +53,8 @@ impl Store {
         }
         self.draft.write()?;
         let (mut inventory, is_empty) = self.close(order.shard);
+        let is_unverified =
+            inventory.set_aside().iter().any(|copy| copy.number == order.copy && copy.unverified);
         if inventory.live().copy != order.copy {
             inventory.retire_live_copy(is_empty)?;
             inventory.reinstate(order.copy);
@@ -60,7 +62,8 @@ impl Store {
         let engine = self.draft.engine().clone();
         self.draft = ReadableRows::with(&*engine, |rows| {
             let (mut draft, node) = (Draft::new(engine.clone()), (self.host.me, &*self.host.topology));
-            copies::promote(rows, inventory.clone(), &order, node, now, &mut draft).map(|()| draft)
+            copies::promote(rows, inventory.clone(), is_unverified, &order, node, now, &mut draft)
+                .map(|()| draft)
         })?;
         self.write_and_sync()?;
         tracing::warn!(

@@ -12,8 +12,8 @@ use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
-/// Heads are read this many at a time, which at their largest is as much again.
-const TOGETHER: usize = 16;
+/// Heads are read this many at a time, so that their reads of the disk overlap.
+const TOGETHER: usize = 32;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
 

@@ -31,9 +31,9 @@ pub struct Args {
     /// Listen on this address, such as 0.0.0.0, instead of the node's host in the cluster file
     #[arg(long, value_name = "IP", requires = "cluster")]
     bind: Option<IpAddr>,
-    /// Memory for the caches, in KiB, MiB or GiB
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = cache_size)]
-    memory: ByteSize,
+    /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
+    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    memory: Option<ByteSize>,
     /// A follower's serving threads, or a leader's threads that read the store (at least three)
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: u16,
@@ -133,7 +133,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let identity = args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&Folder(keys), node));
     let options = Options {
         data: args.data.unwrap_or_else(|| "liana-data".into()),
-        memory: args.memory.as_u64().try_into()?,
+        memory: args
+            .memory
+            .map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?,
         threads: args.threads.into(),
         scrub_rate: args.scrub_rate.as_u64(),
         bind: args.bind,

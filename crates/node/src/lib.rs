@@ -18,6 +18,7 @@ mod follower;
 mod http;
 mod leader;
 mod life;
+mod memory;
 mod metrics;
 mod net;
 mod pacer;
@@ -27,5 +28,6 @@ mod serve;
 mod spacing;
 mod stall;
 
+pub use memory::available as available_memory;
 pub use plan::{Limits, Options};
 pub use serve::{serve_alone, serve_node};

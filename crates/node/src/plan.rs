@@ -18,7 +18,7 @@ use crate::metrics::Metrics;
 #[derive(Clone, Debug)]
 pub struct Options {
     pub data: PathBuf,
-    /// For the node's caches.
+    /// For a follower's cache, or for a leader's caches and buffers.
     pub memory: usize,
     /// A follower's serving threads, or a leader's reading threads.
     pub threads: usize,

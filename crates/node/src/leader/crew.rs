@@ -14,7 +14,7 @@ use crate::stall::Watch;
 
 /// Results that the turn thread has not yet taken. Beyond this, the crew waits.
 const FINISHED: usize = 16;
-const FIT_INDEXES_EVERY: Duration = Duration::from_secs(2);
+const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
 
 pub enum Upkeep {
     /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
@@ -64,8 +64,8 @@ impl Crew {
         let (upkeep, due) = unbounded();
         spawn(scope, "upkeep", move || {
             loop {
-                rocks.fit_indexes();
-                match due.recv_timeout(FIT_INDEXES_EVERY) {
+                rocks.fit_to_memory();
+                match due.recv_timeout(FIT_TO_MEMORY_EVERY) {
                     Ok(_) if scribe.catch_up().is_err() => break true,
                     Ok(Upkeep::Sweep(shard)) => rocks.compact(keys_of_replica(shard)),
                     Ok(Upkeep::Flush) => rocks.flush(),

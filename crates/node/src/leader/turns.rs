@@ -19,7 +19,8 @@ use super::arrears::Arrears;
 use super::crew::{Crew, Finished, Upkeep};
 use super::orders::Orders;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
-use crate::disk::{DataFolder, Rocks, Scribe, Scrub};
+use crate::disk::{DataFolder, Rocks, Scribe, Scrub, reader_threads};
+use crate::memory::{self, LeaderBudget};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::pacer::Pacer;
@@ -27,11 +28,6 @@ use crate::plan::Plan;
 use crate::spacing::Spacing;
 use crate::stall::Watch;
 
-/// RocksDB's blocks get one part in this many of the node's memory, and the leader cache the rest.
-const BLOCK_CACHE_SHARE: usize = 8;
-const REPLAY_BYTES: usize = 32 << 20;
-/// They cost nothing while idle, and one that waits for the disk must not hold up every other miss.
-const LEAST_READERS: usize = 3;
 /// While turns find this many messages, they are kept this far apart, and syncs this far.
 const BUSY_MESSAGES: usize = 3;
 const BUSY_TURNS: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(6);
@@ -76,13 +72,14 @@ struct Turns<'a> {
 
 /// Returns when the node is stopping, or when a disk that had failed works again.
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
-    let (block_cache, read_only) = (plan.options.memory / BLOCK_CACHE_SHARE, start == Start::ReadOnly);
-    let rocks = Rocks::open(folder.path(), block_cache, read_only, plan.metrics.disk.clone())?;
+    let budget = LeaderBudget::new(plan.options.memory, memory::available());
+    let read_only = start == Start::ReadOnly;
+    let rocks = Rocks::open(folder.path(), budget.store, read_only, plan.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), plan.options.scrub_rate));
     let scribe = Arc::new(Scribe::start(rocks.clone()));
     let settings = Settings {
-        cache_bytes: plan.options.memory - block_cache,
-        replay_bytes: REPLAY_BYTES,
+        cache_bytes: budget.items,
+        replay_bytes: budget.replay,
         heat: Settings::HEAT,
         store: liana_store::Settings { start, ..Default::default() },
     };
@@ -91,7 +88,8 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     let waker = Waker::new(poll.registry(), Token(0))?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     std::thread::scope(|scope| {
-        let crew = Crew::start(scope, (&rocks, &scribe), &waker, plan.options.threads.max(LEAST_READERS));
+        let crew =
+            Crew::start(scope, (&rocks, &scribe), &waker, reader_threads(plan.options.threads, folder));
         let mut turns = Turns {
             plan,
             leader,

@@ -13,12 +13,13 @@ use std::sync::{Mutex, OnceLock};
 
 use liana_store::disk::{Batch, Result, Space};
 use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
-use rocksdb::{Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRecoveryMode, WriteBatch};
+use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, DB, DBRecoveryMode, WriteBatch};
 
 use super::errors::{classify, failed, tables_named};
-use super::tuning::{self, Indexes};
+use super::tuning::{self, Indexes, Memory};
 use super::unreadable::{self, Unreadable};
 use crate::disk::scratch::Scratch;
+use crate::memory::StoreBudget;
 
 pub const SPACES: [Space; 2] = [Space::Graph, Space::Log];
 
@@ -40,14 +41,14 @@ pub struct Instance {
 }
 
 impl Instance {
-    pub fn open(path: &Path, cache: &Cache, mode: Mode) -> Result<Instance> {
+    pub fn open(path: &Path, memory: &Memory, mode: Mode) -> Result<Instance> {
         let folder = File::open(path).map_err(failed)?;
         let path = lasting_path(&folder).map_err(failed)?;
         let mut options = tuning::database().map_err(classify)?;
         options.create_if_missing(mode == Mode::Create);
         options.create_missing_column_families(mode == Mode::Create);
         let families =
-            SPACES.map(|space| ColumnFamilyDescriptor::new(name(space), tuning::family(space, cache)));
+            SPACES.map(|space| ColumnFamilyDescriptor::new(name(space), tuning::family(space, memory)));
         let opened = if mode == Mode::ReadOnly {
             options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
             DB::open_cf_descriptors_read_only(&options, &path, families, false)
@@ -115,11 +116,14 @@ impl Instance {
         SPACES.into_iter().try_for_each(|space| self.db.flush_cf(self.family(space))).map_err(classify)
     }
 
-    pub fn fit_indexes(&self, cache_bytes: usize) {
+    /// Adapts to the size of the graph: how new tables keep their indexes, and whether reads use the page cache.
+    pub fn fit_to_memory(&self, budget: StoreBudget) {
         let graph = self.family(Space::Graph);
         let [keys, bytes] = [ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE]
             .map(|property| self.db.property_int_value_cf(graph, property).ok().flatten().unwrap_or(0));
-        let fitting = Indexes::fitting(cache_bytes as u64, keys, bytes);
+        // A page cache that holds little of the store saves few reads, and makes each of the others dearer.
+        liana_table_io::bypass_page_cache(bytes > budget.page_cache as u64);
+        let fitting = Indexes::fitting(budget.blocks as u64, keys, bytes);
         let mut indexes = self.indexes.lock().expect("a panic ends the process");
         if *indexes != fitting && self.db.set_options_cf(graph, &[fitting.option()]).is_ok() {
             *indexes = fitting;

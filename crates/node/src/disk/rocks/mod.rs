@@ -34,7 +34,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
-use rocksdb::{Cache, CompactOptions, ReadOptions};
+use rocksdb::{CompactOptions, ReadOptions};
 
 use self::errors::{failed, tables_named};
 use self::inspect::{Inspection, inspect};
@@ -42,17 +42,17 @@ use self::instance::{Instance, SPACES};
 use self::repair::Repair;
 use self::snapshot::RocksSnapshot;
 use self::table::{TableFile, TableReader};
+use self::tuning::Memory;
 use self::unreadable::{Unreadable, just_after};
 use self::view::View;
 use super::folder::STORE;
 use super::synced::{Synced, SyncedRecord};
+use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
 use crate::stall::Watch;
 
 pub use self::scrub::Scrub;
 
-/// Enough for the indexes and filters of a small store, however little memory the node was given.
-const LEAST_CACHE: usize = 16 << 20;
 /// One operation may meet one damaged table after another. A disk with more than this many has failed.
 const MAX_REPAIRS: usize = 64;
 
@@ -63,8 +63,7 @@ pub struct Rocks {
     /// `None` if the store is read-only.
     synced: Option<SyncedRecord>,
     data: PathBuf,
-    cache: Cache,
-    cache_bytes: usize,
+    memory: Memory,
     metrics: DiskMetrics,
     this: Weak<Rocks>,
 }
@@ -73,16 +72,15 @@ impl Rocks {
     /// Opens the store in a data folder that has been claimed.
     pub fn open(
         data: &Path,
-        cache_bytes: usize,
+        budget: StoreBudget,
         read_only: bool,
         metrics: DiskMetrics,
     ) -> Result<Arc<Rocks>> {
-        let cache_bytes = cache_bytes + LEAST_CACHE;
-        let cache = Cache::new_hyper_clock_cache(cache_bytes, 0);
+        let memory = Memory::new(budget);
         let (view, synced) = if read_only {
-            (open::open_read_only(data, &cache)?, None)
+            (open::open_read_only(data, &memory)?, None)
         } else {
-            let (view, was_damaged) = open::open_for_writes(data, &cache)?;
+            let (view, was_damaged) = open::open_for_writes(data, &memory)?;
             metrics.repairs.inc_by(was_damaged.into());
             // Opening has moved the write-ahead log to tables, so every write so far is durable.
             let synced = SyncedRecord::start(data, view.instance.db.latest_sequence_number());
@@ -94,16 +92,15 @@ impl Rocks {
             writer: Mutex::new(Ok(())),
             synced,
             data: data.into(),
-            cache,
-            cache_bytes,
+            memory,
             metrics,
             this: this.clone(),
         }))
     }
 
     /// To be called every few seconds, since the graph grows and shrinks. A failure is tried again then.
-    pub fn fit_indexes(&self) {
-        self.view().instance.fit_indexes(self.cache_bytes);
+    pub fn fit_to_memory(&self) {
+        self.view().instance.fit_to_memory(self.memory.budget);
     }
 
     pub fn compact(&self, range: Range<RawKey>) {
@@ -200,7 +197,7 @@ impl Rocks {
         }
         let repair = Repair {
             data: &self.data,
-            cache: &self.cache,
+            memory: &self.memory,
             contents: &contents,
             known: Some(&view.unreadable),
         };

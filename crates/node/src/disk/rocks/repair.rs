@@ -9,8 +9,8 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
+use super::tuning::Memory;
 use liana_store::disk::{DiskError, RawKey, Result, StoreDamage};
-use rocksdb::Cache;
 
 use super::damage_rows;
 use super::errors::{failed, tables_named};
@@ -25,7 +25,7 @@ use crate::disk::scratch::Scratch;
 
 pub struct Repair<'a> {
     pub data: &'a Path,
-    pub cache: &'a Cache,
+    pub memory: &'a Memory,
     pub contents: &'a Contents,
     /// The unreadable ranges so far, if the store is running. Otherwise they are read from the store.
     pub known: Option<&'a Unreadable>,
@@ -104,12 +104,12 @@ impl<'a> Repair<'a> {
             }
         }
         self.stage_logs(&folder, &removed).map_err(failed)?;
-        let mut instance = Instance::open(folder.path(), self.cache, Mode::Write)?;
+        let mut instance = Instance::open(folder.path(), self.memory, Mode::Write)?;
         let (unreadable, loss) = self.record_damage(&instance, &lost)?;
         if !lost.ranges().is_empty() {
             // Opening starts a new MANIFEST. The old one could lose its last edit, and with it the list.
             drop(instance);
-            instance = Instance::open(folder.path(), self.cache, Mode::Write)?;
+            instance = Instance::open(folder.path(), self.memory, Mode::Write)?;
         }
         Ok(Staged { instance, folder, unreadable, loss, findings })
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use liana_store::disk::{DiskError, Result, StoreDamage};
-use rocksdb::{BottommostLevelCompaction, Cache, CompactOptions, DB, WriteBatch};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, WriteBatch};
 
 use super::damage_rows;
 use super::errors::{classify, failed};
@@ -18,18 +18,18 @@ use super::records::{Reader, Record};
 use super::repair::{log_damage, stage_patched};
 use super::staging::{Staging, keep_originals};
 use super::table::{TableFile, TableReader};
-use super::tuning;
+use super::tuning::{self, Memory};
 use crate::disk::folder::STORE;
 
 /// Replaces the store, and leaves the new one closed.
-pub fn salvage(data: &Path, cache: &Cache, finding: &str) -> Result<()> {
+pub fn salvage(data: &Path, memory: &Memory, finding: &str) -> Result<()> {
     let store = data.join(STORE);
     let (files, folder) = (Files::list(&store).map_err(failed)?, Staging::create(data).map_err(failed)?);
     stage_tables(data, &files, &folder)?;
     if !Files::list(folder.path()).map_err(failed)?.tables.is_empty() {
         list_tables_in_a_manifest(&folder)?;
     }
-    let instance = Instance::open(folder.path(), cache, Mode::Create)?;
+    let instance = Instance::open(folder.path(), memory, Mode::Create)?;
     merge_tables(&instance);
     for &number in files.wals.keys() {
         replay(&store.join(wal_name(number)), &instance)?;

@@ -1,17 +1,26 @@
 //! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
 
-use std::ops::Range;
-
 use liana_store::disk::Space;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
-    DBCompressionType, DBRecoveryMode, Env, LogLevel, Options,
+    DBCompressionType, DBRecoveryMode, LogLevel, Options,
 };
 
-/// Each node draws its own size. A shard's replicas take the same writes, and with equal buffers they would all
-/// flush and compact at the same moment.
-const GRAPH_BUFFER: Range<usize> = 24 << 20..32 << 20;
+use crate::memory::StoreBudget;
+
 const LOG_BUFFER: usize = 4 << 20;
+
+/// What every instance of one store shares.
+pub struct Memory {
+    pub budget: StoreBudget,
+    cache: Cache,
+}
+
+impl Memory {
+    pub fn new(budget: StoreBudget) -> Memory {
+        Memory { budget, cache: Cache::new_hyper_clock_cache(budget.blocks, 0) }
+    }
+}
 
 /// How a new file of the graph keeps its index and its filter. Both live in the block cache, so that they
 /// count against the node's memory.
@@ -50,7 +59,7 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     // A quarter of these are for flushes. With only one, the log's would wait behind the graph's, and stop all writes.
     options.set_max_background_jobs(8);
     // Compaction can wait for an idle core, and a miss cannot.
-    let mut env = Env::new()?;
+    let mut env = liana_table_io::environment()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
     // The turn thread and the scribe both write, but never at once.
@@ -62,9 +71,9 @@ pub fn database() -> Result<Options, rocksdb::Error> {
 }
 
 /// It starts with [`Indexes::InPieces`], which suits any size.
-pub fn family(space: Space, cache: &Cache) -> Options {
+pub fn family(space: Space, memory: &Memory) -> Options {
     let (mut options, mut table) = (with_hints(space), BlockBasedOptions::default());
-    table.set_block_cache(cache);
+    table.set_block_cache(&memory.cache);
     table.set_cache_index_and_filter_blocks(true);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table.set_pin_l0_filter_and_index_blocks_in_cache(space == Space::Graph);
@@ -80,7 +89,9 @@ pub fn family(space: Space, cache: &Cache) -> Options {
             table.set_index_block_restart_interval(4);
             options.set_memtable_whole_key_filtering(true);
             options.set_memtable_prefix_bloom_ratio(0.02);
-            options.set_write_buffer_size(rand::random_range(GRAPH_BUFFER));
+            // A shard's replicas take the same writes. With equal buffers they would all flush at the same moment.
+            let largest = memory.budget.write_buffer;
+            options.set_write_buffer_size(rand::random_range(largest / 8 * 7..=largest));
             options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::Lz4);
             // Each compaction of new files rewrites the whole next level, however few they are.

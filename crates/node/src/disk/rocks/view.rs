@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_store::disk::{RawKey, Result, Space, Visit};
-use rocksdb::{Cache, DBPinnableSlice, ReadOptions};
+use rocksdb::{DBPinnableSlice, ReadOptions};
 
 use super::damage_rows;
 use super::errors::classify;
 use super::instance::{Instance, Mode};
+use super::tuning::Memory;
 use super::unreadable::{Unreadable, refusal};
 
 /// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted
@@ -31,8 +32,8 @@ impl View {
         View { instance: instance.into(), unreadable }
     }
 
-    pub fn open(store: &Path, cache: &Cache, mode: Mode) -> Result<View> {
-        let instance = Instance::open(store, cache, mode)?;
+    pub fn open(store: &Path, memory: &Memory, mode: Mode) -> Result<View> {
+        let instance = Instance::open(store, memory, mode)?;
         damage_rows::load(&instance).map(|unreadable| View::new(instance, unreadable))
     }
 
@@ -54,8 +55,11 @@ impl View {
             return Ok(Err(refusal));
         }
         let (db, family) = (&self.instance.db, self.instance.family(space));
-        let found = db.batched_multi_get_cf_opt(family, keys, false, &seldom_keeping(options));
-        found.into_iter().map(copied).collect::<Result<_>>().map(Ok)
+        let options = seldom_keeping(options);
+        let found = liana_table_io::batched(keys.len(), |at| {
+            copied(db.get_pinned_cf_opt(family, &keys[at], &options))
+        });
+        found.into_iter().collect::<Result<_>>().map(Ok)
     }
 
     /// A scan is refused only when it reaches an unreadable range, so a visitor that stops earlier succeeds.

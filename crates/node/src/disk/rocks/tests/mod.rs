@@ -59,7 +59,12 @@ impl Disk {
     }
 
     fn try_open(&self, read_only: bool) -> Result<Arc<Rocks>> {
-        Rocks::open(self.folder.path(), 0, read_only, DiskMetrics::new(&Registry::new()))
+        Rocks::open(
+            self.folder.path(),
+            crate::memory::LeaderBudget::new(0, 0).store,
+            read_only,
+            DiskMetrics::new(&Registry::new()),
+        )
     }
 
     fn open(&self) -> Arc<Rocks> {

@@ -44,7 +44,7 @@ impl Trial {
             let instance = &rocks.view().instance;
             match self.random.random_range(0..30) {
                 0 => compact(rocks),
-                1 => rocks.fit_indexes(),
+                1 => rocks.fit_to_memory(),
                 chance @ 2..8 => _ = instance.db.flush_cf(instance.family(SPACES[chance % 2])),
                 _ => {}
             }

@@ -1,7 +1,6 @@
 //! The worker that also accepts clients, keeps the links, and does every session's jobs.
 
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
 
 use crossbeam_utils::sync::ShardedLock;
 use liana_follower::{Answer, Follower, Interest, View};
@@ -17,14 +16,10 @@ use super::worker::{Worker, read, worker_of};
 use crate::clock::{self, Ticker};
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
-use crate::pacer::Pacer;
 use crate::plan::Plan;
 use crate::stall::Watch;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
-/// While turns find this many misses and writes, they are kept this far apart. Hits alone never cause a rest.
-const BUSY_JOBS: usize = 4;
-const BUSY_TURN: Duration = Duration::from_micros(500);
 
 pub struct Hub<'a> {
     plan: &'a Plan,
@@ -34,7 +29,6 @@ pub struct Hub<'a> {
     listener: TcpListener,
     accepted: usize,
     mesh: Mesh,
-    pacer: Pacer,
     follower: Follower,
     posting: Ticker,
     /// This turn's answers for each of the other workers.
@@ -62,7 +56,6 @@ impl<'a> Hub<'a> {
             mailboxes,
             listener,
             accepted: 0,
-            pacer: Pacer::new(BUSY_TURN..=BUSY_TURN, BUSY_JOBS),
             mesh,
             follower,
             posting: Ticker::new(POST_EVERY),
@@ -76,20 +69,16 @@ impl<'a> Hub<'a> {
             knocking |= event.token() == CLIENTS;
             self.mesh.note(event, now)
         })?;
-        let (now, woke, _watch) = (self.worker.desk.now, Instant::now(), Watch::for_reads("a turn"));
+        let (now, _watch) = (self.worker.desk.now, Watch::for_reads("a turn"));
         // On ticks too, since an accept that failed for want of files raises no second event.
         if knocking || ticking {
             self.accept();
         }
         self.hear_leaders(ticking, now);
         self.worker.read();
-        let jobs = self.worker.desk.jobs.len();
         self.do_jobs(ticking, now);
         self.mesh.send(self.follower.links(), now);
         self.worker.write();
-        if !self.worker.is_busy() && !self.mesh.is_busy() {
-            self.pacer.rest(jobs, woke);
-        }
         Ok(())
     }
 

@@ -198,7 +198,6 @@ impl Mesh {
         connection.input.extend_from_slice(bytes);
         if connection.linked && !bytes.is_empty() {
             connection.heard_at = now.steady;
-            connection.spacing.note_reply();
         } else if !connection.linked {
             self.greet(key, now)?;
         }

@@ -8,7 +8,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, Dev, Ledger, Site, break_disk, eventually, lose_unsynced, mend_disk, note_syncs, obtain,
+    Client, Dev, Ledger, Site, break_disk, eventually, lose_unsynced, mend_disk, note_syncs, obtain, scrape,
 };
 
 /// Writes until one is refused with the reason, and then some more. None may be acknowledged.
@@ -141,7 +141,15 @@ fn a_new_disk_that_takes_no_writes_is_waited_for() {
 
     mend_disk(&data, "full");
     dev.await_ready("a-leader-1");
-    assert!(!dev.log("a-leader-1").contains("damaged"));
+    let log = dev.log("a-leader-1");
+    assert!(log.contains("the store is missing") && !log.contains("the store is damaged"));
+    assert!(set_aside(&data).is_empty());
+}
+
+/// The folders in which a node has kept damaged files.
+fn set_aside(data: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("damaged-")).collect()
 }
 
 /// Zeroes 4 KiB in the middle of each of the store's files of that kind, but for the small ones. Tables of
@@ -159,24 +167,81 @@ fn rot(data: &Path, extension: &str) {
     assert!(large.map(|file| damage(file).unwrap()).count() > 0, "there is no {extension} file to damage");
 }
 
-#[test]
-fn a_lone_server_refuses_to_start_with_damage_in_its_write_ahead_log_or_in_a_table() {
+/// Damages a lone server's files of one kind, and starts it again. It must say so by itself, keep the damaged
+/// files, and fail `liana status`. Returns how many of its 300 objects it refuses; it must have the others.
+fn objects_refused_by_a_lone_server_after_damage(extension: &str, restarts: usize) -> usize {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let mut server = site.serve("");
+    ledger.add(&mut Client::connect(&site.address()), 300);
+    server.stop(Signal::KILL);
     // Each start turns the write-ahead log that it finds into tables.
-    for (extension, restarts) in [("log", 0), ("sst", 1)] {
-        let site = Site::new();
-        let mut server = site.serve("");
-        Ledger::default().add(&mut Client::connect(&site.address()), 300);
-        server.stop(Signal::KILL);
-        (0..restarts).for_each(|_| _ = site.serve("").stop(Signal::KILL));
-        rot(&site.path("data"), extension);
+    (0..restarts).for_each(|_| _ = site.serve("").stop(Signal::KILL));
+    rot(&site.path("data"), extension);
 
+    let mut refused = Vec::new();
+    for start in 0..2 {
         let mut server = site.spawn(&format!("serve --data data --port {}", site.port));
-        assert_eq!(server.wait().code(), Some(1));
-        assert!(
-            server.output().contains("error: the data on disk is damaged")
-                && !server.output().contains("ready")
-        );
+        eventually("it names a remedy", || server.output().contains("liana recover"));
+        assert!(start > 0 || server.output().contains("the store is damaged"));
+        assert!(site.fail(&format!("status --connect {}", site.address())).contains("not well"));
+        refused.push(ledger.count_refused(&mut Client::connect(&site.address())));
+        server.stop(Signal::KILL);
     }
+    assert!(!set_aside(&site.path("data")).is_empty());
+    assert_eq!(refused[0], refused[1], "a restart hides nothing");
+    refused[0]
+}
+
+#[test]
+fn a_lone_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
+    assert_eq!(objects_refused_by_a_lone_server_after_damage("log", 0), 300);
+}
+
+#[test]
+fn a_lone_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
+    let refused = objects_refused_by_a_lone_server_after_damage("sst", 1);
+    assert!((1..200).contains(&refused), "{refused} objects are not one or two shards of the four");
+}
+
+#[test]
+fn a_lone_server_loses_nothing_with_any_file_that_holds_no_rows() {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let groups = [
+        &["identity.toml", "synced-1", "store/CURRENT"][..],
+        &["identity-copy.toml", "synced-2", "store/IDENTITY", "store/LOCK"],
+        &["identity.toml", "identity-copy.toml", "shape.toml"],
+    ];
+    for (files, is_deleted) in groups.into_iter().flat_map(|files| [(files, false), (files, true)]) {
+        let (mut server, mut db) = (site.serve(""), Client::connect(&site.address()));
+        ledger.audit(&mut db).unwrap();
+        ledger.add(&mut db, 10);
+        server.stop(Signal::KILL);
+        for path in files.iter().map(|name| site.path("data").join(name)) {
+            if is_deleted { fs::remove_file(path) } else { fs::write(path, [0xa5; 100]) }.unwrap();
+        }
+    }
+    let _server = site.serve("");
+    ledger.audit(&mut Client::connect(&site.address())).unwrap();
+    assert!(set_aside(&site.path("data")).is_empty());
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_are_rebuilt() {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let (dev, victim) = (Dev::start(&site, &["a"], 0, "--followers 1"), "a-leader-1");
+    ledger.add(&mut dev.client("a"), 600);
+    dev.fault(&format!("kill {victim}"));
+    dev.fault(&format!("start {victim}"));
+    dev.await_ready(victim);
+    rot(&dev.data(victim), "sst");
+
+    eventually("a replica is repaired", || dev.log(victim).contains("has been repaired"));
+    dev.await_ready(victim);
+    let metric = |name| scrape(&dev.node(victim).http, name);
+    eventually("the scrub finishes", || metric("liana_scrub_completed_timestamp_seconds") > 0);
+    assert!(metric("liana_store_repairs_total") == 1 && metric("liana_scrub_bytes_total") > 0);
+    assert!(dev.log(victim).matches("the replica is damaged").count() <= 2);
+    ledger.audit(&mut dev.client("a")).unwrap();
 }
 
 /// Harms the disk of one voter of three, after the log has been truncated. In the end that voter alone

@@ -30,14 +30,20 @@ impl Ledger {
 
     /// What was acknowledged is there, and what was refused is not. Gives the error if a read fails.
     pub fn audit(&self, db: &mut Client) -> redis::RedisResult<()> {
-        for (id, answer) in self.answers.iter().enumerate() {
-            let found: Option<(u64, String, String)> = db.attempt(&format!("OBJ.GET {id}"))?;
-            match found {
-                Some((_, _, found)) => {
-                    assert!(found == data(id) && ["OK", "UNKNOWN"].contains(&answer.as_str()))
-                }
-                None => assert_ne!(answer, "OK", "the acknowledged write of {id} is lost"),
-            }
+        (0..self.answers.len()).try_for_each(|id| self.audit_one(db, id))
+    }
+
+    /// Audits every object that can be read, and counts those that are answered with `UNAVAILABLE`.
+    pub fn count_refused(&self, db: &mut Client) -> usize {
+        let errors = (0..self.answers.len()).filter_map(|id| self.audit_one(db, id).err());
+        errors.inspect(|error| assert_eq!(error.code(), Some("UNAVAILABLE"))).count()
+    }
+
+    fn audit_one(&self, db: &mut Client, id: usize) -> redis::RedisResult<()> {
+        let answer = self.answers[id].as_str();
+        match db.attempt::<Option<(u64, String, String)>>(&format!("OBJ.GET {id}"))? {
+            Some((_, _, found)) => assert!(found == data(id) && ["OK", "UNKNOWN"].contains(&answer)),
+            None => assert_ne!(answer, "OK", "the acknowledged write of {id} is lost"),
         }
         Ok(())
     }

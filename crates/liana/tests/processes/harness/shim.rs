@@ -42,8 +42,10 @@ pub fn lose_unsynced(data: &Path) {
         // The other files are synced under one name, and then given another.
         let is_appended = path.extension().is_some_and(|it| it == "log" || it == "sst");
         if is_appended || path.to_string_lossy().contains("MANIFEST") {
-            let syncs = notes.lines().filter_map(|line| line.strip_suffix(&format!(" {}", path.display())));
-            let length = syncs.map(|length| length.parse().unwrap()).max().unwrap_or(0);
+            // A start that drops a torn end syncs its files in another folder, and then renames that.
+            let syncs = notes.lines().filter_map(|line| line.split_once(' '));
+            let syncs = syncs.filter(|(_, synced)| Path::new(synced).file_name() == path.file_name());
+            let length = syncs.map(|(length, _)| length.parse().unwrap()).max().unwrap_or(0);
             fs::File::options().write(true).open(path).unwrap().set_len(length).unwrap();
         }
     }

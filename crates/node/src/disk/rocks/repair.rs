@@ -126,9 +126,8 @@ impl<'a> Repair<'a> {
                 false => folder.copy(&name, length)?,
             }
         }
-        if wal.files.is_empty() {
-            // RocksDB refuses a store that has no write-ahead log.
-            folder.write(&wal_name(manifest.partly_flushed_logs().end), &[])?;
+        if let Some(number) = wal.missing_end(manifest) {
+            folder.write(&wal_name(number), &[])?;
         }
         Ok(())
     }

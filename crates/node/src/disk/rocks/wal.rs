@@ -34,7 +34,14 @@ impl WalChain {
                 return Ok(chain);
             }
         }
-        Ok(WalChain { is_whole: !chain.files.is_empty(), ..chain })
+        Ok(WalChain { is_whole: chain.missing_end(manifest).is_none(), ..chain })
+    }
+
+    /// The newest file that the MANIFEST knows of, if the chain does not reach it. RocksDB needs at least an empty
+    /// file there: it refuses a store with no log, and numbers what it has replayed by the last file it finds.
+    pub fn missing_end(&self, manifest: &Manifest) -> Option<u64> {
+        let newest = manifest.partly_flushed_logs().end;
+        self.files.last().is_none_or(|(number, _)| *number < newest).then_some(newest)
     }
 
     /// Whether replaying the chain brings both spaces to the same batch. They are flushed separately, so one of

@@ -1,5 +1,6 @@
 //! Damage to real files, under real RocksDB.
 
+mod measurements;
 mod opening;
 mod random;
 mod tables;
@@ -13,7 +14,8 @@ use prometheus::Registry;
 use tempfile::TempDir;
 
 use super::*;
-use crate::disk::folder::DAMAGED;
+use crate::disk::folder::{DAMAGED, STORE};
+use crate::disk::synced::Synced;
 
 const SHARDS: u16 = 8;
 const ROWS: u32 = 400;

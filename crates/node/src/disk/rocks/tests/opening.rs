@@ -96,6 +96,17 @@ fn a_log_that_only_one_space_still_needs_is_missed_whichever_file_it_is() {
 }
 
 #[test]
+fn losing_a_log_that_has_no_batches_yet_is_no_loss() {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    rocks.view().instance.db.flush().unwrap();
+    drop(rocks);
+    fs::remove_file(disk.newest(".log")).unwrap();
+    (0..2).for_each(|_start| disk.assert_intact(&disk.open()));
+}
+
+#[test]
 fn no_other_file_is_needed() {
     for name in ["store/CURRENT", "store/IDENTITY", "store/LOCK", "OPTIONS", FILES[0], FILES[1]] {
         let disk = disk_with_a_log();

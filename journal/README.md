@@ -9,6 +9,8 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
 - [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
+- [A torn write or a lost one](synced-position.md): recording how far the store was synced, without a second fsync.
+- [One bad block in one tree](damaged-tables.md): patching a table, and why shards do not get files of their own.
 - [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.

@@ -33,6 +33,12 @@ pub fn tables_named(message: &str) -> impl Iterator<Item = u64> {
     message.match_indices(".sst").filter_map(number_before)
 }
 
+/// The number of a table that RocksDB could not add to a MANIFEST for lack of keys.
+pub fn empty_table_named(message: &str) -> Option<u64> {
+    let line = message.lines().find(|line| line.contains("(bad) .. (bad)"))?;
+    line.split_once("AddFile: 0 ")?.1.split(' ').next()?.parse().ok()
+}
+
 /// A block of a table that fails its checksum.
 #[derive(Debug, PartialEq, Eq)]
 pub struct BadBlock<'a> {

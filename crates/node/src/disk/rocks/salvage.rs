@@ -11,7 +11,7 @@ use liana_store::disk::{DiskError, Result, StoreDamage};
 use rocksdb::{BottommostLevelCompaction, Cache, CompactOptions, DB, WriteBatch};
 
 use super::damage_rows;
-use super::errors::{classify, failed};
+use super::errors::{classify, empty_table_named, failed};
 use super::files::{Files, if_present, table_name, wal_name};
 use super::instance::{Instance, Mode, SPACES};
 use super::records::{Reader, Record};
@@ -61,7 +61,11 @@ fn stage_tables(data: &Path, files: &Files, folder: &Staging) -> Result<()> {
 }
 
 fn list_tables_in_a_manifest(folder: &Staging) -> Result<()> {
-    DB::repair(&tuning::database().map_err(classify)?, folder.path()).map_err(classify)?;
+    while let Err(error) = DB::repair(&tuning::database().map_err(classify)?, folder.path()) {
+        // RocksDB cannot list a table that has no first key, because all of its blocks have been patched.
+        let empty = empty_table_named(error.as_ref()).ok_or_else(|| classify(error.clone()))?;
+        fs::remove_file(folder.path().join(table_name(empty))).map_err(failed)?;
+    }
     // RocksDB moves the tables that it cannot use to this folder. We have checked them all, so any table
     // there met a passing error, such as a lack of file descriptors, and must not be given up.
     let rejected = folder.path().join("lost");

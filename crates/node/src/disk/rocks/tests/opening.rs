@@ -149,6 +149,19 @@ fn a_store_that_has_only_a_log_is_salvaged_too() {
 }
 
 #[test]
+fn a_table_whose_only_block_is_bad_does_not_stop_a_salvage() {
+    let disk = disk_with_a_log();
+    let rocks = disk.open();
+    let values = [((Space::Graph, key(SHARDS, 0)), Some(Bytes::new()))].into_iter().collect();
+    rocks.write(Batch { values, cleared: Vec::new() }.into()).unwrap();
+    rocks.flush();
+    drop(rocks);
+    flip(&disk.newest(".sst"), 3, 0);
+    fs::remove_file(disk.newest("MANIFEST")).unwrap();
+    disk.assert_right_or_refused(&disk.open());
+}
+
+#[test]
 fn a_store_that_has_vanished_does_not_look_new() {
     let disk = Disk::new();
     disk.assert_intact(&disk.open());

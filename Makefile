@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test defects fuzz trials bench
+.PHONY: build demo test defects fuzz trials model-check bench
 
 build:
 	@scripts/install.sh build
@@ -35,6 +35,9 @@ fuzz: build
 trials: build
 	target/release/liana-trials damage --trials 1000
 	target/release/liana-trials power --trials 100
+
+model-check: build
+	for check in counterexamples explore sample; do target/release/liana-model-check $$check || exit; done
 
 bench: build
 	@scripts/bench.sh

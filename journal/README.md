@@ -39,6 +39,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 ## How we know
 
 - [The simulator](simulator.md): the real logic in virtual time, against one true history.
+- [Checking our changes to Raft in every state](model-checking.md): a model of one shard, the flaws that it found, and what fails without each rule.
 - [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
 - [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
 - [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.

@@ -1,0 +1,130 @@
+//! Restarts, which lose nothing that was synced and may happen any number of times, and faults, which lose data.
+
+use super::{Action, Cluster, Milestone, Shard};
+use crate::Rule;
+use crate::node_set::Node;
+use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica, Role};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    /// The node restarts with an earlier copy of its disk, flags and all, and cannot tell.
+    OldDisk,
+    /// The node restarts with an earlier state of its disk, and notices that synced writes are missing.
+    Rollback,
+    /// The node restarts with an empty disk.
+    Wipe,
+    /// The replica finds unreadable rows and starts again with only its history id. The node's links stay up.
+    Damage,
+}
+
+impl Fault {
+    fn needs_old_disk(self) -> bool {
+        matches!(self, Fault::OldDisk | Fault::Rollback)
+    }
+}
+
+impl Shard {
+    pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
+        let Replica { disk, role, .. } = cluster.replica(node);
+        if self.bounds.restarts.is_none_or(|limit| cluster.restarts_so_far < limit) {
+            actions.push(Action::Restart(node));
+            if *role == Role::Primary && disk.last().0 == disk.term && disk.commit < disk.last_index() {
+                actions.push(Action::PowerCut(node));
+            }
+        }
+        if self.bounds.faults_in_all.is_some_and(|limit| cluster.faults_so_far == limit) {
+            return;
+        }
+        if cluster.old_disk.is_none() && self.bounds.faults.iter().any(|fault| fault.needs_old_disk()) {
+            actions.push(Action::CopyDisk(node));
+        }
+        if cluster.faulty.with(node).len() <= self.bounds.faulty_at_once {
+            let has_old_disk = cluster.old_disk.is_some_and(|(owner, _)| owner == node);
+            let faults = self.bounds.faults.iter().filter(|fault| has_old_disk || !fault.needs_old_disk());
+            actions.extend(faults.map(|&fault| Action::Fail(node, fault)));
+        }
+    }
+
+    pub(super) fn fail(&self, cluster: &mut Cluster, node: Node, fault: Fault) {
+        // A node that has set a damaged copy aside declines to bootstrap.
+        let sets_copy_aside = fault == Fault::Damage && cluster.replica(node).disk.last_index() > 0;
+        if sets_copy_aside || self.rules.has(Rule::NoLossDuringBootstrap) {
+            cluster.bootstrap_orders.set(node, false);
+        }
+        match fault {
+            Fault::OldDisk | Fault::Rollback => {
+                let (_, disk) = cluster.old_disk.take().expect("the disk was copied");
+                self.restart(cluster, node, disk);
+                cluster.replicas[node.index()].disk.rebuilding |= fault == Fault::Rollback;
+            }
+            Fault::Wipe if self.rules.has(Rule::ExplicitBootstrap) => {
+                self.restart(cluster, node, Disk::empty(History::None))
+            }
+            Fault::Wipe => self.restart(cluster, node, Disk::bootstrapped()),
+            Fault::Damage => self.reset(cluster, node, Disk::empty(cluster.replica(node).disk.history)),
+        }
+        cluster.record.reach(Milestone::DataLost);
+        // What no bound limits is not counted, since the count would only multiply the states.
+        if self.bounds.faulty_at_once < self.bounds.voters {
+            cluster.faulty.set(node, true);
+        }
+        if let Some(limit) = self.bounds.faults_in_all {
+            cluster.faults_so_far += 1;
+            if cluster.faults_so_far == limit {
+                (cluster.old_disk, cluster.faulty) = Default::default();
+            }
+        }
+    }
+
+    pub(super) fn restart_without_fault(&self, cluster: &mut Cluster, node: Node, unsynced_entries: Index) {
+        let mut disk = cluster.replica(node).disk;
+        disk.log = disk.prefix(disk.last_index() - unsynced_entries);
+        cluster.restarts_so_far += u8::from(self.bounds.restarts.is_some());
+        self.restart(cluster, node, disk);
+    }
+
+    fn restart(&self, cluster: &mut Cluster, node: Node, mut disk: Disk) {
+        if !self.rules.has(Rule::DurableRebuildingFlag) && disk.history != History::None {
+            disk.rebuilding = false;
+        }
+        // The disk may be older than the return of the other voters, and a sole voter would elect itself.
+        if disk.membership == Membership::SoleVoter && self.rules.has(Rule::RecoveryEndsAtRestart) {
+            disk.rebuilding = true;
+        }
+        cluster.replicas[node.index()] = Replica::start(disk);
+        cluster.outdate_nonce(node);
+        cluster.break_links(node);
+        cluster.record.note_restart(node);
+    }
+
+    /// Replaces a replica while its node keeps running.
+    pub(super) fn reset(&self, cluster: &mut Cluster, node: Node, disk: Disk) {
+        cluster.replicas[node.index()] = Replica::start(disk);
+        if self.rules.has(Rule::NewNonceAfterReset) {
+            cluster.outdate_nonce(node);
+        }
+    }
+}
+
+impl Cluster {
+    /// The node has drawn a new nonce, which no existing entry or message carries.
+    pub(super) fn outdate_nonce(&mut self, node: Node) {
+        let outdate_log = |log: &mut Log| log.iter_mut().for_each(|entry| entry.nonces.set(node, false));
+        let outdate = |nonce: &mut Option<Nonce>| *nonce = nonce.and(Some(Nonce::Outdated));
+        for replica in &mut self.replicas {
+            outdate_log(&mut replica.disk.log);
+            outdate(&mut replica.progress[node.index()].recovering);
+        }
+        for message in &mut self.delayed {
+            if let Body::Append { entries, .. } = &mut message.body {
+                outdate_log(entries);
+            }
+            if message.from == node {
+                outdate(&mut message.recovering);
+            }
+        }
+        if let Some((_, disk)) = &mut self.old_disk {
+            outdate_log(&mut disk.log);
+        }
+    }
+}

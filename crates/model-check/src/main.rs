@@ -1,0 +1,86 @@
+//! Runs the checks that take too long for `cargo test`, and prints counterexamples.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, ValueEnum};
+use liana_model_check::check::{Goal, Outcome, search};
+use liana_model_check::random_walk::walk;
+use liana_model_check::scenarios::{Bounds, LARGE, SAMPLED, SMALL};
+use liana_model_check::{Rule, Rules};
+
+#[derive(Parser)]
+#[command(about)]
+enum Command {
+    /// Visits every state of each scenario
+    Explore {
+        #[command(flatten)]
+        choice: Choice,
+        /// [default: one for each core]
+        #[arg(long)]
+        threads: Option<usize>,
+    },
+    /// Takes random walks through scenarios that are too large to explore
+    Sample {
+        #[command(flatten)]
+        choice: Choice,
+        #[arg(long, default_value_t = 200_000)]
+        walks: u64,
+    },
+    /// Switches off each rule in turn, and prints what goes wrong
+    Counterexamples,
+}
+
+#[derive(clap::Args)]
+struct Choice {
+    /// Names from src/scenarios.rs [default: all]
+    scenarios: Vec<String>,
+    /// A rule to switch off
+    #[arg(long)]
+    without: Option<Rule>,
+}
+
+fn main() -> ExitCode {
+    let has_passed = match Command::parse() {
+        Command::Explore { choice, threads } => {
+            let threads =
+                threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+            let scenarios = [&SMALL[..], &LARGE].concat();
+            choice.check(&scenarios, |rules, bounds| search(rules, bounds, Goal::AnyViolation, threads))
+        }
+        Command::Sample { choice, walks } => {
+            choice.check(&SAMPLED, |rules, bounds| walk(rules, bounds, 0..walks))
+        }
+        Command::Counterexamples => Rule::value_variants().iter().all(|&rule| {
+            let ((bounds, invariant), rules) = (rule.is_needed_for(), Rules { without: Some(rule) });
+            let title = format!("{} without {rule:?}", bounds.name);
+            report(&title, || search(rules, bounds, Goal::Violation(invariant), 1)).trace.is_some()
+        }),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Choice {
+    /// Returns whether no chosen scenario has a violation.
+    fn check(&self, scenarios: &[Bounds], run: impl Fn(Rules, Bounds) -> Outcome) -> bool {
+        let names: Vec<_> = scenarios.iter().map(|bounds| bounds.name).collect();
+        if let Some(unknown) = self.scenarios.iter().find(|name| !names.contains(&name.as_str())) {
+            eprintln!("There is no scenario {unknown}. Choose from: {}", names.join(", "));
+            return false;
+        }
+        let is_chosen =
+            |bounds: &&Bounds| self.scenarios.is_empty() || self.scenarios.contains(&bounds.name.into());
+        let rules = Rules { without: self.without };
+        scenarios
+            .iter()
+            .filter(is_chosen)
+            .all(|&bounds| report(bounds.name, || run(rules, bounds)).trace.is_none())
+    }
+}
+
+fn report(title: &str, run: impl FnOnce() -> Outcome) -> Outcome {
+    let started = Instant::now();
+    let outcome = run();
+    println!("{title}, in {:.1} s: {outcome}", started.elapsed().as_secs_f64());
+    outcome
+}

@@ -1,0 +1,47 @@
+//! The parts of the protocol that a check can switch off.
+
+/// Each variant's comment says what the model does *without* the rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rule {
+    /// A recovering voter's vote counts like any other.
+    VoteFilter,
+    /// A recovering voter's acknowledgment counts like any other.
+    AcknowledgmentFilter,
+    /// A replica stops recovering once it has applied all that some primary has committed.
+    BootNonce,
+    /// A replica that is reset without a restart of its node keeps its nonce.
+    NewNonceAfterReset,
+    /// A unanimous vote counts however many voters are rebuilding.
+    IntactMajorityVotes,
+    /// A unanimous acknowledgment counts however many voters are rebuilding.
+    IntactMajorityAcknowledges,
+    /// A restart clears the rebuilding flag.
+    DurableRebuildingFlag,
+    /// A node that starts with an empty disk bootstraps itself.
+    ExplicitBootstrap,
+    /// A voter grants a pre-vote for its present term to the candidate that it voted for, as raft-rs does.
+    RefuseSameTermPreVote,
+    /// A rebuilding replica takes the commit index from a heartbeat.
+    RebuildingIgnoresHeartbeatCommit,
+    /// A rebuilding replica never stands for election.
+    RebuildingMayStand,
+    /// The operator may repeat a bootstrap after an election, as long as no replica has applied an entry.
+    BootstrapOnlyBeforeElection,
+    /// A node may lose its disk after `liana bootstrap` has looked at it, and then obey the order. This one is an
+    /// assumption: the server does not enforce it.
+    NoLossDuringBootstrap,
+    /// The sole voter of an unfinished recovery is not marked as rebuilding when it restarts.
+    RecoveryEndsAtRestart,
+}
+
+/// The whole protocol, or all of it but one rule.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Rules {
+    pub without: Option<Rule>,
+}
+
+impl Rules {
+    pub fn has(self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+}

@@ -1,0 +1,141 @@
+//! The bounds within which the model is explored.
+//!
+//! Each further term, entry, voter or delayed message multiplies the states by about ten. So no scenario is large
+//! in every way, and each spends its states on one question.
+
+use crate::Rule;
+use crate::cluster::Fault::{self, Damage, OldDisk, Rollback, Wipe};
+use crate::properties::Invariant;
+use crate::replica::{Index, Term};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub name: &'static str,
+    pub start: Start,
+    pub voters: usize,
+    /// The highest term, and the longest log, in each history.
+    pub terms: Term,
+    pub entries: Index,
+    /// How many messages may be delayed at a time. Any number may be lost.
+    pub delayed: usize,
+    /// How many restarts may happen, apart from those that faults cause. `None` sets no limit.
+    pub restarts: Option<u8>,
+    pub faults: &'static [Fault],
+    /// A replica is faulty from its fault until it has caught up.
+    pub faulty_at_once: usize,
+    pub faults_in_all: Option<u8>,
+    /// Whether the operator may recover the shard, once, at any moment and from any copy.
+    pub recovery: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Start {
+    /// Every disk is empty, and the operator has yet to bootstrap the cluster.
+    Empty,
+    /// Every replica has caught up, and the primary has just stepped down. Terms and entries count from here.
+    Running,
+    /// The operator has just recovered the shard from A's copy, and the other nodes have not heard of that.
+    Recovered,
+}
+
+const ANY_FAULT: &[Fault] = &[OldDisk, Rollback, Wipe, Damage];
+const DETECTED_FAULTS: &[Fault] = &[Rollback, Wipe, Damage];
+
+/// One fault of any kind among three voters. The other scenarios are variations on it.
+pub const ONE_FAULT: Bounds = Bounds {
+    name: "one-fault",
+    start: Start::Running,
+    voters: 3,
+    terms: 2,
+    entries: 2,
+    delayed: 0,
+    restarts: Some(0),
+    faults: ANY_FAULT,
+    faulty_at_once: 1,
+    faults_in_all: Some(1),
+    recovery: false,
+};
+
+pub const RESTARTS: Bounds = Bounds { name: "restarts", entries: 1, restarts: None, ..ONE_FAULT };
+
+pub const DELAYS: Bounds = Bounds { name: "delays", entries: 1, delayed: 1, faults: &[Damage], ..ONE_FAULT };
+
+/// Any number of replicas lose everything, any number of times.
+pub const DETECTED_LOSSES: Bounds = Bounds {
+    name: "detected-losses",
+    faults: &[Wipe, Damage],
+    faulty_at_once: 3,
+    faults_in_all: None,
+    ..ONE_FAULT
+};
+
+pub const BOOTSTRAP: Bounds =
+    Bounds { name: "bootstrap", start: Start::Empty, entries: 1, restarts: None, ..DETECTED_LOSSES };
+
+pub const RECOVERY: Bounds = Bounds { name: "recovery", start: Start::Recovered, terms: 1, ..ONE_FAULT };
+
+const RECOVERY_IN_TWO_TERMS: Bounds =
+    Bounds { name: "recovery-in-two-terms", terms: 2, faults: &[OldDisk], ..RECOVERY };
+
+/// The scenarios that `cargo test` explores.
+pub const SMALL: [Bounds; 6] = [ONE_FAULT, RESTARTS, DELAYS, DETECTED_LOSSES, BOOTSTRAP, RECOVERY];
+
+/// The scenarios that `make model-check` explores as well.
+pub const LARGE: [Bounds; 12] = [
+    RECOVERY_IN_TWO_TERMS,
+    Bounds { name: "one-fault-at-a-time", faults_in_all: None, ..RESTARTS },
+    Bounds { name: "two-faults-in-turn", faults_in_all: Some(2), ..ONE_FAULT },
+    Bounds { name: "one-fault-and-restarts", restarts: None, ..ONE_FAULT },
+    Bounds { name: "one-fault-in-three-terms", terms: 3, ..ONE_FAULT },
+    Bounds { name: "one-fault-with-delays", faults: ANY_FAULT, ..DELAYS },
+    Bounds { name: "detected-losses-and-restarts", restarts: None, ..DETECTED_LOSSES },
+    Bounds { name: "detected-losses-with-delays", entries: 1, delayed: 1, ..DETECTED_LOSSES },
+    Bounds { name: "rollbacks", entries: 1, restarts: None, faults: DETECTED_FAULTS, ..DETECTED_LOSSES },
+    Bounds { name: "bootstrap-with-two-entries", entries: 2, ..BOOTSTRAP },
+    Bounds { name: "recovery-with-losses", terms: 1, restarts: None, recovery: true, ..DETECTED_LOSSES },
+    Bounds {
+        name: "five-voters",
+        voters: 5,
+        entries: 1,
+        faults: &[Wipe],
+        faulty_at_once: 2,
+        faults_in_all: Some(2),
+        ..ONE_FAULT
+    },
+];
+
+const WIDE: Bounds =
+    Bounds { terms: 5, entries: 4, delayed: 2, restarts: None, faults_in_all: None, ..ONE_FAULT };
+const WIDE_LOSSES: Bounds = Bounds { start: Start::Empty, faults: DETECTED_FAULTS, recovery: true, ..WIDE };
+
+/// The scenarios that have too many states to visit, and are sampled by random walks.
+pub const SAMPLED: [Bounds; 5] = [
+    Bounds { name: "sampled-minority-of-three", ..WIDE },
+    Bounds { name: "sampled-minority-of-five", voters: 5, faulty_at_once: 2, ..WIDE },
+    Bounds { name: "sampled-minority-and-recovery", recovery: true, ..WIDE },
+    Bounds { name: "sampled-losses-among-three", faulty_at_once: 3, ..WIDE_LOSSES },
+    Bounds { name: "sampled-losses-among-five", voters: 5, faulty_at_once: 5, ..WIDE_LOSSES },
+];
+
+impl Rule {
+    /// A scenario in which every invariant holds, and an invariant that fails there without this rule.
+    pub fn is_needed_for(self) -> (Bounds, Invariant) {
+        match self {
+            Rule::VoteFilter | Rule::BootNonce => (ONE_FAULT, Invariant::NoSilentLoss),
+            Rule::AcknowledgmentFilter => (ONE_FAULT, Invariant::NoContradiction),
+            Rule::RefuseSameTermPreVote => (ONE_FAULT, Invariant::OnePrimaryPerTerm),
+            Rule::RebuildingIgnoresHeartbeatCommit => (ONE_FAULT, Invariant::NoContradiction),
+            Rule::RebuildingMayStand => (RESTARTS, Invariant::NoDeadlock),
+            Rule::NewNonceAfterReset => (DETECTED_LOSSES, Invariant::NoSilentLoss),
+            Rule::IntactMajorityVotes | Rule::IntactMajorityAcknowledges => {
+                (DETECTED_LOSSES, Invariant::NoContradiction)
+            }
+            Rule::DurableRebuildingFlag => (BOOTSTRAP, Invariant::NoSilentLoss),
+            Rule::NoLossDuringBootstrap | Rule::BootstrapOnlyBeforeElection => {
+                (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
+            }
+            Rule::ExplicitBootstrap => (BOOTSTRAP, Invariant::NoSecondHistory),
+            Rule::RecoveryEndsAtRestart => (RECOVERY_IN_TWO_TERMS, Invariant::NoContradiction),
+        }
+    }
+}

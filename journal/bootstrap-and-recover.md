@@ -28,7 +28,7 @@ but it needs clocks that agree.
 
 ## When a bootstrap may be repeated
 
-A second `liana bootstrap` finishes the first only while no node has applied an entry. After that, a shard that was never reached
+A second `liana bootstrap` finishes the first only while no replica has a term or has applied an entry. After that, a shard that was never reached
 looks exactly like one that was wiped, and so it is left to `liana recover --empty`.
 
 `liana dev` and a lone `liana serve` know more, because they made the folder. They write a `bootstrap-pending` file first and delete it

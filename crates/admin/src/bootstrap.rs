@@ -109,16 +109,18 @@ fn name_silent(silent: &[Silent]) -> String {
     }
 }
 
-/// A history in which no entry was ever applied holds nothing that could be lost, so an interrupted bootstrap
-/// may go on with it. After the first entry, a shard that is still empty looks just like one that was wiped.
+/// A history in which no election has begun holds nothing that could be lost, so an interrupted bootstrap may go
+/// on with it. After that, a shard that is still empty looks just like one that was wiped. Versions alone do not
+/// tell, because the replicas that applied entries may be the ones that were wiped.
 fn choose_history(nodes: &[Surveyed]) -> Result<HistoryId> {
     let history = begun_or_new(nodes);
     for Surveyed { member, inventory } in nodes {
         let is_unused = inventory
             .positions()
             .all(|position| position.version == 0 && [HistoryId::NONE, history].contains(&position.history));
+        let has_seen_election = inventory.copies.iter().any(|copy| copy.term > 0);
         ensure!(
-            is_unused,
+            is_unused && !has_seen_election,
             "{} already has a history, so the cluster is not new. Nothing was changed. \
              If shards refuse to serve, run `liana recover`",
             member.name
@@ -163,6 +165,7 @@ async fn await_shards(nodes: &Nodes) {
 #[cfg(test)]
 mod tests {
     use liana_graph::history::Position;
+    use liana_graph::recovery::{CopyReport, CopyState};
     use liana_health::Member;
     use liana_health::admin::{Inventory, Seen};
 
@@ -186,6 +189,28 @@ mod tests {
         assert_eq!(choose_history(&[node_at(0, 0), node_at(7, 0)]).unwrap(), HistoryId(7));
         assert!(choose_history(&[node_at(0, 0), node_at(7, 1)]).is_err());
         assert!(choose_history(&[node_at(6, 0), node_at(7, 0)]).is_err());
+    }
+
+    #[test]
+    fn a_replica_that_has_voted_shows_a_history_although_it_has_applied_nothing() {
+        let voter_in = |term| {
+            let mut node = node_at(7, 0);
+            node.inventory.copies.push(CopyReport {
+                shard: 0,
+                number: 0,
+                state: CopyState::Live,
+                position: node.inventory.seen[0].position,
+                wall_us: 0,
+                unapplied: 0,
+                last_entry: Default::default(),
+                term,
+                failovers: Default::default(),
+                unreadable: Vec::new(),
+            });
+            node
+        };
+        assert!(choose_history(&[node_at(0, 0), voter_in(0)]).is_ok());
+        assert!(choose_history(&[node_at(0, 0), voter_in(1)]).is_err());
     }
 
     #[test]

@@ -27,9 +27,8 @@ pub enum Rule {
     RebuildingMayStand,
     /// The operator may repeat a bootstrap after an election, as long as no replica has applied an entry.
     BootstrapOnlyBeforeElection,
-    /// A node may lose its disk after `liana bootstrap` has looked at it, and then obey the order. This one is an
-    /// assumption: the server does not enforce it.
-    NoLossDuringBootstrap,
+    /// A node obeys an order to bootstrap although it has restarted since `liana bootstrap` looked at it.
+    OrderExpiresAtRestart,
     /// The sole voter of an unfinished recovery is not marked as rebuilding when it restarts.
     RecoveryEndsAtRestart,
 }

@@ -131,7 +131,7 @@ impl Rule {
                 (DETECTED_LOSSES, Invariant::NoContradiction)
             }
             Rule::DurableRebuildingFlag => (BOOTSTRAP, Invariant::NoSilentLoss),
-            Rule::NoLossDuringBootstrap | Rule::BootstrapOnlyBeforeElection => {
+            Rule::OrderExpiresAtRestart | Rule::BootstrapOnlyBeforeElection => {
                 (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
             }
             Rule::ExplicitBootstrap => (BOOTSTRAP, Invariant::NoSecondHistory),

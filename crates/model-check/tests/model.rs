@@ -160,8 +160,8 @@ mod the_checker_finds_a_counterexample_without {
     }
 
     #[test]
-    fn the_assumption_that_no_disk_is_lost_during_a_bootstrap() {
-        switch_off(Rule::NoLossDuringBootstrap);
+    fn the_expiry_of_an_order_to_bootstrap_at_a_restart() {
+        switch_off(Rule::OrderExpiresAtRestart);
     }
 
     #[test]

@@ -46,9 +46,9 @@ impl Shard {
     }
 
     pub(super) fn fail(&self, cluster: &mut Cluster, node: Node, fault: Fault) {
-        // A node that has set a damaged copy aside declines to bootstrap.
-        let sets_copy_aside = fault == Fault::Damage && cluster.replica(node).disk.last_index() > 0;
-        if sets_copy_aside || self.rules.has(Rule::NoLossDuringBootstrap) {
+        // A node that has set a damaged copy aside declines to bootstrap. The server keeps no copy that is empty,
+        // so for a replica with no entries yet this is an assumption. See journal/model-checking.md.
+        if fault == Fault::Damage {
             cluster.bootstrap_orders.set(node, false);
         }
         match fault {
@@ -95,6 +95,9 @@ impl Shard {
         cluster.outdate_nonce(node);
         cluster.break_links(node);
         cluster.record.note_restart(node);
+        if self.rules.has(Rule::OrderExpiresAtRestart) {
+            cluster.bootstrap_orders.set(node, false);
+        }
     }
 
     /// Replaces a replica while its node keeps running.

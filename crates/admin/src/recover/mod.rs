@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use liana_graph::ShardId;
+use liana_graph::recovery::CopyState;
 use liana_health::{ShardState, name_shards};
 use liana_keys::Pass;
 use liana_web::survey::{ask_each, probe};
@@ -91,15 +92,12 @@ impl Args {
             Ok(())
         };
         ask_each(by_node.into_iter().collect(), order_in_turn).await.into_iter().collect::<Result<()>>()?;
-        if !self.no_wait {
-            self.await_service(nodes, steps.iter().filter(|step| step.recovers()).map(Step::shard).collect())
-                .await;
-        }
-        Ok(())
+        if self.no_wait { Ok(()) } else { self.await_service(nodes, steps).await }
     }
 
     /// A recovered shard takes writes once a majority of its voters are rebuilt, which takes as long as copying it.
-    async fn await_service(&self, nodes: &Nodes, mut waiting: Vec<ShardId>) {
+    async fn await_service(&self, nodes: &Nodes, steps: &[Step]) -> Result<()> {
+        let mut waiting: Vec<_> = steps.iter().filter(|step| step.recovers()).map(Step::shard).collect();
         let mut notes = Notes::default();
         loop {
             let status = nodes.status().await;
@@ -110,7 +108,10 @@ impl Args {
             };
             waiting = ask_each(waiting, still_waits).await.into_iter().flatten().collect();
             if waiting.is_empty() {
-                return;
+                return Ok(());
+            }
+            if status.shards.iter().any(|it| it.state == ShardState::Lost && waiting.contains(&it.shard)) {
+                check_sources(steps, &waiting, &nodes.survey().await?)?;
             }
             let note = || {
                 let (names, problems) = (name_shards(&waiting), status.problems.join("; "));
@@ -142,4 +143,24 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// Fails if a chosen copy has stopped working, because more damage came to light or its node restarted. Its shard
+/// would never come back without another order.
+fn check_sources(steps: &[Step], waiting: &[ShardId], survey: &Survey) -> Result<()> {
+    let has_failed = |step: &&Step| {
+        let node = survey.answered.iter().find(|node| node.member.name == step.copy.node);
+        node.into_iter().flat_map(|node| &node.inventory.copies).any(|copy| {
+            (copy.shard, copy.number) == (step.shard(), step.copy.report.number)
+                && copy.state != CopyState::Live
+        })
+    };
+    let failed = steps.iter().filter(has_failed).map(Step::shard);
+    let failed: Vec<_> = failed.filter(|shard| waiting.contains(shard)).collect();
+    ensure!(
+        failed.is_empty(),
+        "{}: lost again, because the chosen copy's node found more damage or restarted; run `liana recover` again",
+        name_shards(&failed)
+    );
+    Ok(())
 }

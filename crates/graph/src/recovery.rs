@@ -70,6 +70,14 @@ pub enum Unreadable {
     Unverified,
 }
 
+impl Unreadable {
+    /// Stands for a copy's list of unreadable parts. `Unverified` is left out, since only a restart changes it.
+    pub fn digest(parts: &[Unreadable]) -> u64 {
+        let ranges: Vec<_> = parts.iter().filter(|part| **part != Unreadable::Unverified).collect();
+        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&ranges).expect("the parts always encode"))
+    }
+}
+
 /// An operator's order to start a new history of a shard from one copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
@@ -80,6 +88,8 @@ pub struct Recovery {
     pub above_history: HistoryId,
     pub above_term: u64,
     pub above_version: Version,
+    /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
+    pub accepted_damage: u64,
 }
 
 /// Why a node refused an operator's order. Nothing has changed.
@@ -90,6 +100,8 @@ pub enum Declined {
     HasHistory,
     #[error("the node has no such copy")]
     NoSuchCopy,
+    #[error("more of the copy has proved unreadable since it was listed; run `liana recover` again")]
+    MoreDamage,
     #[error("the shard is working, so it needs no recovery")]
     ShardIsWorking,
     #[error("the copy may be the last one, because the shard has not been rebuilt on this node")]

@@ -7,7 +7,7 @@
 use liana_graph::ShardId;
 use liana_graph::cluster::Role;
 use liana_graph::history::{HistoryId, Position, Relation};
-use liana_graph::recovery::{CopyNumber, CopyReport, CopyState, Loss, Recovery, Unreadable};
+use liana_graph::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
 use liana_health::{ShardState, Status};
 use serde::Serialize;
 
@@ -118,6 +118,7 @@ impl LostShard {
         let floor = Recovery {
             shard,
             copy: 0,
+            accepted_damage: 0,
             above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
             above_term: terms.max().unwrap_or(0),
             above_version: positions().map(|it| it.version).max().unwrap_or(0),
@@ -140,8 +141,8 @@ impl LostShard {
         LostShard { shard, loss, furthest_seen, copies, empty_voters, floor }
     }
 
-    pub fn recovery_from(&self, copy: CopyNumber) -> Recovery {
-        Recovery { copy, ..self.floor }
+    pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
+        Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.floor }
     }
 }
 

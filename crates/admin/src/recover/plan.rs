@@ -90,7 +90,7 @@ impl Request {
         let mut steps = Vec::new();
         for lost in &wanted {
             if let Some(copy) = self.source(lost)? {
-                let action = Action::Recover(lost.recovery_from(copy.report.number));
+                let action = Action::Recover(lost.recovery_from(&copy.report));
                 steps.push(Step { copy: copy.clone(), action });
             }
         }

@@ -18,4 +18,4 @@ mod report;
 
 pub(crate) use inventory::Inventory;
 pub(crate) use promote::promote;
-pub(crate) use report::report;
+pub(crate) use report::{report, unreadable_parts};

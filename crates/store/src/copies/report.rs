@@ -48,7 +48,7 @@ fn describe(
     })
 }
 
-fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
+pub fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
     let mut parts = Vec::new();
     for range in rows.skipped_in(Space::Graph, &area.all()) {
         if let Some(items) = area.items_in(&range) {

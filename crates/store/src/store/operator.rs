@@ -2,7 +2,7 @@
 //! [`Store::sync_wanted`] then names has finished.
 
 use liana_graph::history::HistoryId;
-use liana_graph::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_graph::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
 use liana_graph::{Now, ShardId};
 use liana_wire::peer::Health;
 
@@ -52,27 +52,42 @@ impl Store {
             return Ok(Err(declined));
         }
         self.draft.write()?;
-        let (mut inventory, is_empty) = self.close(order.shard);
-        let is_unverified =
-            inventory.set_aside().iter().any(|copy| copy.number == order.copy && copy.unverified);
-        if inventory.live().copy != order.copy {
-            inventory.retire_live_copy(is_empty)?;
-            inventory.reinstate(order.copy);
-        }
-        let engine = self.draft.engine().clone();
-        self.draft = ReadableRows::with(&*engine, |rows| {
-            let (mut draft, node) = (Draft::new(engine.clone()), (self.host.me, &*self.host.topology));
-            copies::promote(rows, inventory.clone(), is_unverified, &order, node, now, &mut draft)
-                .map(|()| draft)
-        })?;
+        let Some(promotion) = self.draft_promotion(&order, now)? else {
+            return Ok(Err(Declined::MoreDamage));
+        };
+        self.close(order.shard);
+        self.draft = promotion;
         self.write_and_sync()?;
         tracing::warn!(
             order.shard,
             order.copy,
             "an operator has started a new history from this node's copy"
         );
-        let promoted = Inventory::load(&*engine, order.shard)?.expect("the promotion saved an inventory");
+        let promoted =
+            Inventory::load(&**self.draft.engine(), order.shard)?.expect("the promotion saved an inventory");
         self.open_replica(promoted).map(Ok)
+    }
+
+    /// Returns `None` if the promotion would lose more than the operator has accepted. The scrub may have found more
+    /// damage since the copy was listed, and so may the promotion's own reads.
+    fn draft_promotion(&self, order: &Recovery, now: Now) -> Result<Option<Draft>> {
+        let (replica, engine) = (&self.replicas[&order.shard], self.draft.engine());
+        let mut inventory = replica.inventory().clone();
+        let is_unverified =
+            inventory.set_aside().iter().any(|copy| copy.number == order.copy && copy.unverified);
+        if inventory.live().copy != order.copy {
+            inventory.retire_live_copy(replica.is_empty())?;
+            inventory.reinstate(order.copy);
+        }
+        ReadableRows::with(&**engine, |rows| {
+            if Unreadable::digest(&copies::unreadable_parts(rows, inventory.live())) != order.accepted_damage
+            {
+                return Ok(None);
+            }
+            let (mut draft, node) = (Draft::new(engine.clone()), (self.host.me, &*self.host.topology));
+            copies::promote(rows, inventory.clone(), is_unverified, order, node, now, &mut draft)?;
+            Ok(Some(draft))
+        })
     }
 
     fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
@@ -115,4 +130,40 @@ impl Store {
 
 fn has_set_aside(replica: &Replica, number: CopyNumber) -> bool {
     replica.inventory().set_aside().iter().any(|copy| copy.number == number)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use liana_graph::Key;
+    use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+
+    use super::*;
+    use crate::disk::{MemoryEngine, Space};
+    use crate::settings::Settings;
+
+    #[test]
+    fn an_order_is_declined_if_more_damage_has_been_found_since_the_copy_was_listed() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        let engine = Arc::new(MemoryEngine::default());
+        let mut store = Store::open(engine.clone(), topology.into(), 0, 1, Settings::default()).unwrap();
+        let order_for = |listed: &CopyReport| Recovery {
+            shard: listed.shard,
+            copy: listed.number,
+            above_history: HistoryId::NONE,
+            above_term: 0,
+            above_version: 0,
+            accepted_damage: Unreadable::digest(&listed.unreadable),
+        };
+        let early = order_for(&store.copies().unwrap()[0]);
+
+        let area = store.replica(early.shard).unwrap().area();
+        engine.damage(Space::Graph, area.item(Key::object(1))..area.item(Key::object(9)));
+        engine.scrub();
+        assert_eq!(store.recover(early, Now::default()).unwrap(), Err(Declined::MoreDamage));
+
+        let informed = order_for(&store.copies().unwrap()[0]);
+        assert_eq!(store.recover(informed, Now::default()).unwrap(), Ok(()));
+    }
 }

@@ -88,21 +88,20 @@ pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
     cluster.trial.note(cluster.ask("recover")?.stdout);
     let output = cluster.ask("recover --all --empty --accept-loss --json")?;
     cluster.trial.note(&output.stdout);
-    // The next verdict finds such a shard, and the operator then gives the order again.
-    let is_lost_again = output.stderr.contains("lost again");
-    if !output.succeeded && !is_lost_again {
+    // More damage may come to light meanwhile. The next verdict then finds the shard lost, and this runs again.
+    let must_repeat = output.stderr.contains("run `liana recover` again");
+    if !output.succeeded && !must_repeat {
         return Err(FailureKind::NotRecovered.because(output.stderr.trim()));
     }
     let Report { steps } = serde_json::from_str(&output.stdout)?;
     for Step { copy } in &steps {
         loader.allow_loss(copy.shard, |item| copy.keeps(item));
     }
-    // The link types may be among the losses. This fails if the catalog is lost again, and is then done next time.
-    if steps.iter().any(|step| step.copy.shard == CATALOG) {
-        let defined = define_types(cluster);
-        if !is_lost_again {
-            defined?;
-        }
+    // The link types may be among the losses.
+    if steps.iter().any(|step| step.copy.shard == CATALOG)
+        && !cluster.status()?.lost_shards().contains(&CATALOG)
+    {
+        define_types(cluster)?;
     }
     Ok(if steps.iter().any(|step| step.copy.is_empty()) {
         Ending::StartedEmpty

@@ -37,6 +37,7 @@ until a batch clears it. A table whose footer, properties, range tombstones or t
 Because the repair is quick, whoever meets the damage does it on the spot, and there is no half-repaired state to reason about. The engine
 stops the running instance, opens a new folder of hard links with the patched copy, and renames it into place. Writes wait for that; reads do not,
 unless they meet the damage. Open snapshots stay on the old instance. With no damage, a get pays for one lock and one look at an empty list.
+In four rounds of cached gets, that was 1.40 to 1.82 µs through the engine, against 1.37 to 1.46 µs from RocksDB directly.
 
 **What this costs us.**
 
@@ -44,6 +45,8 @@ unless they meet the damage. Open snapshots stay on the old instance. With no da
   changes the wording, a bad block costs its whole table, and the tests fail.
 - RocksDB's check that a compaction read as many rows as its tables claim is off, since a patched table has fewer.
 - A table at level 0 spans every shard, so if it is missing or truncated, every replica of the node is rebuilt.
+- A snapshot that is older than the repair still has the bad block. A scan of it can fail just outside the lost range, because a seek reads
+  the next block of every table.
 - A bad block whose rows are all obsolete still costs its shard a rebuild. The engine cannot tell which keys the block held.
 
 ## The scrub
@@ -61,3 +64,6 @@ partitioned goes unreported, because RocksDB does without it and no row is at ri
   table outlived the list, so rows read as absent. We flushed the list to a table, and the test removed that table along with the MANIFEST's
   last edit. The repair now also starts a new MANIFEST, so that no state that can be opened has the patch without the list.
 - RocksDB's repair tool fails on a table whose blocks have all been patched. The salvage leaves such a table out.
+
+After those fixes, 1,200 seeds of that test passed. Each makes three rounds of random writes, and of flips, zeros, truncations and deletions
+in random files: `LIANA_DAMAGE_SEEDS=1000..1300 cargo test --release --workspace --lib whatever_is_damaged`, and likewise from 3000, 4000 and 5000.

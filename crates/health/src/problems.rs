@@ -27,6 +27,7 @@ pub fn of_node(report: &Report) -> Option<String> {
         (follower.unreadable > 0, "cannot read some shards"),
         (follower.unwritable > 0, "cannot write to some shards"),
         (report.damage.rebuilding > 0, "some replicas are being rebuilt"),
+        (report.replicas.iter().any(|replica| !replica.may_answer), "has restarted, and has not caught up"),
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "misses go to another region"),
@@ -41,6 +42,7 @@ pub fn of_cluster<'a>(
     troubled: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<String> {
     let mut lines = of_lost_shards(shards);
+    lines.extend(of_restarted_shards(shards));
     for (state, problem) in [
         (ShardState::Leaderless, "no leader"),
         (ShardState::Recovering, "recovered, but no writes until its voters are rebuilt"),
@@ -68,6 +70,19 @@ pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
         (!lost.is_empty()).then(|| format!("{names}: lost, because {reason}; run `liana recover`"))
     };
     [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
+}
+
+/// The shards whose running replicas have all restarted, and cannot show that their disks are not old copies.
+fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
+    let is_waiting = |it: &&ShardStatus| it.home.is_some() && it.answering == 0 && it.loss.is_none();
+    let waiting: Vec<_> = shards.iter().filter(is_waiting).map(|it| it.shard).collect();
+    (!waiting.is_empty()).then(|| {
+        format!(
+            "{}: no replica may answer, because each that runs has restarted and has not caught up; start the missing \
+             voters, or restart the running ones with `liana serve --trust-disk` if their disks are not old copies",
+            name_shards(&waiting)
+        )
+    })
 }
 
 pub fn explain_loss(loss: Loss) -> &'static str {

@@ -73,6 +73,8 @@ pub struct ReplicaReport {
     /// How many replicas its group has.
     pub group: usize,
     pub condition: Condition,
+    /// One that has restarted may not answer reads until it has caught up.
+    pub may_answer: bool,
     /// The term in which it leads, if it does.
     pub leads: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.

@@ -20,6 +20,8 @@ pub struct ShardStatus {
     pub current: usize,
     #[serde(skip)]
     pub awaits_voters: bool,
+    /// How many of its replicas may answer reads.
+    pub answering: usize,
 }
 
 /// From worst to best.
@@ -47,6 +49,7 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
         for replica in &report.replicas {
             let Some((shard, term)) = shards.get_mut(usize::from(replica.shard)) else { continue };
             let current = replica.condition == Condition::Current && !report.is_stuck();
+            shard.answering += usize::from(replica.may_answer);
             shard.current += usize::from(current);
             // A divergence is the more lasting reason, since no disk that comes back can end it.
             if replica.loss().is_some() && shard.loss != Some(Loss::Divergence) {

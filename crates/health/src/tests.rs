@@ -14,6 +14,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             home: "east".into(),
             group: 3,
             condition: Condition::Current,
+            may_answer: true,
             leads,
             awaits_voters: false,
             lag_ms: 90,
@@ -89,6 +90,21 @@ fn a_recovered_shard_is_a_problem_until_it_takes_writes() {
 fn lost_shards_are_all_named_in_few_words() {
     assert_eq!(name_shards(&[3]), "shard 3");
     assert_eq!(name_shards(&[0, 1, 2, 3, 4, 7, 8, 11]), "shards 0-4, 7, 8, 11");
+}
+
+#[test]
+fn a_shard_whose_running_replicas_have_all_restarted_says_what_ends_the_wait() {
+    let mut cluster = cluster();
+    cluster[2].1 = Err("no answer".into());
+    for answer in &mut cluster[..2] {
+        let replica = &mut report(answer).replicas[0];
+        (replica.condition, replica.may_answer) = (Condition::CatchingUp, false);
+    }
+    let problem = &Status::new(&cluster).problems[0];
+    assert!(problem.starts_with("shard 0: no replica may answer") && problem.contains("--trust-disk"));
+
+    report(&mut cluster[0]).replicas[0].may_answer = true;
+    assert_eq!(Status::new(&cluster).problems[0], "shard 0: no leader");
 }
 
 #[test]

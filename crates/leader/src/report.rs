@@ -37,6 +37,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
             Health::Lost => replica.loss(now).map_or(Condition::CatchingUp, Condition::Lost),
             Health::ReadOnly => Condition::ReadOnly,
         },
+        may_answer: replica.may_answer(now),
         leads: replica.lead().filter(|_| replica.leads()).map(|lead| lead.term),
         awaits_voters: replica.members().awaits_voters,
         lag_ms: replica.watermark().lag(now),

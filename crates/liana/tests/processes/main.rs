@@ -9,6 +9,7 @@ mod check;
 mod clocks;
 mod dev;
 mod disks;
+mod fallback;
 mod faults;
 mod harness;
 mod import;

@@ -35,6 +35,17 @@ fn clients_that_take_tickets_get_every_promise_too() {
     keeps_every_promise(&["a", "b", "c"], "region", "--tickets");
 }
 
+#[test]
+fn a_region_that_is_cut_off_after_another_fault_or_restarts_meanwhile_keeps_every_promise() {
+    let site = Site::new();
+    let _dev = Dev::start(&site, &["a", "b", "c"], 40, CLUSTER);
+    let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
+    let mut verify =
+        site.spawn(&format!("verify {target} {LOAD} --scenarios cut-after-fault,restart-in-cut"));
+    assert!(verify.wait_up_to(Duration::from_secs(240)).success());
+    println!("{}", verify.output());
+}
+
 /// A fill races with a change only if items are written and missed all the time, which the load above is too light for.
 #[test]
 fn a_cluster_whose_fills_race_with_its_writes_gives_no_wrong_answer() {

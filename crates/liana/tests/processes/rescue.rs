@@ -61,6 +61,30 @@ fn voters_whose_disks_are_trusted_take_writes_again_and_the_dead_one_can_be_repl
 }
 
 #[test]
+fn a_cluster_that_restarts_with_a_region_down_answers_nothing_and_says_what_ends_the_wait() {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let dev = Dev::start(&site, &REGIONS, 20, "--shards 3 --followers 1");
+    ledger.add(&mut dev.client("a"), 40);
+    REGIONS.iter().for_each(|region| dev.fault(&format!("kill {region}")));
+    ["a", "b"].iter().for_each(|region| dev.fault(&format!("start {region}")));
+
+    assert_eq!(dev.client("a").refusal("OBJ.GET 1"), "UNAVAILABLE");
+    eventually("the status names the shards and the command", || {
+        let mut status = site.spawn(&format!("status --connect {}", site.address()));
+        let (is_well, text) = (status.wait().success(), status.output());
+        !is_well && text.contains("shards 0-3: no replica may answer") && text.contains("--trust-disk")
+    });
+
+    let _trusted = ["a-leader-1", "b-leader-1"].map(|leader| restart_trusted(&site, &dev, leader));
+    for region in ["a", "b"] {
+        eventually("reads are answered", || ledger.audit(&mut dev.client(region)).is_ok());
+    }
+    ledger.add(&mut dev.client("b"), 40);
+    dev.fault("start c");
+    assert_whole(&site, &dev, &ledger);
+}
+
+#[test]
 fn an_empty_disk_is_never_trusted_but_completes_a_vote_of_all() {
     let (site, mut ledger) = (Site::new(), Ledger::default());
     let dev = Dev::start(&site, &REGIONS, 20, "--shards 3 --followers 1");

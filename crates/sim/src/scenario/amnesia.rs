@@ -41,6 +41,8 @@ impl Amnesia {
         // A former voter has caught up once it knows that it is one, and has deleted its replica.
         let is_unsure = |node, shard| match cluster.health(node, shard) {
             Some(health) => health <= Health::InDoubt,
+            // A node with an empty disk that is also full runs without any replica.
+            None if topology.group(shard).has(node) => true,
             None => world.shape_at(node).is_none_or(|shape| shape.epoch() < topology.epoch()),
         };
         self.forgetful.retain(|&node| {

@@ -16,6 +16,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
 - [Serve an old copy, refuse, or wait](old-copies.md): where promises 4, 7 and 8 meet.
 - [A cut that follows another fault](a-cut-after-a-fault.md): five ways to refuse a read that could have been answered.
+- [One rule for a follower's source](one-rule.md): what replaced the three entries above, and how the two designs compare.
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.

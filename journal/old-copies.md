@@ -1,5 +1,7 @@
 # Serve an old copy, refuse, or wait
 
+*This mechanism was later [replaced by one rule](one-rule.md).*
+
 Promise 4 forbids an old copy five seconds after a heal. Promise 7 demands it during a cut. A follower cannot always tell which it is in.
 [Real machines](real-machines.md#a-follower-and-its-leader-came-back-together) tells how we came to refuse at all. That left 0.17 s of slack in the worst run, and one breach of promise 7.
 
@@ -30,7 +32,7 @@ In the third run a restarted follower heard no useful offer for 4.5 s: the far l
 |---|---|
 | Refuse until some replica vouches for the copy | Not tried. A region that restarts during a cut would answer nothing. |
 | Judge the copy's age by the wall clock | Not tried. It cannot tell a cut from a slow leader either. |
-| Make reads wait, once, for at most 4 s | Chosen ([suspense.rs](../crates/follower/src/source/suspense.rs)). |
+| Make reads wait, once, for at most 4 s | Chosen (`suspense.rs`). |
 
 The wait begins 3 s after a start with no current stream, or when a stream has long been unwell while a linked replica does not answer. It is shorter than a read may take, so a
 region that is really cut off answers late, and refuses nothing. It buys 2 to 4 s of slack, and is no guarantee. The first version also held reads that had come earlier and waited
@@ -43,7 +45,7 @@ A follower that has streamed from afar is ahead of its region's replica. If the 
 We refused if *any* client might have. In the trial's cut 2,600 reads were refused, and we first counted them all as breaches. Most were of items that the same connection had seen,
 which promise 8 may forbid. But about 190 were a connection's first read of the item.
 
-Now each connection notes what it is shown while a shard streams from afar, in a filter that it has only then ([shown.rs](../crates/follower/src/shown.rs)). A read is refused only if both its
+Now each connection notes what it is shown while a shard streams from afar, in a filter that it has only then (`shown.rs`). A read is refused only if both its
 connection's filter and the follower's have the item. First reads refused, in the next three runs: none. In a trial with fewer and busier connections there were 3, which a filter's false positives would explain.
 HTTP keeps the old rule, since its requests are spread over many connections.
 

@@ -97,12 +97,12 @@ On one machine, with 55 nodes and a leader and a follower killed together for 20
 older build gave 4.9 s in one run. The nearest far replica was now old too, and had two whole turns: one before the last resort, and one after.
 
 The turns were the fault. They were 2 s long so that one replica could be dialled, watched and taken before the next, but nothing needs the first to be dropped when the second is tried. Now the
-search *widens*, by one replica every 0.4 s, and pauses at one that is current ([probes.rs](../crates/follower/src/source/probes.rs)). Two of those runs then gave 1.2 s and 0.6 s. It costs more dials when the nearest is
+search *widens*, by one replica every 0.4 s, and pauses at one that is current (`probes.rs`). Two of those runs then gave 1.2 s and 0.6 s. It costs more dials when the nearest is
 of no use: a region that is cut off tries all four others.
 
 **Nor was that enough.** Checked again on six cores, where the surviving leaders' turns took up to 1.5 s, it was still stale for **6.5 s**. Every rule for moving waits for a far replica to be well without a break, and a starved
 one probably never was. We had kept tuning how soon a follower moves, and never built the other half of promise 4: that one which has not moved refuses. Now it remembers the first version that each reachable replica offered beyond
-its own. After 2.7 s it takes any stream that has it, and after 3.3 s it answers `OVERLOADED` until it has it too ([lag.rs](../crates/follower/src/source/lag.rs)). That gave 5.0 s, probably because the first offer was late too. So a follower that has just started,
+its own. After 2.7 s it takes any stream that has it, and after 3.3 s it answers `OVERLOADED` until it has it too (`lag.rs`). That gave 5.0 s, probably because the first offer was late too. So a follower that has just started,
 and is far behind, counts from its start. Making those reads wait was the other choice, but they would fill the room for misses that other shards need.
 
 The next check found another way to the same fault, **12.3 s** late. A follower lost a far stream while changing its source, took itself for cut off, and let its old near replica answer misses. It now does

@@ -21,6 +21,7 @@ use liana_graph::{Key, Map, ShardId, Version};
 pub const CONNECTION_ITEMS: usize = 57_344;
 /// For the writes that the whole follower has acknowledged: 17 MiB.
 pub const FOLLOWER_ITEMS: usize = 8 * CONNECTION_ITEMS;
+const LEAST_BETWEEN_PRUNINGS: usize = 64;
 
 /// One version of one item, as a client was told of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,7 +93,7 @@ impl Record {
         if self.until_pruned == 0 {
             self.keep(|seen| seen.version > stable(seen.shard));
             self.floors.retain(|&shard, floor| *floor > stable(shard));
-            self.until_pruned = self.items.len();
+            self.until_pruned = self.items.len().max(LEAST_BETWEEN_PRUNINGS);
         }
     }
 
@@ -101,11 +102,22 @@ impl Record {
         self.items.capacity() / 7 * 8 * (size_of::<(Key, Seen)>() + 1)
     }
 
+    /// Gives up its memory, and with it its precision. Returns whether it had any.
+    pub fn collapse(&mut self) -> bool {
+        let had_memory = self.bytes() > 0;
+        self.turn_into_floors(Version::MAX);
+        had_memory
+    }
+
     /// Turns the oldest quarter of the entries into floors.
     #[cold]
     fn overflow(&mut self) {
         let mut versions: Vec<Version> = self.items.values().map(|seen| seen.version).collect();
         let (_, &mut newest_dropped, _) = versions.select_nth_unstable(self.limit / 4);
+        self.turn_into_floors(newest_dropped);
+    }
+
+    fn turn_into_floors(&mut self, newest_dropped: Version) {
         for seen in self.items.values().filter(|seen| seen.version <= newest_dropped) {
             let floor = self.floors.entry(seen.shard).or_default();
             *floor = seen.version.max(*floor);
@@ -136,6 +148,14 @@ mod tests {
             "the newest are exact"
         );
         assert_eq!(record.get(1, Key::object(0)).version, 0, "another shard has no floor");
+    }
+
+    #[test]
+    fn a_record_that_collapses_keeps_a_floor_and_no_memory() {
+        let mut record = Record::new(CONNECTION_ITEMS);
+        record.note(Key::object(1), Seen::written(0, 70));
+        assert_eq!([record.collapse(), record.collapse()], [true, false]);
+        assert_eq!((record.get(0, Key::object(1)).version, record.bytes()), (70, 0));
     }
 
     #[test]

@@ -96,7 +96,10 @@ impl Misses {
         let fetches = self.fetches.extract_if(|_, fetch| fetch.shard == shard);
         let mut reads: Vec<Read> = fetches.flat_map(|(_, fetch)| fetch.readers).collect();
         self.waiting -= reads.len();
-        reads.extend(self.asks.extract_if(.., |_, ask| ask.read.shard == shard).map(|(_, ask)| ask.read));
+        let (taken, kept): (BTreeMap<_, _>, _) =
+            std::mem::take(&mut self.asks).into_iter().partition(|(_, ask)| ask.read.shard == shard);
+        self.asks = kept;
+        reads.extend(taken.into_values().map(|ask| ask.read));
         reads.extend(self.deferred.extract_if(.., |read| read.shard == shard));
         reads
     }

@@ -205,6 +205,12 @@ impl Session {
             + self.output.holes() * size_of::<Read>()
     }
 
+    /// Frees the memory of its [record](crate::record), and returns whether there was any. After a fallback, the
+    /// connection may then be refused more than it must be.
+    pub fn collapse_record(&mut self) -> bool {
+        self.record.collapse()
+    }
+
     /// The replies that may go out now, in pieces.
     pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
         self.output.sendable()

@@ -39,10 +39,13 @@ impl Source {
     pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
         // The region's own replicas are given one round, or a shard would dial every region each time that it wakes.
         let has_just_woken = self.is_waking && now.since(self.behind_since) < HEARTBEAT_EVERY;
-        let is_enough = |replica: &&Replica| {
-            replica.is_current(now)
-                || (has_just_woken && replica.is_near() && replica.recent_heartbeat(now).is_none())
+        let may_yet_speak = |it: &Replica| {
+            it.is_near()
+                && it.recent_heartbeat(now).is_none()
+                && (links.is_up(it.node) || it.reported.version == 0)
         };
+        let is_enough =
+            |replica: &&Replica| replica.is_current(now) || (has_just_woken && may_yet_speak(replica));
         let reach = self.replicas.iter().find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip);
         for replica in &mut self.replicas {
             if replica.round_trip <= reach {

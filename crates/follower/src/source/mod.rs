@@ -11,10 +11,10 @@
 
 mod heartbeats;
 mod replica;
+mod route;
 mod rule;
+mod standing;
 mod timing;
-
-use std::ops::Range;
 
 use liana_graph::cluster::Topology;
 use liana_graph::history::{HistoryId, Position};
@@ -24,8 +24,9 @@ use liana_wire::peer::{Health, Lead, Links, Message};
 
 pub use self::heartbeats::HeartbeatRequests;
 use self::replica::{Replica, reaches};
+pub use self::route::Route;
 use self::rule::Choice;
-use self::timing::{FALL_BACK_AFTER, HOLD_READS_AFTER, SILENT_AFTER};
+use self::timing::{FALL_BACK_AFTER, SILENT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -42,13 +43,6 @@ impl Stream {
             Stream::Open { from } => Some(from),
         }
     }
-}
-
-/// The one path that a shard's writes take for now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Route {
-    pub via: NodeId,
-    pub lead: Lead,
 }
 
 pub struct Source {
@@ -198,12 +192,6 @@ impl Source {
         }
     }
 
-    /// When reads must wait for a better stream, unless something is heard before then. They wait while promise 4 is
-    /// about to forbid the follower's copy, but only until the follower would conclude that it is cut off.
-    pub fn reads_held(&self) -> Range<Millis> {
-        self.behind_since + HOLD_READS_AFTER..self.newer_seen_at.map_or(0, |at| at + FALL_BACK_AFTER)
-    }
-
     pub fn position(&self) -> Position {
         self.position
     }
@@ -221,71 +209,12 @@ impl Source {
         if let Stream::Open { from } = self.stream { Some(from) } else { None }
     }
 
-    /// Whether there could be no better source.
-    pub fn is_ideal(&self, now: Now) -> bool {
-        let mut nearest = self.replicas.iter().filter(|it| it.round_trip == self.replicas[0].round_trip);
-        nearest.any(|it| Some(it.node) == self.peer() && it.is_current(now)) && !self.has_stalled(now)
-    }
-
-    /// Whether the stream has stalled, no replica is current, and no far one answers.
-    pub fn is_cut_off(&self, now: Now) -> bool {
-        let is_far_and_heard =
-            |replica: &Replica| !replica.is_near() && replica.recent_heartbeat(now).is_some();
-        self.has_stalled(now)
-            && !self.knows_current_replica(now)
-            && !self.replicas.iter().any(is_far_and_heard)
-    }
-
-    /// If so, the follower has no stream, and refuses the shard's reads and writes.
-    pub fn is_lost(&self) -> bool {
-        self.lost.is_some()
-    }
-
-    pub fn knows_current_replica(&self, now: Now) -> bool {
-        self.replicas.iter().any(|replica| replica.is_current(now))
-    }
-
-    /// Whether it is between two streams, and the next can still be expected.
-    pub fn is_changing(&self, now: Now) -> bool {
-        self.peer().is_none() && now.steady < self.fall_back_at
-    }
-
-    /// A replica that says it cannot write to its disk.
-    pub fn read_only_replica(&self, now: Now) -> Option<NodeId> {
-        let is_read_only =
-            |it: &&Replica| it.recent_heartbeat(now).is_some_and(|it| it.status.health == Health::ReadOnly);
-        self.replicas.iter().find(is_read_only).map(|replica| replica.node)
-    }
-
     /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
     pub fn hurry(&mut self, version: Version, links: &mut Links) {
         if let Some(peer) = self.peer().filter(|_| version > self.awaited) {
             self.awaited = version;
             links.send(peer, &Message::Await { shard: self.shard, version });
         }
-    }
-
-    pub fn lead(&self) -> Option<Lead> {
-        self.lead
-    }
-
-    pub fn set_lead(&mut self, lead: Option<Lead>, now: Now) {
-        self.lead = lead;
-        if let Some(lead) = lead.filter(|lead| lead.term > self.elected.0) {
-            self.elected = (lead.term, now.steady);
-        }
-    }
-
-    /// A stream that has stalled is no way for writes, unless a primary has just been elected: its first commit
-    /// is still a round trip away, and they need not wait for that.
-    pub fn route(&self, now: Now) -> Option<Route> {
-        let route = Route { via: self.peer()?, lead: self.lead? };
-        (!self.has_stalled(now) || now.since(self.elected.1) < SILENT_AFTER).then_some(route)
-    }
-
-    /// For how long writes have had no route.
-    pub fn outage(&self, now: Now) -> Millis {
-        if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
     }
 
     fn has_stalled(&self, now: Now) -> bool {

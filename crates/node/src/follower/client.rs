@@ -81,15 +81,17 @@ impl Budget {
         Budget { limit, held: 0 }
     }
 
-    /// To be called after anything that can make that client grow. Past the limit, the largest go.
+    /// To be called after anything that can make that client grow. Past the limit, the largest give up their
+    /// records, and are closed if that is not enough.
     #[inline]
     pub fn weigh(&mut self, clients: &mut Slab<Client>, place: usize) {
-        let client = &mut clients[place];
-        self.release(client);
-        client.held = client.session.bytes() + client.intake.bytes();
-        self.held += client.held;
+        self.count(&mut clients[place]);
         while self.held > self.limit {
             let (_, largest) = clients.iter_mut().max_by_key(|(_, client)| client.held).expect("one is held");
+            if largest.session.collapse_record() {
+                self.count(largest);
+                continue;
+            }
             tracing::warn!(
                 bytes = largest.held,
                 "clients hold more than --client-memory; closed the largest"
@@ -97,6 +99,13 @@ impl Budget {
             self.release(largest);
             largest.expel();
         }
+    }
+
+    #[inline]
+    fn count(&mut self, client: &mut Client) {
+        self.release(client);
+        client.held = client.session.bytes() + client.intake.bytes();
+        self.held += client.held;
     }
 
     pub fn release(&mut self, client: &mut Client) {

@@ -43,7 +43,10 @@ impl Reports {
 
     pub fn note_start(&mut self, node: NodeId) {
         self.forgotten.retain(|((replica, ..), _)| *replica != node);
-        self.forgotten.extend(self.told.extract_if(.., |&(.., follower), _| follower == node));
+        let is_own = |pair: &Pair| pair.2 == node;
+        self.forgotten
+            .extend(self.told.iter().filter(|(pair, _)| is_own(pair)).map(|(&pair, &told)| (pair, told)));
+        self.told.retain(|pair, _| !is_own(pair));
     }
 
     fn told_by(&self, node: NodeId, shard: ShardId) -> impl Iterator<Item = (NodeId, Version)> {

@@ -99,7 +99,7 @@ impl Record {
 
     #[inline]
     pub fn bytes(&self) -> usize {
-        self.items.capacity() / 7 * 8 * (size_of::<(Key, Seen)>() + 1)
+        self.items.capacity() * (size_of::<(Key, Seen)>() + 1) * 8 / 7
     }
 
     /// Gives up its memory, and with it its precision. Returns whether it had any.

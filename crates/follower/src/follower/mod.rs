@@ -2,6 +2,8 @@
 //! inputs, and then one [`Follower::flush`].
 
 mod inbound;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 

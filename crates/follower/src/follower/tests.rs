@@ -1,0 +1,61 @@
+//! A follower of a large cluster, with the test as all of its leaders.
+
+use std::collections::BTreeSet;
+
+use liana_graph::cluster::{ClusterSpec, Survive, Topology};
+use liana_graph::history::Position;
+use liana_graph::{NodeId, Now};
+use liana_wire::peer::{self, Health, HeartbeatEntry, LinkEvent, Message};
+
+use crate::{Follower, Interest, TICK, View};
+
+const LEADERS_PER_REGION: NodeId = 20;
+
+/// The leaders that a follower among 1,000 nodes dials in ten seconds. All are current, except the `dead` one.
+fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
+    let spec = ClusterSpec::uniform(5, LEADERS_PER_REGION.into(), 180, Survive::Region);
+    let topology = Topology::new(ClusterSpec { shards, ..spec }).unwrap();
+    let interest = Interest::fitting(&topology);
+    let mut view = View::new(topology.into(), LEADERS_PER_REGION, 1 << 20, 1);
+    let (mut follower, mut dialled) = (Follower::new(&view, interest, 1, Now::default()), BTreeSet::new());
+    for now in (0..10_000).step_by(TICK as usize).map(|steady| Now { steady, wall_us: 0 }) {
+        follower.tick(&view, now);
+        follower.flush(&view, now);
+        dialled.extend(follower.links().take_wanted());
+        for &leader in dialled.iter().filter(|&&leader| Some(leader) != dead) {
+            if !follower.links().is_up(leader) {
+                follower.handle(leader, LinkEvent::Up, &mut view, now);
+            }
+            for heartbeat in take_requests(&mut follower, leader) {
+                follower.handle(leader, LinkEvent::Message(heartbeat), &mut view, now);
+            }
+        }
+    }
+    dialled
+}
+
+/// Returns a heartbeat for each request that the follower has for that leader.
+fn take_requests(follower: &mut Follower, leader: NodeId) -> Vec<Message> {
+    let bytes = follower.links().pending(leader).to_vec();
+    follower.links().consume(leader, bytes.len());
+    let position = Position { version: 100, ..Position::default() };
+    let current = |shard| HeartbeatEntry { shard, position, health: Health::Current, may_answer: true };
+    let mut rest = &bytes[..];
+    let answer = |message| match message {
+        Message::HeartbeatRequest { stamp, shards } => {
+            Some(Message::Heartbeat { stamp, replicas: shards.into_iter().map(current).collect() })
+        }
+        _ => None,
+    };
+    std::iter::from_fn(|| peer::decode(&mut rest).unwrap()).filter_map(answer).collect()
+}
+
+#[test]
+fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_holders_of_a_dead_leaders_shards()
+ {
+    for shards in [200, 4096] {
+        assert_eq!(dialled(shards, None), (0..LEADERS_PER_REGION).collect());
+    }
+    let far = dialled(200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
+    assert!((1..=12).contains(&far), "it dialled {far} of the 80 far leaders");
+}

@@ -23,11 +23,13 @@ use crate::cluster::LogPosition;
 const TERMS_KEPT: usize = 256;
 
 /// Identifies one history of a shard. A higher id supersedes a lower one, and the default means "no history".
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
 
 impl HistoryId {
     pub const NONE: HistoryId = HistoryId(0);
+    /// Stands for the history of a damaged copy that no longer says which it has. It is below every real one.
+    pub const UNKNOWN: HistoryId = HistoryId(1);
 
     /// An id above `self`. It comes from the clock, so that it is also above any id that nobody remembers.
     pub fn successor(self, wall_us: u64) -> HistoryId {

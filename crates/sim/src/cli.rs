@@ -7,13 +7,16 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::scenario::{Tally, simulate};
+use crate::scenario::{Tally, simulate, simulate_damage};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// One seed, or a range such as 0..2000
     #[arg(long, default_value = "0..2000", value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// Damage the disks, within what the cluster must repair and beyond
+    #[arg(long)]
+    damage: bool,
     /// Print every message, command and fault
     #[arg(long)]
     trace: bool,
@@ -43,13 +46,15 @@ pub fn run(args: Args) -> Result<()> {
     });
     let Progress { tally, failed, .. } = progress.into_inner().expect("no holder panics");
     println!("{} seeds passed, in {:.1?}\n{tally}", tally.runs, began.elapsed());
-    ensure!(failed == 0, "{failed} seeds failed; replay one with: liana sim --trace --seeds SEED");
+    let flag = if args.damage { " --damage" } else { "" };
+    ensure!(failed == 0, "{failed} seeds failed; replay one with: liana sim{flag} --trace --seeds SEED");
     Ok(())
 }
 
 fn work(args: &Args, progress: &Mutex<Progress>) {
     let progress = || progress.lock().expect("no holder panics");
     let next = || Some(progress()).filter(|progress| progress.failed < args.failures)?.seeds.next();
+    let simulate = if args.damage { simulate_damage } else { simulate };
     while let Some(seed) = next() {
         match simulate(seed, args.trace) {
             Ok(tally) => progress().tally.add(tally),

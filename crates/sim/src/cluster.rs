@@ -55,7 +55,10 @@ impl Cluster {
         self.clients.check_deadlines(&self.world)?;
         while let Some(node) = self.world.step(end)? {
             match self.world.store(node) {
-                Some(store) => self.witness.watch(node, store, &mut self.model, self.world.now())?,
+                Some(store) => self
+                    .world
+                    .disk(node)
+                    .ignoring_damage(|| self.witness.watch(node, store, &mut self.model, self.world.now()))?,
                 None => self.clients.hear(node, &mut self.world, &mut self.model)?,
             }
             let early = self.world.answers_too_soon(node);

@@ -13,12 +13,13 @@ pub mod world;
 mod cli;
 mod cluster;
 mod dice;
+mod recovery;
 mod scenario;
 mod time;
 mod violation;
 
 pub use cli::{Args, run};
 pub use cluster::{Ailment, Cluster};
-pub use scenario::{Operator, Tally, newcomer, simulate};
+pub use scenario::{Operator, Tally, newcomer, simulate, simulate_damage};
 pub use time::{MS, Micros, SECOND};
 pub use violation::{Checked, Promise, Violation};

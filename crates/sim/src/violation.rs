@@ -16,6 +16,7 @@ pub enum Promise {
     /// The other half of promise 7: a restarted replica answers nothing until it has caught up.
     CatchesUpFirst,
     NoGoingBack,
+    NoSilentLoss,
     Fresh,
     MaxAge,
     Once,

@@ -66,6 +66,14 @@ impl Knowledge {
         self.latest = items.to_vec();
     }
 
+    /// These items were lost, so reads owe them nothing. The sessions keep their tokens, which must still work.
+    pub fn forget(&mut self, is_lost: impl Fn(Key) -> bool) {
+        for floors in self.sessions.iter_mut().map(|session| &mut session.floors).chain([&mut self.fresh]) {
+            floors.0.retain(|&key, _| !is_lost(key));
+        }
+        self.acknowledged.retain(|&key, _| !is_lost(key));
+    }
+
     pub fn acknowledged_before(&self, key: Key, time: Micros) -> Version {
         let earlier = self.acknowledged.get(&key).into_iter().flatten().take_while(|(at, _)| *at < time);
         earlier.map(|&(_, version)| version).max().unwrap_or(0)

@@ -107,6 +107,7 @@ impl Clients {
             .filter(|&shard| is_cut_off && world.has_only_unproven_replicas(follower, shard))
             .collect();
         let must_succeed = match read.options == Options::default() {
+            _ if shards.clone().any(|shard| model.losses.excused.contains(&shard)) => None,
             true => self.expectations.reads,
             false => self.are_writable(client, shards).then_some(Promise::Answers),
         };
@@ -224,6 +225,7 @@ impl Clients {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, world.skew(), memory, &mut self.knowledge, model)?
             }
+            Command::Write(write) if write.is_beyond_judgment(&reply, world.topology(), model)? => false,
             Command::Write(write) => {
                 self.counts.writes += 1;
                 let told = (&mut memory.written, pipeline);

@@ -5,7 +5,7 @@ use liana_graph::{Key, NodeId, ShardId, Version};
 use super::command::{Options, Question, Read};
 use super::knowledge::{Floors, Knowledge};
 use super::resp::Reply;
-use crate::history::{Link, Model, State, Value};
+use crate::history::{Items, Link, Model, State, Value};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, broken, demand};
 use crate::world::World;
@@ -53,8 +53,7 @@ impl SentRead {
                 session.map(|user| (knowledge.sessions[user].floors.of(key), Promise::OwnWrites)),
                 fresh.then(|| (knowledge.fresh.of(key), Promise::Fresh)),
                 (read.options == Options::default()).then(|| (memory.seen.of(key), Promise::NoGoingBack)),
-                moment
-                    .converged
+                (moment.converged && !model.losses.excused.contains(&model.shard_of(key)))
                     .then(|| (model.items.last_where(key, settled).version, Promise::Convergence)),
             ];
             floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
@@ -104,7 +103,7 @@ impl SentRead {
             let by_age =
                 |age| knowledge.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
             let floor = floor.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
-            let version = identify(*key, question, reply, floor, model)?;
+            let Some(version) = identify_despite_loss(*key, question, reply, floor, model)? else { continue };
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
             demand!(
                 other.is_none(),
@@ -145,15 +144,35 @@ impl SentRead {
     }
 }
 
+/// Returns `None` for a reply that is not of the shard's present history, while a loss allows that.
+fn identify_despite_loss(
+    key: Key,
+    question: &Question,
+    reply: &Reply,
+    floor: (Version, Promise),
+    model: &Model,
+) -> Checked<Option<Version>> {
+    let (shard, losses) = (model.shard_of(key), &model.losses);
+    demand!(!losses.refusing.contains(&shard), Promise::NoSilentLoss, "{key:?} is lost, but got {reply:?}");
+    let shows = |items| identify(key, question, reply, (0, Promise::OneOrder), items, model).is_ok();
+    let is_former = || model.former.iter().any(|((of, _), items)| *of == shard && shows(items));
+    match identify(key, question, reply, floor, &model.items, model) {
+        Err(_) if losses.may_show_fork(shard) => Ok(None),
+        Err(_) if losses.recovering.contains(&shard) && is_former() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// Finds the state that the reply shows. Nil could be any absence, so it is taken for the first one allowed.
 fn identify(
     key: Key,
     question: &Question,
     reply: &Reply,
     (floor, promise): (Version, Promise),
+    items: &Items,
     model: &Model,
 ) -> Checked<Version> {
-    let mut states = model.items.states(key).iter();
+    let mut states = items.states(key).iter();
     let state = match (reply, reply.parts()) {
         (Reply::Nil, _) => {
             states.find(|state| state.version >= floor && matches!(state.value, Value::Nothing))

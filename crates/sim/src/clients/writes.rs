@@ -1,11 +1,12 @@
 //! Holds the reply to a write against the history.
 
+use liana_graph::cluster::Topology;
 use liana_graph::command::Operation;
 use liana_graph::{Id, Key, Map};
 
 use super::knowledge::{Floors, Knowledge, User};
 use super::resp::Reply;
-use crate::history::{Effect, Ledger, WriteId};
+use crate::history::{Effect, Ledger, Model, WriteId};
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, broken, demand};
 
@@ -20,6 +21,22 @@ pub struct SentWrite {
 pub struct Pipeline(Map<(Key, Id), u64>);
 
 impl SentWrite {
+    /// Whether the write may have reached a shard that has forked. Fails if a lost shard has decided the write.
+    pub fn is_beyond_judgment(&self, reply: &Reply, topology: &Topology, model: &Model) -> Checked<bool> {
+        let (id, losses) = (self.id, &model.losses);
+        let Some((near, far)) = topology.shards_for(&model.ledger.writes[id].operation) else {
+            return Ok(!losses.forked.is_empty());
+        };
+        let shards = || far.into_iter().chain([near]);
+        demand!(
+            !shards().any(|shard| losses.refusing.contains(&shard))
+                || matches!(reply.code(), Some("UNAVAILABLE" | "OVERLOADED" | "UNKNOWN")),
+            Promise::NoSilentLoss,
+            "write {id} needs a shard that is lost, but got {reply:?}"
+        );
+        Ok(shards().any(|shard| losses.forked.contains_key(&shard)))
+    }
+
     /// Returns whether the write got a verdict: an acknowledgment, or a conflict.
     pub fn check(
         &self,

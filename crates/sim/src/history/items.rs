@@ -17,7 +17,7 @@ pub struct Link {
     pub data: WriteId,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     /// An absent object, or a list that was never written.
     Nothing,
@@ -64,6 +64,13 @@ impl Items {
     pub fn last_where(&self, key: Key, reached: impl Fn(&State) -> bool) -> &State {
         let states = self.states(key);
         &states[states.partition_point(reached) - 1]
+    }
+
+    /// Takes out the items for which `is_wanted` is true.
+    pub fn split_off(&mut self, is_wanted: impl Fn(Key) -> bool) -> Items {
+        let (taken, kept) = std::mem::take(&mut self.0).into_iter().partition(|(key, _)| is_wanted(*key));
+        self.0 = kept;
+        Items(taken)
     }
 
     pub fn set(&mut self, key: Key, version: Version, value: Value, now: Micros) {

@@ -3,8 +3,9 @@
 
 use bytes::Bytes;
 use liana_graph::command::{LinkEdit, Operation};
-use liana_graph::{Key, Map, Version};
+use liana_graph::{Id, Key, Map, Version};
 
+use super::items::Link;
 use crate::violation::{Checked, Promise, broken, demand};
 
 pub type WriteId = usize;
@@ -67,6 +68,15 @@ impl Ledger {
         match &self.writes[id].operation {
             Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data,
             other => unreachable!("{other:?} adds no link"),
+        }
+    }
+
+    /// Describes a link that was read from a disk or a log.
+    pub fn link(&self, time: u64, id2: Id, data: &[u8]) -> Checked<Link> {
+        let adds = |write: &Write| matches!(&write.operation, Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } if sent == data);
+        match self.writes.iter().position(adds) {
+            Some(data) => Ok(Link { time, id2, data }),
+            None => broken!(Promise::OneOrder, "the link to {id2} has data that nobody sent: {data:?}"),
         }
     }
 

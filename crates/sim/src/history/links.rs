@@ -1,7 +1,7 @@
 //! The model's links. It keeps its own duties, and takes from the log only when they are done.
 
 use liana_graph::catalog::LinkType;
-use liana_graph::command::LinkEdit;
+use liana_graph::command::{Assignment, Duty, LinkEdit};
 use liana_graph::{Id, Key, ShardId, Version};
 
 use super::duties::Half;
@@ -13,7 +13,7 @@ use crate::violation::{Checked, Promise, demand};
 impl Model {
     /// Whether every link with an inverse is in both of its lists, or in neither.
     pub fn owes_nothing(&self) -> bool {
-        self.duties.values().all(|duties| duties.done == duties.issued.len())
+        self.duties.values().all(|duties| duties.done.max(duties.waived) >= duties.last())
     }
 
     pub(super) fn edit_link(
@@ -24,30 +24,24 @@ impl Model {
         (id1, kind, id2): (Id, LinkType, Id),
         edit: LinkEdit,
     ) -> Effect {
-        let old = self.links.get(&(id1, kind.id, id2)).copied();
+        // The shard that orders the write decides by its own lists. Only a loss can make two lists disagree.
+        let is_near = |half: &Half| self.topology.shard_of(half.list.id) == shard;
+        let present: Vec<_> =
+            halves((id1, kind, id2), None).filter(is_near).map(|half| self.find_link(&half)).collect();
+        let (old, found) = (present[0], present.iter().any(Option::is_some));
         let (result, values) = match edit {
             LinkEdit::Add { time, .. } => {
                 let time = time.unwrap_or(self.shards[usize::from(shard)].wall_us / 1000);
-                (old.is_none(), vec![(kind, Some(Link { time, id2, data: write }))])
+                (!found, vec![(kind, Some(Link { time, id2, data: write }))])
             }
             LinkEdit::Retype(new) if old.is_some() => (true, vec![(kind, None), (new, old)]),
-            LinkEdit::Delete | LinkEdit::Retype(_) => (old.is_some(), vec![(kind, None)]),
+            LinkEdit::Delete | LinkEdit::Retype(_) => (found, vec![(kind, None)]),
         };
-        let mut halves = Vec::new();
-        for (kind, link) in values {
-            let back =
-                kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&back| back != (id1, kind.id, id2));
-            for (id1, kind, id2) in [(id1, kind.id, id2)].into_iter().chain(back) {
-                let link = link.map(|link| Link { id2, ..link });
-                match link {
-                    Some(link) => self.links.insert((id1, kind, id2), link),
-                    None => self.links.remove(&(id1, kind, id2)),
-                };
-                halves.push(Half { list: Key::list(id1, kind), id2, link, changes: link.or(old).is_some() });
-            }
+        let halves = values.into_iter().flat_map(|(kind, link)| halves((id1, kind, id2), link));
+        let (near, mut distant): (Vec<_>, Vec<_>) = halves.partition(is_near);
+        for half in &mut distant {
+            half.applies = half.link.is_some() || found;
         }
-        let (near, distant): (Vec<_>, _) =
-            halves.into_iter().partition(|half| self.topology.shard_of(half.list.id) == shard);
         let (named, version) = (Key::list(id1, kind.id), self.next_version(shard));
         let mut effect = Effect { result: result.into(), owed: far.is_some(), ..Effect::default() };
         self.perform(&near, named, version, &mut effect);
@@ -61,32 +55,62 @@ impl Model {
         self.duties.entry((from, to)).or_default().issued.push(None);
     }
 
-    /// The shard `to` has committed `count` duties, numbered from `first`.
-    pub(super) fn mirror(&mut self, from: ShardId, to: ShardId, first: u64, count: usize) -> Checked {
-        let (duties, before) = (self.duties.entry((from, to)).or_default(), first as usize - 1);
+    /// The shard `to` has committed the inverse writes `sent`, numbered from `first`. Their sender believes that
+    /// all up to `confirmed` are done.
+    pub(super) fn mirror(
+        &mut self,
+        (from, to): (ShardId, ShardId),
+        (confirmed, first): (u64, u64),
+        sent: Vec<Duty>,
+    ) -> Checked {
+        let duties = self.duties.entry((from, to)).or_default();
         demand!(
-            before + count <= duties.issued.len(),
+            first - 1 + sent.len() as u64 <= duties.last(),
             Promise::Inverses,
             "shard {to} was sent a duty that shard {from} never committed"
         );
-        if !(before..before + count).contains(&duties.done) {
+        let (done, base) = (duties.done.max(confirmed.min(duties.waived)), duties.base);
+        if first > done + 1 {
             return Ok(());
         }
-        let due = duties.issued[duties.done..before + count].to_vec();
-        duties.done = before + count;
-        for duty in due {
+        if done > duties.done {
+            duties.done_before_jump = duties.done;
+        }
+        duties.done = done.max(first - 1 + sent.len() as u64);
+        let before_jump = duties.done_before_jump;
+        let is_new = |(number, logged): &(u64, Duty)| {
+            *number > done && logged.first_number.is_none_or(|first| first > before_jump)
+        };
+        for (number, logged) in (first..).zip(sent).filter(is_new) {
             let version = self.next_version(to);
-            let Some((write, named, halves)) = duty else { continue };
-            let mut effect = self.ledger.writes[write].effect.take().expect("it issued the duty");
-            self.perform(&halves, named, version, &mut effect);
-            self.ledger.writes[write].effect = Some(Effect { owed: false, ..effect });
+            if number <= base {
+                self.perform_logged(logged, version)?;
+            } else if let Some((write, named, halves)) =
+                self.duties[&(from, to)].issued[(number - base - 1) as usize].clone()
+            {
+                let mut effect = self.ledger.writes[write].effect.take().expect("it issued the duty");
+                self.perform(&halves, named, version, &mut effect);
+                self.ledger.writes[write].effect = Some(Effect { owed: false, ..effect });
+            }
         }
         Ok(())
     }
 
+    fn perform_logged(&mut self, logged: Duty, version: Version) -> Checked {
+        for Assignment { list, id2, value } in logged.assignments {
+            let link = value.map(|(time, data)| self.ledger.link(time, id2, &data)).transpose()?;
+            self.perform(&[Half { list, id2, link, applies: true }], list, version, &mut Effect::default());
+        }
+        Ok(())
+    }
+
+    fn find_link(&self, half: &Half) -> Option<Link> {
+        self.items.latest(half.list).links().iter().find(|link| link.id2 == half.id2).copied()
+    }
+
     fn perform(&mut self, halves: &[Half], named: Key, version: Version, effect: &mut Effect) {
-        for &Half { list, id2, link, changes } in halves {
-            if changes {
+        for half @ &Half { list, id2, link, applies } in halves {
+            if applies && link.or(self.find_link(half)).is_some() {
                 self.items.set_link(list, id2, link, version, self.now);
             }
             let version = self.items.latest(list).version;
@@ -96,4 +120,15 @@ impl Model {
             }
         }
     }
+}
+
+/// Sets the link in its own list and, if that is another one, in the inverse list.
+fn halves((id1, kind, id2): (Id, LinkType, Id), link: Option<Link>) -> impl Iterator<Item = Half> {
+    let back = kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&back| back != (id1, kind.id, id2));
+    [(id1, kind.id, id2)].into_iter().chain(back).map(move |(id1, kind, id2)| Half {
+        list: Key::list(id1, kind),
+        id2,
+        link: link.map(|link| Link { id2, ..link }),
+        applies: true,
+    })
 }

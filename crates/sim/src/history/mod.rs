@@ -8,10 +8,13 @@ mod duties;
 mod items;
 mod ledger;
 mod links;
+mod losses;
 mod model;
+mod recovery;
 mod witness;
 
 pub use items::{Items, Link, State, Value};
 pub use ledger::{Effect, Ledger, WriteId};
+pub use losses::Losses;
 pub use model::Model;
 pub use witness::Witness;

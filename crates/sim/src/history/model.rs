@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use liana_graph::cluster::Topology;
 use liana_graph::command::{Command, ObjectEdit, Operation, Write};
-use liana_graph::{Id, Key, Map, Millis, ShardId, TypeId, Version};
+use liana_graph::history::HistoryId;
+use liana_graph::{Id, Key, Millis, ShardId, Version};
 use liana_store::Entry;
 
 use super::duties::Duties;
-use super::items::{Items, Link, Value};
+use super::items::{Items, Value};
 use super::ledger::{Effect, Ledger, WriteId};
+use super::losses::Losses;
 use crate::time::Micros;
 use crate::violation::Checked;
 
@@ -20,17 +22,18 @@ const FIRST_ID: Id = 1 << 50;
 pub(super) struct Shard {
     pub version: Version,
     pub wall_us: u64,
-    age: Millis,
-    last_id: Id,
+    pub age: Millis,
+    pub last_id: Id,
 }
 
 pub struct Model {
     pub items: Items,
     pub ledger: Ledger,
+    pub losses: Losses,
+    /// The items of each history that a recovery has replaced.
+    pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<Shard>,
-    /// Every link, as the shard that orders its writes has decided. The list at its far end may lag.
-    pub(super) links: Map<(Id, TypeId, Id), Link>,
     /// By the shard that owes them, and the shard that is owed.
     pub(super) duties: BTreeMap<(ShardId, ShardId), Duties>,
     pub(super) now: Micros,
@@ -40,9 +43,9 @@ pub struct Model {
 
 impl Model {
     pub fn new(topology: Arc<Topology>) -> Model {
-        let (items, ledger, links, duties, types) = Default::default();
+        let (items, ledger, losses, former, duties, types) = Default::default();
         let shards = vec![Shard::default(); topology.shards().len()];
-        Model { items, ledger, topology, shards, links, duties, now: 0, types, effects: 0 }
+        Model { items, ledger, losses, former, topology, shards, duties, now: 0, types, effects: 0 }
     }
 
     pub(super) fn apply(&mut self, shard: ShardId, entry: Entry, now: Micros) -> Checked {
@@ -60,13 +63,31 @@ impl Model {
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::Mirror { from, first, duties, .. } => {
-                    self.mirror(from, shard, first, duties.len())?
+                Command::Mirror { from, confirmed, first, duties } => {
+                    self.mirror((from, shard), (confirmed, first), duties)?
                 }
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    pub fn shard_of(&self, key: Key) -> ShardId {
+        self.topology.shard_of(key.id)
+    }
+
+    /// The shard's version, and the last id that it handed out.
+    pub fn counters(&self, shard: ShardId) -> (Version, Id) {
+        (self.shards[usize::from(shard)].version, self.shards[usize::from(shard)].last_id)
+    }
+
+    /// The model stops following the shard's log, so it takes the shard's inverse writes as they come.
+    pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
+        self.losses.forked.insert(shard, index);
+        for to in self.topology.shards() {
+            let duties = self.duties.entry((shard, to)).or_default();
+            (duties.base, duties.waived, duties.issued) = (u64::MAX, u64::MAX, Vec::new());
+        }
     }
 
     pub(super) fn next_version(&mut self, shard: ShardId) -> Version {

@@ -1,27 +1,37 @@
 //! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
 
 use liana_graph::cluster::LogPosition;
+use liana_graph::history::HistoryId;
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::query::{MAX_LIMIT, Query};
-use liana_graph::{Key, Map, NodeId, ShardId, Version};
+use liana_graph::recovery::Loss;
+use liana_graph::{Key, Map, NodeId, Now, ShardId, Version};
 use liana_store::{Reader, Replica, Store};
+use liana_wire::peer::Lead;
 
 use super::items::Value;
 use super::model::Model;
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, broken, demand};
 
+/// For each index: the entry's term, the shard's version after it, and when it was committed.
+pub(super) type Log = Vec<(u64, Version, Micros)>;
+
 pub struct Witness {
-    /// For each shard and index: the entry's term, the shard's version after it, and when it was committed.
-    logs: Vec<Vec<(u64, Version, Micros)>>,
-    /// By shard and term.
-    leaders: Map<(ShardId, u64), NodeId>,
+    /// For each shard, its present history and that history's log.
+    pub(super) histories: Vec<HistoryId>,
+    pub(super) logs: Vec<Log>,
+    /// The logs of the histories that a recovery has replaced.
+    pub(super) former: Map<(ShardId, HistoryId), Log>,
+    /// By shard, history and term.
+    leaders: Map<(ShardId, HistoryId, u64), NodeId>,
 }
 
 impl Witness {
     pub fn new(shards: usize) -> Witness {
-        Witness { logs: vec![vec![(0, 0, 0)]; shards], leaders: Map::default() }
+        let (histories, logs) = (vec![HistoryId::NONE; shards], vec![vec![(0, 0, 0)]; shards]);
+        Witness { histories, logs, former: Map::default(), leaders: Map::default() }
     }
 
     pub fn elections(&self) -> usize {
@@ -37,18 +47,45 @@ impl Witness {
     /// To be called after each of a leader's turns.
     pub fn watch(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {
+            let (shard, history) = (replica.shard(), replica.history());
+            if history < self.histories[usize::from(shard)] || self.has_forked(replica, model) {
+                continue;
+            }
+            self.histories[usize::from(shard)] = history;
             self.watch_log(node, replica, model, now)?;
-            if let Some(lead) = replica.lead().filter(|_| replica.leads()) {
-                let (shard, term) = (replica.shard(), lead.term);
-                let first = *self.leaders.entry((shard, term)).or_insert(node);
+            if let Some(Lead { term, .. }) = replica.lead().filter(|_| replica.leads()) {
+                let first = *self.leaders.entry((shard, history, term)).or_insert(node);
                 demand!(
-                    first == node,
+                    first == node || model.losses.may_fork.contains(&shard),
                     Promise::OneLeader,
                     "{first} and {node} both lead term {term} of shard {shard}"
                 );
             }
         }
         Ok(())
+    }
+
+    /// Whether the replica has left the true history, in a shard that was allowed to. A replica that notices this
+    /// in the same turn shows the fork to nobody, so the shard's answers can still be judged.
+    fn has_forked(&self, replica: &Replica, model: &mut Model) -> bool {
+        let (shard, position) = (replica.shard(), replica.position());
+        if !model.losses.may_fork.contains(&shard) || model.losses.forked.contains_key(&shard) {
+            return model.losses.forked.contains_key(&shard);
+        }
+        let log = &self.logs[usize::from(shard)];
+        let index = position.entry.index.min(log.len() as u64 - 1);
+        let (term, version, _) = log[index as usize];
+        let has_left = match index == position.entry.index {
+            true => (term, version) != (position.entry.term, position.version),
+            false => replica.applied_entry(index).is_some_and(|(its_term, entry)| {
+                its_term != term || entry.is_some_and(|entry| entry.wall_us > version)
+            }),
+        };
+        let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
+        if has_left && !has_noticed {
+            model.fork(shard, index);
+        }
+        has_left
     }
 
     fn watch_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {

@@ -2,6 +2,7 @@
 
 mod amnesia;
 mod commands;
+mod damage;
 mod faults;
 mod loss;
 mod operator;
@@ -14,6 +15,7 @@ mod storm;
 mod tally;
 mod traffic;
 
+pub use damage::simulate_damage;
 pub use operator::{Operator, newcomer};
 pub use run::simulate;
 pub use tally::Tally;

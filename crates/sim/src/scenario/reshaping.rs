@@ -40,7 +40,7 @@ pub fn reshape(stage: &mut Stage) -> Checked {
     check_holdings(stage)
 }
 
-fn finish(stage: &mut Stage) -> Checked {
+pub(super) fn finish(stage: &mut Stage) -> Checked {
     let (end, mut quiet_since) = (stage.cluster.world.now() + DONE_WITHIN, stage.cluster.world.now());
     while stage.cluster.world.now() < quiet_since + QUIET {
         if stage.operator.as_ref().is_some_and(|operator| !operator.is_done(stage.cluster.world.topology())) {
@@ -56,7 +56,7 @@ fn finish(stage: &mut Stage) -> Checked {
 }
 
 /// Every group is its target, and no node keeps a replica besides.
-fn check_holdings(stage: &Stage) -> Checked {
+pub(super) fn check_holdings(stage: &Stage) -> Checked {
     let (world, shape) = (&stage.cluster.world, stage.cluster.world.topology());
     for node in world.tier(Role::Leader) {
         for replica in world.store(node).into_iter().flat_map(|store| store.replicas()) {

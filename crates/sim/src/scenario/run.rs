@@ -19,6 +19,11 @@ const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
 /// The same seed always gives the same run. With `trace`, all that happens in it is printed.
 pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
+    run_scenario(seed, trace, Stage::play)
+}
+
+/// Draws a cluster and its traffic from the seed, and gives them to `play`.
+pub(super) fn run_scenario(seed: u64, trace: bool, play: fn(&mut Stage) -> Checked) -> Checked<Tally> {
     let mut dice = Dice::new(seed);
     let mut world = World::new(shape::draw(&mut dice), dice.roll(..));
     if trace {
@@ -32,8 +37,9 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
         dice,
         tally: Tally::default(),
         operator: None,
+        decay: None,
     };
-    let outcome = catch_unwind(AssertUnwindSafe(|| stage.play())).unwrap_or_else(|panic| {
+    let outcome = catch_unwind(AssertUnwindSafe(|| play(&mut stage))).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         broken!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
     });
@@ -71,14 +77,14 @@ impl Stage {
     }
 
     /// With nothing wrong, nothing may fail.
-    fn be_calm(&mut self) -> Checked {
+    pub(super) fn be_calm(&mut self) -> Checked {
         let (reads, writable) = (Some(Promise::Answers), self.cluster.world.topology().shards().collect());
         self.cluster.clients.expect(Expectations { reads, converged: true, writable, lost: Vec::new() });
         let time = self.dice.roll(300 * MS..SECOND);
         self.run_for(time)
     }
 
-    fn recover(&mut self) -> Checked {
+    pub(super) fn recover(&mut self) -> Checked {
         self.cluster.world.heal()?;
         self.run_for(CONVERGE_WITHIN)?;
         self.check_convergence()
@@ -92,7 +98,7 @@ impl Stage {
     }
 
     /// At every follower.
-    fn read_everything(&mut self) -> Checked {
+    pub(super) fn read_everything(&mut self) -> Checked {
         let cluster = &mut self.cluster;
         let items: Vec<_> = cluster.model.items.keys().flat_map(|key| Read::whole(key).items).collect();
         for follower in cluster.world.tier(Role::Follower) {
@@ -106,7 +112,7 @@ impl Stage {
         Ok(())
     }
 
-    fn come_to_rest(&mut self) -> Checked {
+    pub(super) fn come_to_rest(&mut self) -> Checked {
         let cluster = &mut self.cluster;
         let agreed = cluster
             .run_until(5 * SECOND, |cluster| cluster.clients.is_idle() && cluster.model.owes_nothing())?;

@@ -20,6 +20,8 @@ pub struct Tally {
     pub elections: u64,
     pub shapes: u64,
     pub faults: BTreeMap<String, u64>,
+    /// How the shards fared that were damaged beyond promise 1.
+    pub outcomes: BTreeMap<&'static str, u64>,
     pub fingerprint: u64,
 }
 
@@ -45,6 +47,10 @@ impl Tally {
         *self.faults.entry(format!("{fault:?}")).or_default() += 1;
     }
 
+    pub(super) fn note(&mut self, outcome: &'static str) {
+        *self.outcomes.entry(outcome).or_default() += 1;
+    }
+
     pub fn add(&mut self, other: Tally) {
         self.runs += other.runs;
         self.time += other.time;
@@ -58,6 +64,7 @@ impl Tally {
         self.shapes += other.shapes;
         self.fingerprint ^= other.fingerprint;
         other.faults.into_iter().for_each(|(fault, count)| *self.faults.entry(fault).or_default() += count);
+        other.outcomes.into_iter().for_each(|(what, count)| *self.outcomes.entry(what).or_default() += count);
     }
 }
 
@@ -76,6 +83,9 @@ impl fmt::Display for Tally {
         writeln!(out, "tickets      {tickets}")?;
         writeln!(out, "elections    {elections}")?;
         writeln!(out, "new shapes   {shapes}")?;
+        for (outcome, count) in &self.outcomes {
+            writeln!(out, "{count:<12} {outcome}")?;
+        }
         write!(out, "fingerprint  {fingerprint:016x}")
     }
 }

@@ -30,6 +30,8 @@ pub struct Traffic {
     connections: Vec<(NodeId, ClientId)>,
     /// The writes with a `ONCE` key: when, and in which region, each was first sent.
     keyed: Vec<(WriteId, Micros, RegionId)>,
+    /// While this is set, no write is sent again, now or later. A lost shard may have lost its `ONCE` keys too.
+    pub forgets_keys: bool,
 }
 
 impl Traffic {
@@ -37,7 +39,16 @@ impl Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
         let (commands, gap) = (Commands::new(dice.fork()), dice.pick(&[60 * MS, 200 * MS, 200 * MS]));
-        Traffic { commands, dice, gap, next_burst: 0, surge: (0, 0), connections, keyed: Vec::new() }
+        Traffic {
+            commands,
+            dice,
+            gap,
+            next_burst: 0,
+            surge: (0, 0),
+            connections,
+            keyed: Vec::new(),
+            forgets_keys: false,
+        }
     }
 
     /// Writes the long list.
@@ -51,6 +62,9 @@ impl Traffic {
 
     pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
         let end = cluster.world.now() + time;
+        if self.forgets_keys {
+            self.keyed.clear();
+        }
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
@@ -126,7 +140,7 @@ impl Traffic {
         };
         let once = self.dice.one_in(3);
         let write = cluster.model.ledger.enter(operation.clone(), once)?;
-        self.keyed.extend(once.then_some((write, cluster.world.now(), region)));
+        self.keyed.extend((once && !self.forgets_keys).then_some((write, cluster.world.now(), region)));
         cluster.send_write(client, write, self.user());
         Some(operation)
     }

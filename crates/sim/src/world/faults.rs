@@ -120,7 +120,7 @@ impl World {
     }
 
     pub fn mend_all(&mut self) {
-        self.outside.mend_all();
+        self.outside.reconnect(|_, _| true);
     }
 
     /// From now on every proposal is heard twice, though no real link would do that.
@@ -178,8 +178,14 @@ impl World {
 
     /// Ends every fault. Clocks stay wrong.
     pub fn heal(&mut self) -> Checked {
+        self.heal_apart_from(&[])
+    }
+
+    /// The same, but the nodes that are `away` are cut off from the others.
+    pub fn heal_apart_from(&mut self, away: &[NodeId]) -> Checked {
         self.set_weather(Weather::default());
-        self.mend_all();
+        self.outside.reconnect(|from, to| away.contains(&from) == away.contains(&to));
+        self.isolate(away);
         for node in self.nodes() {
             self.machines[usize::from(node)].pace = self.plan.pace;
             self.congest(node, None);
@@ -190,7 +196,7 @@ impl World {
         Ok(())
     }
 
-    fn strike(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Outside) {
+    pub(super) fn strike(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Outside) {
         self.trace(node, format_args!("{what}"));
         (&mut self.machines[usize::from(node)], &mut self.outside)
     }

@@ -1,7 +1,9 @@
 //! Machines, and what lies between them. It runs the production logic as the real node does, and knows
 //! nothing of the promises.
 
+mod admin;
 mod agenda;
+mod damage;
 mod faults;
 mod follower;
 mod leader;
@@ -12,6 +14,7 @@ mod plan;
 mod reports;
 mod state;
 
+pub use damage::BadBlock;
 pub use outside::Weather;
 pub use plan::{Pace, Plan};
 pub use state::World;

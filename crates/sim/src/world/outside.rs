@@ -163,8 +163,10 @@ impl Outside {
         }
     }
 
-    pub fn mend_all(&mut self) {
-        self.cuts.clone().into_iter().for_each(|(from, to)| self.mend(from, to));
+    /// Ends each cut, from a sender to a receiver, for which `is_wanted` is true.
+    pub fn reconnect(&mut self, is_wanted: impl Fn(NodeId, NodeId) -> bool) {
+        let cuts: Vec<_> = self.cuts.iter().copied().filter(|&(from, to)| is_wanted(from, to)).collect();
+        cuts.into_iter().for_each(|(from, to)| self.mend(from, to));
     }
 
     /// Drops all that is on the connection. Each end is told at its own time, or left to notice the silence.

@@ -9,9 +9,6 @@ use serde::{Deserialize, Serialize};
 use crate::disk::{Area, DiskError, Draft, Read, ReadableRows, Result, Space, decode, keys};
 use crate::machine::Machine;
 
-/// Stands for a history that cannot be read. It is below every real one, so only an operator deletes such a copy.
-const UNKNOWN_HISTORY: HistoryId = HistoryId(1);
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
     shard: ShardId,
@@ -62,7 +59,7 @@ impl Inventory {
                 inventory.history = inventory.history.max(history);
                 inventory.set_aside.push(SetAside {
                     number,
-                    history: history.max(UNKNOWN_HISTORY),
+                    history: history.max(HistoryId::UNKNOWN),
                     unverified,
                 });
             }
@@ -136,10 +133,10 @@ impl Inventory {
     }
 
     /// The replica has all of its history again, so its damaged copies of that history hold nothing unique.
-    pub fn finish_rebuilding(&mut self, draft: &mut Draft) {
+    pub fn finish_rebuilding(&mut self, first: bool, draft: &mut Draft) {
         self.rebuilding = false;
         for copy in self.set_aside.clone() {
-            if copy.history == self.history {
+            if copy.history == self.history || (first && copy.history == HistoryId::UNKNOWN) {
                 self.delete_copy(copy.number, draft);
             }
         }

@@ -9,6 +9,7 @@ use liana_graph::recovery::Recovery;
 use liana_graph::{NodeId, Now};
 
 use super::Inventory;
+use super::report::unapplied_entries;
 use crate::disk::{Draft, ReadableRows, Result, Space, decode};
 use crate::machine::{Entry, Machine, NewHistory};
 use crate::replica::log;
@@ -48,7 +49,7 @@ fn apply_log_tail(
     topology: &Topology,
     draft: &mut Draft,
 ) -> Result<()> {
-    for logged in log::read_tail(rows, machine.area(), machine.applied().0)? {
+    for logged in unapplied_entries(rows, machine)? {
         let entry: Option<Entry> = (!logged.data.is_empty()).then(|| decode(&logged.data)).transpose()?;
         if entry.as_ref().is_some_and(|entry| !machine.is_followed_by(entry)) {
             break;

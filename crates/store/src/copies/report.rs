@@ -3,6 +3,7 @@
 use liana_graph::cluster::{LogPosition, Topology};
 use liana_graph::history::{HistoryId, Position};
 use liana_graph::recovery::{CopyReport, CopyState, Unreadable};
+use raft::eraftpb::Entry;
 
 use super::Inventory;
 use crate::disk::{Area, ReadableRows, Result, Space};
@@ -14,7 +15,8 @@ pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -
     let state = if inventory.rebuilding { CopyState::Rebuilding } else { CopyState::Live };
     let mut reports = vec![describe(rows, inventory.live(), state, inventory.history, topology)?];
     for copy in inventory.set_aside() {
-        let state = if copy.history < inventory.history { CopyState::Superseded } else { CopyState::Damaged };
+        let is_superseded = copy.history != HistoryId::UNKNOWN && copy.history < inventory.history;
+        let state = if is_superseded { CopyState::Superseded } else { CopyState::Damaged };
         let mut report = describe(rows, inventory.area(copy.number), state, copy.history, topology)?;
         if copy.unverified {
             report.unreadable.push(Unreadable::Unverified);
@@ -32,7 +34,7 @@ fn describe(
     topology: &Topology,
 ) -> Result<CopyReport> {
     let machine = Machine::open(rows, area, topology)?;
-    let tail = log::read_tail(rows, area, machine.applied().0)?;
+    let tail = unapplied_entries(rows, &machine)?;
     let last_entry = tail.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
     Ok(CopyReport {
         shard: area.shard,
@@ -48,6 +50,16 @@ fn describe(
     })
 }
 
+/// The end of the copy's log. It is of no use if the copy no longer says how far it has applied the log, because an
+/// entry that is applied twice would, for example, add its object twice.
+pub fn unapplied_entries(rows: &ReadableRows, machine: &Machine) -> Result<Vec<Entry>> {
+    let (area, (applied, _)) = (machine.area(), machine.applied());
+    if applied == 0 && rows.has_rows(Space::Graph, &area.all())? {
+        return Ok(Vec::new());
+    }
+    log::read_tail(rows, area, applied)
+}
+
 pub fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
     let mut parts = Vec::new();
     for range in rows.skipped_in(Space::Graph, &area.all()) {
@@ -61,7 +73,8 @@ pub fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
             parts.push(Unreadable::Bookkeeping);
         }
     }
-    if !rows.skipped_in(Space::Log, &area.all()).is_empty() {
+    let lacks_progress = rows.is_skipped(Space::Graph, &area.progress());
+    if lacks_progress || !rows.skipped_in(Space::Log, &area.all()).is_empty() {
         parts.push(Unreadable::Log);
     }
     parts

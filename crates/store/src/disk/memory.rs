@@ -70,7 +70,10 @@ impl MemoryEngine {
 
     /// The disk as a power cut would leave it.
     pub fn after_power_cut(&self) -> MemoryEngine {
-        let image = self.state().durable.clone();
+        let mut image = self.state().durable.clone();
+        for block in &mut image.bad_blocks {
+            block.found = Arc::new(block.found.load(Relaxed).into());
+        }
         MemoryEngine(Mutex::new(State { visible: image.clone(), durable: image, ..State::default() }))
     }
 
@@ -89,6 +92,25 @@ impl MemoryEngine {
     /// Finds the damage that no read has met yet.
     pub fn scrub(&self) {
         self.state().visible.bad_blocks.iter().for_each(|block| _ = block.read());
+    }
+
+    /// Whether any key in the range is unreadable, even if no read has met the damage yet.
+    pub fn is_damaged(&self, space: Space, range: &Range<RawKey>) -> bool {
+        let is_in_range = |block: &BadBlock| block.space == space && overlap(&block.range, range).is_some();
+        self.state().visible.bad_blocks.iter().any(is_in_range)
+    }
+
+    /// Lets a checker read the rows under the bad blocks, without revealing the damage to the store.
+    pub fn ignoring_damage<T>(&self, read: impl FnOnce() -> T) -> T {
+        let bad_blocks = std::mem::take(&mut self.state().visible.bad_blocks);
+        let result = read();
+        self.state().visible.bad_blocks = bad_blocks;
+        result
+    }
+
+    /// Every key in the space, whether it can be read or not.
+    pub fn keys(&self, space: Space) -> Vec<RawKey> {
+        self.state().visible.rows.keys().filter(|key| key.0 == space).map(|key| key.1.clone()).collect()
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

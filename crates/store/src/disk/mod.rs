@@ -8,6 +8,6 @@ mod readable;
 
 pub(crate) use draft::{Draft, decode};
 pub use engine::{Batch, DiskError, Engine, Read, Result, Space, StoreDamage, Visit};
-pub use keys::{Area, RawKey, replica as keys_of_replica};
+pub use keys::{Area, RawKey, inventory as keys_of_inventory, replica as keys_of_replica};
 pub use memory::MemoryEngine;
 pub(crate) use readable::{ReadableRows, overlap};

@@ -36,6 +36,10 @@ impl ReadableRows<'_> {
         in_space.filter_map(|(_, skipped)| overlap(skipped, range)).collect()
     }
 
+    pub fn is_skipped(&self, space: Space, key: &RawKey) -> bool {
+        self.skipped.iter().any(|(other, skipped)| *other == space && skipped.contains(key))
+    }
+
     pub fn has_rows(&self, space: Space, range: &Range<RawKey>) -> Result<bool> {
         let mut found = false;
         self.scan(space, &range.start[..]..&range.end[..], &mut |_, _| {
@@ -48,11 +52,7 @@ impl ReadableRows<'_> {
 
 impl Read for ReadableRows<'_> {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        let key = RawKey::from_slice(key);
-        if self.skipped.iter().any(|(other, skipped)| *other == space && skipped.contains(&key)) {
-            return Ok(None);
-        }
-        self.engine.get(space, &key)
+        if self.is_skipped(space, &RawKey::from_slice(key)) { Ok(None) } else { self.engine.get(space, key) }
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {

@@ -21,7 +21,7 @@ use liana_graph::change::Change;
 use liana_graph::cluster::{LogPosition, Topology};
 use liana_graph::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
 use liana_graph::history::{FailoverLog, HistoryId, Position};
-use liana_graph::{Millis, ShardId, Watermark};
+use liana_graph::{Id, Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
 pub use self::chores::is_pin;
@@ -122,6 +122,14 @@ impl Machine {
 
     pub fn watermark(&self) -> Watermark {
         self.progress.watermark
+    }
+
+    pub fn last_id(&self) -> Id {
+        self.progress.last_id
+    }
+
+    pub fn outbox_start(&self) -> u64 {
+        self.progress.outbox_start
     }
 
     pub fn members(&self) -> &Members {

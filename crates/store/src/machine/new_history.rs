@@ -12,7 +12,8 @@ use liana_graph::{Id, NodeId, Version};
 use super::{Account, Machine, Members};
 use crate::disk::{Draft, Result, Space};
 
-/// An import may have pushed the ids above the clock, so they also skip more than the lost history can have used.
+/// An import may have pushed the ids above the clock. They then keep that lead, and gain this much more. The lead is
+/// added to the new version, because two recoveries from one copy must not hand out the same ids.
 const IDS_SKIPPED: Id = 1 << 40;
 
 pub struct NewHistory {
@@ -27,8 +28,11 @@ impl Machine {
     pub fn begin_history(&mut self, new: NewHistory, topology: &Topology, draft: &mut Draft) -> Result<()> {
         let progress = &mut self.progress;
         (progress.history, progress.index, progress.term) = (new.history, progress.index + 1, new.term);
-        progress.watermark.version = new.version.max(progress.watermark.version.saturating_add(1));
-        progress.last_id = (progress.last_id + IDS_SKIPPED).max(new.version);
+        let old_version = progress.watermark.version;
+        progress.watermark.version = new.version.max(old_version.saturating_add(1));
+        let lead =
+            if progress.last_id > old_version { progress.last_id - old_version + IDS_SKIPPED } else { 0 };
+        progress.last_id = progress.watermark.version + lead;
         progress.outbox_start = progress.watermark.version;
         self.renumber_outboxes(draft)?;
         if self.area.shard == topology.catalog_shard() {

@@ -58,7 +58,8 @@ impl Replica {
     /// numbered `sync` is done, because a power cut would bring the old inventory back.
     fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
         if self.is_rebuilding() {
-            self.inventory_mut().finish_rebuilding(draft);
+            let first = self.machine.outbox_start() == 0;
+            self.inventory_mut().finish_rebuilding(first, draft);
             self.inventory.save(draft);
             self.trusted_after = Some(sync);
         } else if self.trusted_after.is_none() {

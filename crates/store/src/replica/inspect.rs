@@ -1,12 +1,15 @@
-//! A look at a replica's log from outside. The simulator rebuilds the one true history from it.
+//! A look at a replica's log and rows from outside. The simulator rebuilds the one true history from it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use liana_graph::{Id, Key, TypeId};
 use raft::{GetEntriesContext, Storage};
 
 use super::state::Replica;
-use crate::disk::decode;
+use crate::disk::{Result, Space, decode, keys};
 use crate::machine::Entry;
+use crate::reader::Reader;
 
 impl Replica {
     /// The indexes of the entries that the log still holds.
@@ -21,5 +24,28 @@ impl Replica {
         let entries = self.raft.store().entries(index, index + 1, None, GetEntriesContext::empty(false));
         let entry = entries.ok()?.pop()?;
         Some((entry.term, (!entry.data.is_empty()).then(|| decode(&entry.data)).transpose().ok()?))
+    }
+
+    /// The last id that `OBJ.ADD` handed out.
+    pub fn last_id(&self) -> Id {
+        self.machine.last_id()
+    }
+
+    /// The sequence numbers of this history's inverse writes start after this one.
+    pub fn outbox_start(&self) -> u64 {
+        self.machine.outbox_start()
+    }
+
+    /// For each item that has any row: how many heads, link rows and link times it has.
+    pub fn count_rows(&self, reader: &Reader) -> Result<BTreeMap<Key, [u64; 3]>> {
+        let all = Key::object(0)..=Key::list(Id::MAX, TypeId::MAX);
+        let ([rows, times], mut counts) = (self.area().link_rows_of(&all), BTreeMap::<_, [u64; 3]>::new());
+        for (table, range) in [self.area().heads_of(&all), rows, times].into_iter().enumerate() {
+            reader.0.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, _| {
+                counts.entry(keys::key_of_row(key)).or_default()[table] += 1;
+                true
+            })?;
+        }
+        Ok(counts)
     }
 }

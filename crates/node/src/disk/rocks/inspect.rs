@@ -85,7 +85,7 @@ fn named_by_current(store: &Path, files: &Files) -> Result<Option<u64>> {
 /// Without CURRENT, the newest readable MANIFEST will do, since the inspection then finds whatever it lacks.
 fn choose_manifest(store: &Path, files: &Files, current: Option<u64>) -> Result<Option<(u64, Manifest)>> {
     for number in current.into_iter().chain(files.manifests.keys().rev().copied()) {
-        if let Some(manifest) = Manifest::read(&store.join(manifest_name(number)))? {
+        if let Some(manifest) = Manifest::read(store, number)? {
             if current != Some(number) {
                 tracing::warn!(
                     "the store's CURRENT file is missing or wrong; using {}",

@@ -9,6 +9,7 @@ use std::path::Path;
 use liana_store::disk::{DiskError, RawKey, Result, Space};
 
 use super::errors::failed;
+use super::files::manifest_name;
 use super::records::{self, Reader, Record};
 use super::unreadable::just_after;
 
@@ -58,7 +59,8 @@ pub struct Manifest {
 
 impl Manifest {
     /// `None` if the intact edits do not describe a whole store.
-    pub fn read(path: &Path) -> Result<Option<Manifest>> {
+    pub fn read(store: &Path, number: u64) -> Result<Option<Manifest>> {
+        let path = &store.join(manifest_name(number));
         let (mut reader, mut manifest) = (Reader::open(path).map_err(failed)?, Manifest::default());
         while let Some(Record::Data(edit)) = reader.read().map_err(failed)? {
             if manifest.apply(Fields(&edit)).is_none() {
@@ -66,6 +68,12 @@ impl Manifest {
             }
             manifest.edits.push(edit);
             manifest.length = reader.position();
+        }
+        // A start raises the minimum before it lists the second space's table, so a MANIFEST that is cut there would
+        // claim that both spaces are flushed. A start also gives each space its own number, and those are used
+        // instead. Only a later flush, whose log is newer than the MANIFEST, may speak for an idle space too.
+        if manifest.min_log_number <= number {
+            manifest.min_log_number = 0;
         }
         let is_whole = manifest.has_next_file_number && manifest.log_numbers.iter().all(Option::is_some);
         Ok(is_whole.then_some(manifest))

@@ -139,6 +139,27 @@ fn a_store_without_a_usable_manifest_is_salvaged_whole_and_its_files_are_kept() 
 }
 
 #[test]
+fn a_manifest_cut_short_among_the_edits_of_a_start_loses_no_table() {
+    for bytes_cut in (1..240).step_by(13) {
+        let mut disk = Disk::new();
+        let rocks = disk.open();
+        disk.write_shard(&rocks, 1, 1);
+        // The graph has the last write, so its table alone seems to reach the start of the next log.
+        let values = [((Space::Graph, key(1, 0)), None)].into_iter().collect();
+        disk.write(&rocks, Batch { values, cleared: Vec::new() });
+        drop(rocks);
+        // This start moves the log into one table for each space, and lists them in one edit after the other.
+        let rocks = disk.open();
+        disk.write_shard(&rocks, 0, 2);
+        rocks.sync().unwrap();
+        drop(rocks);
+        let manifest = disk.newest("MANIFEST");
+        edit(&manifest).set_len(length(&manifest).saturating_sub(bytes_cut)).unwrap();
+        disk.assert_right_or_refused(&disk.open());
+    }
+}
+
+#[test]
 fn a_store_that_has_only_a_log_is_salvaged_too() {
     let mut disk = Disk::new();
     disk.write_all(&disk.open(), 1);

@@ -111,7 +111,7 @@ pub fn define_types(cluster: &Cluster) -> Verdict {
     insist(cluster, &[&cmd("LINK.DEFINE").arg((FORWARD, "INVERSE", INVERSE)).take()]).map(drop)
 }
 
-/// Sends the commands until each has been acknowledged, and returns the replies.
+/// Sends the commands until each has been acknowledged or a shard is lost, and returns the replies.
 fn insist(cluster: &Cluster, commands: &[&Cmd]) -> Verdict<Vec<redis::Value>> {
     let (mut client, mut replies, mut last_error) = (cluster.client(), BTreeMap::new(), String::new());
     let attempt = || {
@@ -119,6 +119,9 @@ fn insist(cluster: &Cluster, commands: &[&Cmd]) -> Verdict<Vec<redis::Value>> {
         for (&place, reply) in open.iter().zip(client.pipeline(open.iter().map(|&place| commands[place]))) {
             match reply {
                 Ok(value) => _ = replies.insert(place, value),
+                Err(error) if error.contains("is lost") && !cluster.status()?.lost_shards().is_empty() => {
+                    return Err(FailureKind::ShardLost.because(error));
+                }
                 Err(error) if is_refusal(&error) => last_error = error,
                 Err(error) => return Err(FailureKind::WrongAnswer.because(format!("a write got {error}"))),
             }
@@ -170,8 +173,11 @@ impl Loader {
     /// A reply does not give the version of a link's inverse. So a marker is then written to each shard, and its
     /// version bounds those of all the writes before it.
     fn save(&mut self, cluster: &Cluster, writes: Vec<Write>) -> Verdict {
-        let mut versions = versions_of(cluster, &writes)?;
         let markers: Vec<_> = (0..SHARDS).map(|shard| self.writer.put(self.marker_of(shard), 8)).collect();
+        for write in writes.iter().chain(&markers) {
+            write.cells.iter().for_each(|&cell| self.ledger.record_unacknowledged(cell, write.state));
+        }
+        let mut versions = versions_of(cluster, &writes)?;
         let bounds = versions_of(cluster, &markers)?;
         versions.extend(&bounds);
         for (write, version) in writes.iter().chain(&markers).zip(versions) {

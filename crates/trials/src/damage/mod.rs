@@ -38,10 +38,8 @@ pub fn run(trial: &Trial) -> Verdict<Outcomes> {
     strike(&mut cluster, &plan, &mut rng)?;
 
     let first = restore_service(&mut cluster, &mut loader, &plan)?;
-    loader.write_some(&cluster, 100)?;
     cluster.stop(&cluster.all(), Signal::KILL)?;
     let second = restore_service(&mut cluster, &mut loader, &plan)?;
-    loader.write_some(&cluster, 100)?;
     Ok(vec![format!("{}: {}", plan.describe(), first.max(second).describe())])
 }
 
@@ -87,7 +85,7 @@ fn strike(cluster: &mut Cluster, plan: &Plan, rng: &mut SmallRng) -> Verdict {
     Ok(())
 }
 
-/// Starts the nodes, and acts as their operator until they serve everything again.
+/// Starts the nodes, and acts as their operator until they serve every read and take new writes.
 fn restore_service(cluster: &mut Cluster, loader: &mut Loader, plan: &Plan) -> Verdict<Ending> {
     let usual = if plan.spares_a_majority() { Expectation::Healing } else { Expectation::HealingOrRefusal };
     let (mut ending, mut expectation) = (Ending::Healed, usual);
@@ -102,7 +100,14 @@ fn restore_service(cluster: &mut Cluster, loader: &mut Loader, plan: &Plan) -> V
                 ending = ending.max(recovery::accept_losses(cluster, loader, lost)?);
                 expectation = usual;
             }
-            Condition::Serving(_) => return Ok(ending),
+            Condition::Serving(_) => {
+                let written = loader.write_some(cluster, 100);
+                if plan.spares_a_majority() {
+                    return written.map(|()| ending);
+                } else if recovery::unless_lost(written)? {
+                    return Ok(ending);
+                }
+            }
         }
     }
     Err(FailureKind::NotRecovered.because("shards are lost again after each recovery"))

@@ -83,6 +83,14 @@ impl Copy {
     }
 }
 
+/// Returns whether the writes were made. The scrub may find more of the damage at any time, and so lose a shard.
+pub fn unless_lost(writes: Verdict) -> Verdict<bool> {
+    match writes {
+        Err(failure) if failure.kind == FailureKind::ShardLost => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
 /// Recovers every lost shard, and lets the ledger allow the losses that were announced.
 pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
     cluster.trial.note(cluster.ask("recover")?.stdout);
@@ -98,10 +106,8 @@ pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
         loader.allow_loss(copy.shard, |item| copy.keeps(item));
     }
     // The link types may be among the losses.
-    if steps.iter().any(|step| step.copy.shard == CATALOG)
-        && !cluster.status()?.lost_shards().contains(&CATALOG)
-    {
-        define_types(cluster)?;
+    if steps.iter().any(|step| step.copy.shard == CATALOG) {
+        unless_lost(define_types(cluster))?;
     }
     Ok(if steps.iter().any(|step| step.copy.is_empty()) {
         Ending::StartedEmpty

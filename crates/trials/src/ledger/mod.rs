@@ -111,7 +111,7 @@ impl Ledger {
 
     /// Takes the state that a recovery has left as the cell's first and only one.
     pub fn restart_from(&mut self, cell: Cell, state: State) {
-        *self.history(cell) = History { acknowledged: vec![(0, state)], ..History::default() };
+        self.history(cell).acknowledged = vec![(0, state)];
     }
 
     fn history(&mut self, (item, id2): Cell) -> &mut History {

@@ -49,6 +49,10 @@ every write, would lose "up to 5.4 s" of them: the age of the old disks, for the
 said a month. But two branches need the same voters, so one ends before the other begins, and a copy now lacks only what came after its own
 last entry, or what lies between the end of one of its terms and the witness. The span counts time and not writes, because nothing that survives knows how many of the lost entries were writes.
 
+The first version printed the unreadable ranges from the inventory, and then dropped whatever was unreadable. But the scrub goes on, and the
+recovery reads rows that nothing has read before, so it could drop more than it had announced. Reporting the rest afterwards was written and
+thrown away. The order now names the damage that the operator accepted, and the node declines if it finds more.
+
 ## Repairing inverses
 
 When one side of a link is missing, nothing says whether it lost an add or the other side lost a delete. `liana check --repair` adds

@@ -71,14 +71,16 @@ impl Args {
         let result = self.carry_out(&nodes, &survey, &steps).await;
         self.print_json(&assessment, &steps, result.is_ok())?;
         result?;
-        self.say(&text::epilogue(&steps, &assessment, &self.connect, !self.no_wait));
+        if !steps.is_empty() {
+            self.say(&text::epilogue(&steps, &assessment, &self.connect, !self.no_wait));
+        }
         let left = self.request.left_lost(&assessment, &steps);
         ensure!(left.is_empty(), "no copy of {} survives; {}", name_shards(&left), plan::NO_COPY_ADVICE);
         Ok(())
     }
 
     async fn carry_out(&self, nodes: &Nodes, survey: &Survey, steps: &[Step]) -> Result<()> {
-        ensure!(self.accept_loss, "nothing was changed; add --accept-loss to go ahead");
+        ensure!(self.accept_loss || steps.is_empty(), "nothing was changed; add --accept-loss to go ahead");
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for step in steps {
             by_node.entry(&step.copy.node).or_default().push(step);

@@ -10,8 +10,8 @@ use liana_web::table::table;
 use super::assessment::{Assessment, Copy, LostShard, Span};
 use super::plan::{NO_COPY_ADVICE, Step};
 
-/// `--json` has all of a copy's unreadable parts.
-const PARTS_SHOWN: usize = 6;
+/// How many of a copy's unreadable parts fit in the listing. An order names them all.
+const PARTS_SHOWN: usize = 4;
 const UNSEEN: &str =
     "Writes that no surviving node has seen leave no trace. If there were any, they are lost too.";
 
@@ -49,7 +49,7 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
         } else if copy.is_empty() {
             format!("  Start {shard} empty, on {}. This loses everything that it held.", copy.node)
         } else {
-            format!("  Recover {shard} from {source}. This loses {}.", losses(copy))
+            format!("  Recover {shard} from {source}. This loses {}.", losses(copy, usize::MAX))
         }
     };
     let heading = if is_confirmed { "Carrying out:" } else { "With --accept-loss, this command would:" };
@@ -106,7 +106,7 @@ fn lost_shard(lost: &LostShard, assessment: &Assessment) -> String {
             state(report.state).into(),
             index,
             time(report.wall_us),
-            losses(copy),
+            losses(copy, PARTS_SHOWN),
         ]
     });
     lines.push(table(
@@ -198,15 +198,15 @@ fn state(state: CopyState) -> &'static str {
     }
 }
 
-fn losses(copy: &Copy) -> String {
+fn losses(copy: &Copy, most_parts: usize) -> String {
     let unreadable = &copy.report.unreadable;
     let mut parts: Vec<_> = copy.lacks.map(span).into_iter().collect();
     if parts.is_empty() && copy.report.state == CopyState::Rebuilding {
         parts.push(format!("any writes after {}", time(copy.report.wall_us)));
     }
-    parts.extend(unreadable.iter().take(PARTS_SHOWN).map(part));
-    if unreadable.len() > PARTS_SHOWN {
-        parts.push(format!("{} more parts (see --json)", unreadable.len() - PARTS_SHOWN));
+    parts.extend(unreadable.iter().take(most_parts).map(part));
+    if unreadable.len() > most_parts {
+        parts.push(format!("{} more parts", unreadable.len() - most_parts));
     }
     if parts.is_empty() { "nothing that any node has seen".into() } else { parts.join("; ") }
 }

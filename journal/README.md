@@ -9,11 +9,14 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
 - [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
+- [A torn write or a lost one](synced-position.md): recording how far the store was synced, without a second fsync.
+- [One bad block in one tree](damaged-tables.md): patching a table, and why shards do not get files of their own.
 - [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
 - [Serve an old copy, refuse, or wait](old-copies.md): where promises 4, 7 and 8 meet.
 - [A cut that follows another fault](a-cut-after-a-fault.md): five ways to refuse a read that could have been answered.
+- [One rule for a follower's source](one-rule.md): what replaced the three entries above, and how the two designs compare.
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
@@ -37,6 +40,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 ## How we know
 
 - [The simulator](simulator.md): the real logic in virtual time, against one true history.
+- [Checking our changes to Raft in every state](model-checking.md): a model of one shard, the flaws that it found, and what fails without each rule.
 - [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
 - [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
 - [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.

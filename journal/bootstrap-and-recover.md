@@ -28,7 +28,7 @@ but it needs clocks that agree.
 
 ## When a bootstrap may be repeated
 
-A second `liana bootstrap` finishes the first only while no node has applied an entry. After that, a shard that was never reached
+A second `liana bootstrap` finishes the first only while no replica has a term or has applied an entry. After that, a shard that was never reached
 looks exactly like one that was wiped, and so it is left to `liana recover --empty`.
 
 `liana dev` and a lone `liana serve` know more, because they made the folder. They write a `bootstrap-pending` file first and delete it
@@ -48,6 +48,10 @@ The span of time that a copy would lose first ran from the point where two branc
 every write, would lose "up to 5.4 s" of them: the age of the old disks, for the sake of one tick. With disks from last month it would have
 said a month. But two branches need the same voters, so one ends before the other begins, and a copy now lacks only what came after its own
 last entry, or what lies between the end of one of its terms and the witness. The span counts time and not writes, because nothing that survives knows how many of the lost entries were writes.
+
+The first version printed the unreadable ranges from the inventory, and then dropped whatever was unreadable. But the scrub goes on, and the
+recovery reads rows that nothing has read before, so it could drop more than it had announced. Reporting the rest afterwards was written and
+thrown away. The order now names the damage that the operator accepted, and the node declines if it finds more.
 
 ## Repairing inverses
 

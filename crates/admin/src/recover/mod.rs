@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use liana_graph::ShardId;
+use liana_graph::recovery::CopyState;
 use liana_health::{ShardState, name_shards};
 use liana_keys::Pass;
 use liana_web::survey::{ask_each, probe};
@@ -70,14 +71,16 @@ impl Args {
         let result = self.carry_out(&nodes, &survey, &steps).await;
         self.print_json(&assessment, &steps, result.is_ok())?;
         result?;
-        self.say(&text::epilogue(&steps, &assessment, &self.connect, !self.no_wait));
+        if !steps.is_empty() {
+            self.say(&text::epilogue(&steps, &assessment, &self.connect, !self.no_wait));
+        }
         let left = self.request.left_lost(&assessment, &steps);
         ensure!(left.is_empty(), "no copy of {} survives; {}", name_shards(&left), plan::NO_COPY_ADVICE);
         Ok(())
     }
 
     async fn carry_out(&self, nodes: &Nodes, survey: &Survey, steps: &[Step]) -> Result<()> {
-        ensure!(self.accept_loss, "nothing was changed; add --accept-loss to go ahead");
+        ensure!(self.accept_loss || steps.is_empty(), "nothing was changed; add --accept-loss to go ahead");
         let mut by_node = BTreeMap::<_, Vec<_>>::new();
         for step in steps {
             by_node.entry(&step.copy.node).or_default().push(step);
@@ -91,15 +94,12 @@ impl Args {
             Ok(())
         };
         ask_each(by_node.into_iter().collect(), order_in_turn).await.into_iter().collect::<Result<()>>()?;
-        if !self.no_wait {
-            self.await_service(nodes, steps.iter().filter(|step| step.recovers()).map(Step::shard).collect())
-                .await;
-        }
-        Ok(())
+        if self.no_wait { Ok(()) } else { self.await_service(nodes, steps).await }
     }
 
     /// A recovered shard takes writes once a majority of its voters are rebuilt, which takes as long as copying it.
-    async fn await_service(&self, nodes: &Nodes, mut waiting: Vec<ShardId>) {
+    async fn await_service(&self, nodes: &Nodes, steps: &[Step]) -> Result<()> {
+        let mut waiting: Vec<_> = steps.iter().filter(|step| step.recovers()).map(Step::shard).collect();
         let mut notes = Notes::default();
         loop {
             let status = nodes.status().await;
@@ -110,7 +110,10 @@ impl Args {
             };
             waiting = ask_each(waiting, still_waits).await.into_iter().flatten().collect();
             if waiting.is_empty() {
-                return;
+                return Ok(());
+            }
+            if status.shards.iter().any(|it| it.state == ShardState::Lost && waiting.contains(&it.shard)) {
+                check_sources(steps, &waiting, &nodes.survey().await?)?;
             }
             let note = || {
                 let (names, problems) = (name_shards(&waiting), status.problems.join("; "));
@@ -142,4 +145,24 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// Fails if a chosen copy has stopped working, because more damage came to light or its node restarted. Its shard
+/// would never come back without another order.
+fn check_sources(steps: &[Step], waiting: &[ShardId], survey: &Survey) -> Result<()> {
+    let has_failed = |step: &&Step| {
+        let node = survey.answered.iter().find(|node| node.member.name == step.copy.node);
+        node.into_iter().flat_map(|node| &node.inventory.copies).any(|copy| {
+            (copy.shard, copy.number) == (step.shard(), step.copy.report.number)
+                && copy.state != CopyState::Live
+        })
+    };
+    let failed = steps.iter().filter(has_failed).map(Step::shard);
+    let failed: Vec<_> = failed.filter(|shard| waiting.contains(shard)).collect();
+    ensure!(
+        failed.is_empty(),
+        "{}: lost again, because the chosen copy's node found more damage or restarted; run `liana recover` again",
+        name_shards(&failed)
+    );
+    Ok(())
 }

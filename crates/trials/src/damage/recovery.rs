@@ -83,20 +83,31 @@ impl Copy {
     }
 }
 
+/// Returns whether the writes were made. The scrub may find more of the damage at any time, and so lose a shard.
+pub fn unless_lost(writes: Verdict) -> Verdict<bool> {
+    match writes {
+        Err(failure) if failure.kind == FailureKind::ShardLost => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
 /// Recovers every lost shard, and lets the ledger allow the losses that were announced.
 pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
     cluster.trial.note(cluster.ask("recover")?.stdout);
     let output = cluster.ask("recover --all --empty --accept-loss --json")?;
     cluster.trial.note(&output.stdout);
-    if !output.succeeded {
+    // More damage may come to light meanwhile. The next verdict then finds the shard lost, and this runs again.
+    let must_repeat = output.stderr.contains("run `liana recover` again");
+    if !output.succeeded && !must_repeat {
         return Err(FailureKind::NotRecovered.because(output.stderr.trim()));
     }
     let Report { steps } = serde_json::from_str(&output.stdout)?;
     for Step { copy } in &steps {
         loader.allow_loss(copy.shard, |item| copy.keeps(item));
-        if copy.shard == CATALOG {
-            define_types(cluster)?;
-        }
+    }
+    // The link types may be among the losses.
+    if steps.iter().any(|step| step.copy.shard == CATALOG) {
+        unless_lost(define_types(cluster))?;
     }
     Ok(if steps.iter().any(|step| step.copy.is_empty()) {
         Ending::StartedEmpty

@@ -96,6 +96,17 @@ fn a_log_that_only_one_space_still_needs_is_missed_whichever_file_it_is() {
 }
 
 #[test]
+fn losing_a_log_that_has_no_batches_yet_is_no_loss() {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    rocks.view().instance.db.flush().unwrap();
+    drop(rocks);
+    fs::remove_file(disk.newest(".log")).unwrap();
+    (0..2).for_each(|_start| disk.assert_intact(&disk.open()));
+}
+
+#[test]
 fn no_other_file_is_needed() {
     for name in ["store/CURRENT", "store/IDENTITY", "store/LOCK", "OPTIONS", FILES[0], FILES[1]] {
         let disk = disk_with_a_log();
@@ -128,6 +139,27 @@ fn a_store_without_a_usable_manifest_is_salvaged_whole_and_its_files_are_kept() 
 }
 
 #[test]
+fn a_manifest_cut_short_among_the_edits_of_a_start_loses_no_table() {
+    for bytes_cut in (1..240).step_by(13) {
+        let mut disk = Disk::new();
+        let rocks = disk.open();
+        disk.write_shard(&rocks, 1, 1);
+        // The graph has the last write, so its table alone seems to reach the start of the next log.
+        let values = [((Space::Graph, key(1, 0)), None)].into_iter().collect();
+        disk.write(&rocks, Batch { values, cleared: Vec::new() });
+        drop(rocks);
+        // This start moves the log into one table for each space, and lists them in one edit after the other.
+        let rocks = disk.open();
+        disk.write_shard(&rocks, 0, 2);
+        rocks.sync().unwrap();
+        drop(rocks);
+        let manifest = disk.newest("MANIFEST");
+        edit(&manifest).set_len(length(&manifest).saturating_sub(bytes_cut)).unwrap();
+        disk.assert_right_or_refused(&disk.open());
+    }
+}
+
+#[test]
 fn a_store_that_has_only_a_log_is_salvaged_too() {
     let mut disk = Disk::new();
     disk.write_all(&disk.open(), 1);
@@ -135,6 +167,19 @@ fn a_store_that_has_only_a_log_is_salvaged_too() {
     let rocks = disk.open();
     assert_eq!(reported(&rocks), Some(StoreDamage::Salvaged));
     disk.assert_right_or_refused(&rocks);
+}
+
+#[test]
+fn a_table_whose_only_block_is_bad_does_not_stop_a_salvage() {
+    let disk = disk_with_a_log();
+    let rocks = disk.open();
+    let values = [((Space::Graph, key(SHARDS, 0)), Some(Bytes::new()))].into_iter().collect();
+    rocks.write(Batch { values, cleared: Vec::new() }.into()).unwrap();
+    rocks.flush();
+    drop(rocks);
+    flip(&disk.newest(".sst"), 3, 0);
+    fs::remove_file(disk.newest("MANIFEST")).unwrap();
+    disk.assert_right_or_refused(&disk.open());
 }
 
 #[test]

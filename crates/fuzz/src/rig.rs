@@ -6,7 +6,8 @@ use liana_follower::{ClientId, Desk, Follower, Interest, Session, Terms, View};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::history::HistoryId;
 use liana_graph::{NodeId, Now};
-use liana_leader::{Leader, Settings};
+use liana_leader::{Dispatcher, Leader, Settings, operator};
+use liana_store::Assignment;
 use liana_store::disk::{self, MemoryEngine};
 use liana_wire::peer::{self, LinkEvent, Links, Message};
 
@@ -17,9 +18,15 @@ const MAX_TURNS: usize = 5000;
 /// Small, so that evictions, truncations and snapshots all happen within a round.
 const CACHE_BYTES: usize = 256 << 10;
 
+struct LeaderNode {
+    dispatcher: Dispatcher,
+    workers: Vec<Leader>,
+    disk: Arc<MemoryEngine>,
+}
+
 pub struct Rig {
     pub topology: Arc<Topology>,
-    leaders: Vec<(Leader, Arc<MemoryEngine>)>,
+    leaders: Vec<LeaderNode>,
     follower: Follower,
     view: View,
     desk: Desk,
@@ -54,8 +61,8 @@ impl Rig {
             serial: last.into(),
         };
         rig.desk.now = now;
-        for (leader, _) in &mut rig.leaders {
-            leader.bootstrap(HistoryId(2)).unwrap().unwrap();
+        for leader in &mut rig.leaders {
+            operator::bootstrap(&mut Vec::from_iter(&mut leader.workers), HistoryId(2)).unwrap().unwrap();
         }
         (0..last).for_each(|leader| rig.relink(leader));
         while !rig.follower.is_ready(&rig.view, rig.desk.now) {
@@ -85,14 +92,17 @@ impl Rig {
     pub fn tick(&mut self) {
         self.desk.now.steady += liana_store::TICK;
         self.desk.now.wall_us += liana_store::TICK * 1000;
-        self.leaders.iter_mut().for_each(|(leader, _)| leader.tick(self.desk.now));
+        self.leaders
+            .iter_mut()
+            .flat_map(|leader| &mut leader.workers)
+            .for_each(|worker| worker.tick(self.desk.now));
         self.follower.tick(&self.view, self.desk.now);
         self.settle();
     }
 
     pub fn deliver(&mut self, from: NodeId, to: NodeId, event: LinkEvent) {
         match self.leaders.get_mut(usize::from(to)) {
-            Some((leader, _)) => leader.handle(from, event, self.desk.now).unwrap_or_else(|_| self.wipe(to)),
+            Some(leader) => leader.dispatcher.handle(from, event),
             None => self.follower.handle(from, event, &mut self.view, self.desk.now),
         }
     }
@@ -112,8 +122,8 @@ impl Rig {
     fn take_turn(&mut self) -> bool {
         let mut busy = self.serve_client();
         for from in 0..self.nodes() {
-            if let Some((leader, disk)) = self.leaders.get_mut(usize::from(from)) {
-                busy |= flush(leader, disk, self.desk.now).map_err(|_| self.wipe(from)).unwrap_or(true);
+            if let Some(leader) = self.leaders.get_mut(usize::from(from)) {
+                busy |= take_turn(leader, self.desk.now).map_err(|_| self.wipe(from)).unwrap_or(true);
             }
             for to in self.links(from).take_unsent() {
                 busy = true;
@@ -157,23 +167,34 @@ impl Rig {
     }
 
     fn links(&mut self, node: NodeId) -> &mut Links {
-        self.leaders.get_mut(usize::from(node)).map_or(self.follower.links(), |(leader, _)| leader.links())
+        self.leaders
+            .get_mut(usize::from(node))
+            .map_or(self.follower.links(), |leader| leader.dispatcher.links())
     }
 }
 
-fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> (Leader, Arc<MemoryEngine>) {
+fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
     let store = liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, ..Default::default() };
     let settings = Settings { cache_bytes: CACHE_BYTES, replay_bytes: 16 << 10, heat: 2, store };
     let disk = Arc::new(MemoryEngine::default());
-    (Leader::open(disk.clone(), topology.clone(), me, nonce, settings).unwrap(), disk)
+    let (assignment, mut workers) = (Assignment::from_table(&[0, 1, 0]), Vec::new());
+    for shards in assignment.sets() {
+        let nonce = nonce.wrapping_add((shards.worker() as u64) << 32);
+        workers.push(Leader::open(disk.clone(), topology.clone(), (me, shards), nonce, settings).unwrap());
+    }
+    LeaderNode { dispatcher: Dispatcher::new(me, topology.clone(), assignment), workers, disk }
 }
 
 /// Returns whether the leader has more to do.
-fn flush(leader: &mut Leader, disk: &MemoryEngine, now: Now) -> disk::Result<bool> {
-    for batch in leader.flush(now)? {
-        leader.read_done(batch.run()?);
+fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now) -> disk::Result<bool> {
+    for (number, worker) in workers.iter_mut().enumerate() {
+        dispatcher.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
+        for batch in worker.flush(now)? {
+            worker.read_done(batch.run()?);
+        }
+        disk.sync(disk.unsynced());
+        worker.synced(worker.store().sync_wanted());
+        dispatcher.collect(worker.take_output());
     }
-    disk.sync(disk.unsynced());
-    leader.synced(leader.store().sync_wanted());
-    Ok(leader.store().is_busy())
+    Ok(dispatcher.has_inputs() || workers.iter().any(|worker| worker.store().is_busy()))
 }

@@ -8,6 +8,7 @@
 //! - `mirrors`: delivers the other half of each write that has an inverse.
 //! - `scans`: reads whole shards for export, backup and check.
 //! - `parting`: hands over, and finishes what it has begun, before the node stops.
+//! - `workers`: divides a node's shards among several [`Leader`]s, so that each can have a thread.
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
 
@@ -24,8 +25,10 @@ mod routing;
 mod scans;
 mod settings;
 mod streams;
+mod workers;
 
 pub use leader::Leader;
 pub use reads::{ReadBatch, ReadResults};
 pub use report::Stats;
 pub use settings::Settings;
+pub use workers::{Dispatcher, Input, Output, operator};

@@ -9,9 +9,9 @@ use liana_graph::command::{Command, Outcome, Receipt};
 use liana_graph::{Millis, Now, ShardId, Version};
 use liana_store::disk::{DiskError, Result};
 use liana_store::{Account, Ticket, Waiting};
-use liana_wire::peer::{Health, Message, Proposal};
+use liana_wire::peer::Proposal;
 
-use crate::routing::Router;
+use crate::routing::{Router, attempt_of_inverse, inverse_request, source_of_inverse};
 
 /// How many duties may be unconfirmed, and how many bytes of them go in one proposal.
 const WINDOW: u64 = 8192;
@@ -83,7 +83,7 @@ impl Mirrors {
     /// Must come after the store's flush.
     pub fn deliver(&mut self, router: &mut Router, now: Now) -> Result<()> {
         for (to, request, outcome) in std::mem::take(&mut router.outcomes) {
-            let (pair, attempt) = ((request as ShardId, to), (request >> 16) as u16);
+            let (pair, attempt) = ((source_of_inverse(request), to), attempt_of_inverse(request));
             let Some(channel) = self.channels.get_mut(&pair) else { continue };
             match outcome {
                 Outcome::Mirrored { through, watermark, reports } => {
@@ -138,29 +138,10 @@ impl Channel {
             bytes += duty.size();
             duties.push(duty);
         }
-        // The outcome finds its way back to this channel, and this attempt, by the request's number.
-        let request = u64::from(self.attempt) << 16 | u64::from(pair.0);
+        let request = inverse_request(pair.0, self.attempt);
         let command = Command::Mirror { from: pair.0, confirmed: self.confirmed, first, duties };
-        self.route(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, router, now);
+        router.send_inverse(Proposal { shard: pair.1, origin: router.me, request, term: None, command }, now);
         Ok(())
-    }
-
-    /// Goes by this node's own replica of the far shard if that is well, and else tries each other in turn.
-    fn route(&mut self, proposal: Proposal, router: &mut Router, now: Now) {
-        let well = router
-            .store
-            .replica(proposal.shard)
-            .is_some_and(|replica| replica.health(now) == Health::Current);
-        if well && router.reachable_lead(proposal.shard).is_some() {
-            return router.propose(router.me, proposal);
-        }
-        let mut others = router.topology.replicas_near(proposal.shard, router.me);
-        others.retain(|&node| node != router.me);
-        let via = usize::from(self.attempt).checked_rem(others.len()).map(|turn| others[turn]);
-        let open = via.filter(|&via| !router.links.is_congested(via));
-        if !open.is_some_and(|via| router.links.send(via, &Message::Propose(proposal))) {
-            self.restart();
-        }
     }
 
     fn confirm(

@@ -25,6 +25,27 @@ pub struct Stats {
     pub snapshots_sending: usize,
 }
 
+impl std::iter::Sum for Stats {
+    fn sum<I: Iterator<Item = Stats>>(workers: I) -> Stats {
+        workers.fold(Stats::default(), |total, worker| Stats {
+            fills: total.fills + worker.fills,
+            store_reads: total.store_reads + worker.store_reads,
+            cache_bytes: total.cache_bytes + worker.cache_bytes,
+            cache_entries: total.cache_entries + worker.cache_entries,
+            replicas: total.replicas + worker.replicas,
+            replicas_current: total.replicas_current + worker.replicas_current,
+            replicas_leading: total.replicas_leading + worker.replicas_leading,
+            replicas_lost: total.replicas_lost + worker.replicas_lost,
+            replicas_rebuilding: total.replicas_rebuilding + worker.replicas_rebuilding,
+            copies_set_aside: total.copies_set_aside + worker.copies_set_aside,
+            damage_found: total.damage_found + worker.damage_found,
+            damage_repaired: total.damage_repaired + worker.damage_repaired,
+            snapshots_installed: total.snapshots_installed + worker.snapshots_installed,
+            snapshots_sending: total.snapshots_sending + worker.snapshots_sending,
+        })
+    }
+}
+
 pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaReport {
     let shard = replica.shard();
     ReplicaReport {

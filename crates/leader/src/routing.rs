@@ -7,19 +7,34 @@ use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Outcome, Refusal};
-use liana_graph::{NodeId, ShardId};
+use liana_graph::{NodeId, Now, ShardId};
 use liana_store::{Store, Ticket};
-use liana_wire::peer::{Lead, Links, Message, Proposal};
+use liana_wire::peer::{Health, Lead, Links, Message, Proposal};
 
 /// A shard takes no more writes whose mirrors would join a backlog this long.
 const MAX_UNSETTLED: u64 = 50_000;
+
+/// Numbers a proposal of inverse writes, so that its outcome finds the shard that sent it, and the attempt.
+pub fn inverse_request(source: ShardId, attempt: u16) -> u64 {
+    u64::from(attempt) << 16 | u64::from(source)
+}
+
+pub fn source_of_inverse(request: u64) -> ShardId {
+    request as ShardId
+}
+
+pub fn attempt_of_inverse(request: u64) -> u16 {
+    (request >> 16) as u16
+}
 
 pub struct Router {
     pub me: NodeId,
     pub topology: Arc<Topology>,
     pub store: Store,
     pub links: Links,
-    /// The outcomes of this node's own proposals, with the shard and the request.
+    /// Messages for the node's other workers.
+    pub local: Vec<Message>,
+    /// The outcomes of this worker's own proposals, with the shard and the request.
     pub outcomes: Vec<(ShardId, u64, Outcome)>,
     /// The leaders that a proposal was passed on to, since their links came up.
     relayed_to: BTreeSet<NodeId>,
@@ -37,6 +52,7 @@ impl Router {
             links,
             topology,
             store,
+            local: Vec::new(),
             outcomes: Vec::new(),
             relayed_to: BTreeSet::new(),
             unanswered: 0,
@@ -76,9 +92,41 @@ impl Router {
         }
     }
 
+    /// Inverse writes go by this node's own replica of their shard if that is healthy. Otherwise each attempt tries
+    /// the next of the other replicas.
+    pub fn send_inverse(&mut self, proposal: Proposal, now: Now) {
+        let (me, shard, request) = (self.me, proposal.shard, proposal.request);
+        if !self.store.shards().contains(shard) {
+            return self.local.push(Message::Propose(proposal));
+        }
+        let is_healthy =
+            self.store.replica(shard).is_some_and(|replica| replica.health(now) == Health::Current);
+        if is_healthy && self.reachable_lead(shard).is_some() {
+            return self.propose(me, proposal);
+        }
+        let mut others = self.topology.replicas_near(shard, me);
+        others.retain(|&node| node != me);
+        let via = usize::from(attempt_of_inverse(request)).checked_rem(others.len()).map(|turn| others[turn]);
+        let open = via.filter(|&via| !self.links.is_congested(via));
+        if !open.is_some_and(|via| self.links.send(via, &Message::Propose(proposal))) {
+            self.pass_back(shard, me, request, Outcome::Refused(Refusal::NoLeader));
+        }
+    }
+
+    pub fn receive_local(&mut self, message: Message, now: Now) {
+        match message {
+            Message::Propose(proposal) => self.send_inverse(proposal, now),
+            Message::Outcome { shard, request, outcome, .. } => self.outcomes.push((shard, request, outcome)),
+            other => unreachable!("workers do not send each other {other:?}"),
+        }
+    }
+
     pub fn answer(&mut self, shard: ShardId, Ticket { via, origin, request }: Ticket, outcome: Outcome) {
-        if via == self.me {
+        if via == self.me && self.store.shards().contains(source_of_inverse(request)) {
             return self.outcomes.push((shard, request, outcome));
+        }
+        if via == self.me {
+            return self.local.push(Message::Outcome { shard, origin: via, request, outcome });
         }
         self.unanswered = self.unanswered.saturating_sub(1);
         if self.links.is_up(via) {

@@ -1,4 +1,4 @@
-//! A leader's limits.
+//! A leader node's limits.
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -13,4 +13,13 @@ pub struct Settings {
 impl Settings {
     /// As many as a merged change has links.
     pub const HEAT: u64 = 64;
+
+    /// The limits of one of this many workers.
+    pub(crate) fn divided(self, workers: usize) -> Settings {
+        Settings {
+            cache_bytes: self.cache_bytes / workers,
+            replay_bytes: self.replay_bytes / workers,
+            ..self
+        }
+    }
 }

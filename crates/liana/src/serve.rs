@@ -34,9 +34,10 @@ pub struct Args {
     /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
     #[arg(long, value_name = "SIZE", value_parser = cache_size)]
     memory: Option<ByteSize>,
-    /// A follower's serving threads, or a leader's threads that read the store (at least three)
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
-    threads: u16,
+    /// A follower's serving threads, or the threads among which a leader divides its shards [default: one for a
+    /// follower, and for a leader one for each core that the process may use]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
     /// How much a leader may read each second to check its store for damage
     #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = scrub_rate)]
     scrub_rate: ByteSize,
@@ -108,6 +109,11 @@ fn start_log(format: LogFormat) {
     }
 }
 
+/// The standard library heeds the process's CPU affinity, and its container's CPU quota.
+fn usable_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
     text.parse()
         .ok()
@@ -136,7 +142,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory: args
             .memory
             .map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?,
-        threads: args.threads.into(),
+        threads: args.threads.map_or(1, usize::from),
+        workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),
         bind: args.bind,
         trust_disk: args.trust_disk,

@@ -21,7 +21,6 @@ mod life;
 mod memory;
 mod metrics;
 mod net;
-mod pacer;
 mod plan;
 mod reporter;
 mod serve;

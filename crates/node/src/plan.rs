@@ -20,8 +20,10 @@ pub struct Options {
     pub data: PathBuf,
     /// For a follower's cache, or for a leader's caches and buffers.
     pub memory: usize,
-    /// A follower's serving threads, or a leader's reading threads.
+    /// A follower's serving threads.
     pub threads: usize,
+    /// The most threads among which a leader divides its shards.
+    pub workers: usize,
     /// The most bytes a second that a leader reads to check its tables.
     pub scrub_rate: u64,
     /// Listen on this address, whatever hosts the cluster file names.

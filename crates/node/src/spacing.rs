@@ -38,7 +38,12 @@ impl Spacing {
     }
 
     pub fn holds(&self, now: Millis) -> bool {
-        self.due > now + BURST * self.gap
+        self.wait(now) > 0
+    }
+
+    /// How long the next must be held back.
+    pub fn wait(&self, now: Millis) -> Millis {
+        self.due.saturating_sub(now + BURST * self.gap)
     }
 
     pub fn note(&mut self, now: Millis) {

@@ -55,7 +55,9 @@ impl Cluster {
         self.clients.check_deadlines(&self.world)?;
         while let Some(node) = self.world.step(end)? {
             match self.world.store(node) {
-                Some(store) => self.witness.watch(node, store, &mut self.model, self.world.now())?,
+                Some(stores) => stores.iter().try_for_each(|store| {
+                    self.witness.watch(node, store, &mut self.model, self.world.now())
+                })?,
                 None => self.clients.hear(node, &mut self.world, &mut self.model)?,
             }
             let early = self.world.answers_too_soon(node);
@@ -83,7 +85,9 @@ impl Cluster {
     pub fn audit(&self) -> Checked {
         let mut stores =
             self.world.nodes().into_iter().filter_map(|node| Some((node, self.world.store(node)?)));
-        stores.try_for_each(|(node, store)| Witness::audit(node, store, &self.model))
+        stores.try_for_each(|(node, stores)| {
+            stores.iter().try_for_each(|store| Witness::audit(node, store, &self.model))
+        })
     }
 
     pub fn health(&self, node: NodeId, shard: ShardId) -> Option<Health> {

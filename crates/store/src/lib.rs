@@ -3,6 +3,7 @@
 //! The store runs in *turns*. Its owner feeds it messages, proposals, ticks and finished syncs, and
 //! then calls [`Store::flush`], which makes one write to the engine and returns what happened.
 //!
+//! - `assignment`: a node with several workers has a store for each, and each store has some of the shards.
 //! - [`disk`]: the engine, and where everything lies in it.
 //! - `copies`: the live copy of each shard, and the damaged or superseded ones that are set aside.
 //! - `machine`: applies committed entries.
@@ -10,6 +11,7 @@
 
 pub mod disk;
 
+mod assignment;
 mod copies;
 mod event;
 mod machine;
@@ -19,6 +21,7 @@ mod scan;
 mod settings;
 mod store;
 
+pub use assignment::{Assignment, ShardSet};
 pub use event::{Event, Ticket};
 pub use machine::{Account, Entry, Members, Verdict, Waiting};
 pub use reader::{Item, Reader};

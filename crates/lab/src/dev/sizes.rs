@@ -13,7 +13,7 @@ pub struct Sizes {
     /// Each leader's caches, in KiB, MiB or GiB [default: fits the machine]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     leader_memory: Option<ByteSize>,
-    /// Each follower's serving threads, and each leader's store readers [default: fits the machine]
+    /// Each follower's serving threads, and each leader's workers [default: fits the machine]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
 }

@@ -4,7 +4,7 @@ use liana_graph::cluster::Role;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_store::Replica;
 use liana_store::disk::Result;
-use liana_wire::peer::{Health, HeartbeatEntry, Message, gossip};
+use liana_wire::peer::{Health, HeartbeatEntry, Message};
 
 use super::Leader;
 use crate::fills::Fills;
@@ -15,7 +15,6 @@ use crate::streams::{Applicant, Outlet};
 impl Leader {
     pub(super) fn link_changed(&mut self, peer: NodeId, up: bool) {
         self.router.links.set_up(peer, up);
-        gossip::greet(peer, &self.topology, &mut self.router.links);
         self.router.store.link_changed(peer, up, &mut self.router.links);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
@@ -56,10 +55,10 @@ impl Leader {
                 self.router.pass_back(shard, origin, request, outcome)
             }
             Message::Scan { request, scan } => self.scans.ask((from, request), scan, store, links, now),
-            Message::Epoch(_) | Message::Shape(_) => {
-                gossip::hear(from, &message, &self.topology, links).map_or(Ok(()), |next| self.adopt(next))?
-            }
+            // The dispatcher passes none of these on.
             Message::Ping
+            | Message::Epoch(_)
+            | Message::Shape(_)
             | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }
@@ -79,7 +78,7 @@ impl Leader {
                 may_answer: replica.is_some_and(|replica| replica.may_answer(now)),
             }
         };
-        let replicas = shards.iter().take(self.topology.shards().len()).map(status).collect();
+        let replicas = shards.iter().map(status).collect();
         self.router.links.send(follower, &Message::Heartbeat { stamp, replicas });
     }
 

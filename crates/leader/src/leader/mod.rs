@@ -1,7 +1,6 @@
 //! Joins the parts, and hands each input to the one that it concerns.
 
 mod inbound;
-mod operator;
 
 use std::sync::Arc;
 
@@ -9,8 +8,8 @@ use liana_graph::cluster::Topology;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
-use liana_store::{Event, Store, Verdict};
-use liana_wire::peer::{Health, LinkEvent, Links, Message, gossip};
+use liana_store::{Event, ShardSet, Store, Verdict};
+use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
 use crate::fills::Fills;
 use crate::mirrors::Mirrors;
@@ -21,9 +20,13 @@ use crate::routing::Router;
 use crate::scans::Scans;
 use crate::settings::Settings;
 use crate::streams::{Outlet, Streams};
+use crate::workers::{Input, Output};
 
+/// One [worker](crate::workers) of a leader node.
 pub struct Leader {
     topology: Arc<Topology>,
+    /// A shape that the catalog has committed here, and that the dispatcher may not have.
+    committed_shape: Option<Arc<Topology>>,
     snapshots_installed: u64,
     router: Router,
     streams: Streams,
@@ -34,17 +37,19 @@ pub struct Leader {
 }
 
 impl Leader {
-    /// `nonce` must be random, and new at every start.
+    /// `nonce` must be random, and new at every start and for each worker. `settings` are the whole node's.
     pub fn open(
         engine: Arc<dyn Engine>,
         topology: Arc<Topology>,
-        me: NodeId,
+        (me, shards): (NodeId, ShardSet),
         nonce: u64,
         settings: Settings,
     ) -> Result<Leader> {
-        let store = Store::open(engine, topology, me, nonce, settings.store)?;
+        let settings = settings.divided(shards.workers());
+        let store = Store::open(engine, topology, (me, shards), nonce, settings.store)?;
         let topology = store.topology().clone();
         Ok(Leader {
+            committed_shape: None,
             snapshots_installed: 0,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
@@ -64,6 +69,10 @@ impl Leader {
         &self.router.store
     }
 
+    pub(crate) fn store_mut(&mut self) -> &mut Store {
+        &mut self.router.store
+    }
+
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
     }
@@ -79,30 +88,41 @@ impl Leader {
         self.part(Parting::HandingOver);
     }
 
-    pub fn is_stopping(&self) -> bool {
-        self.parting != Parting::NotAsked
-    }
-
     /// Whether the node can stop, with no election and no write left unanswered.
     pub fn has_parted(&self) -> bool {
         self.parting == Parting::Done
     }
 
-    /// A hint that the event will be handled soon. Given for a turn's events first, their waits for memory overlap.
+    /// A hint that the input will be handled soon. Given for a turn's inputs first, their waits for memory overlap.
     #[inline]
-    pub fn anticipate(&self, event: &LinkEvent) {
-        if let LinkEvent::Message(Message::Fetch { key, .. }) = event {
+    pub fn anticipate(&self, input: &Input) {
+        if let Input::Link(_, LinkEvent::Message(Message::Fetch { key, .. })) = input {
             self.fills.cache.prefetch_slot(*key);
         }
     }
 
-    pub fn handle(&mut self, peer: NodeId, event: LinkEvent, now: Now) -> Result<()> {
-        match event {
-            LinkEvent::Message(message) => return self.receive(peer, message, now),
-            LinkEvent::Up => self.link_changed(peer, true),
-            LinkEvent::Down => self.link_changed(peer, false),
+    pub fn handle(&mut self, input: Input, now: Now) -> Result<()> {
+        match input {
+            Input::Link(peer, LinkEvent::Message(message)) => return self.receive(peer, message, now),
+            Input::Link(peer, LinkEvent::Up) => self.link_changed(peer, true),
+            Input::Link(peer, LinkEvent::Down) => self.link_changed(peer, false),
+            Input::Congested(peer, is_congested) => self.links().set_congested_downstream(peer, is_congested),
+            Input::Shape(shape) if shape.epoch() > self.topology.epoch() => return self.adopt(shape),
+            Input::Shape(_) => {}
+            Input::Local(message) => self.router.receive_local(message, now),
         }
         Ok(())
+    }
+
+    /// To be called after [`Leader::flush`].
+    pub fn take_output(&mut self) -> Output {
+        let Router { links, local, .. } = &mut self.router;
+        Output {
+            shape: self.committed_shape.take(),
+            outgoing: links.take_outgoing(),
+            wanted: links.take_wanted(),
+            local: std::mem::take(local),
+        }
     }
 
     /// To be called every [`liana_store::TICK`].
@@ -146,7 +166,10 @@ impl Leader {
         }
         let (streams, mut out) = self.streams();
         streams.flush(&mut out, now);
-        self.router.store.committed_shape()?.map_or(Ok(()), |next| self.adopt(next))?;
+        if let Some(shape) = self.router.store.committed_shape()?.map(Arc::new) {
+            self.adopt(shape.clone())?;
+            self.committed_shape = Some(shape);
+        }
         self.mirrors.deliver(&mut self.router, now)?;
         let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
         Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
@@ -189,12 +212,12 @@ impl Leader {
         }
     }
 
-    fn adopt(&mut self, topology: Topology) -> Result<()> {
-        self.topology = Arc::new(topology);
+    fn adopt(&mut self, topology: Arc<Topology>) -> Result<()> {
+        self.topology = topology;
         self.router.topology = self.topology.clone();
         let Router { store, links, .. } = &mut self.router;
         store.adopt(self.topology.clone())?;
-        gossip::spread(&self.topology, links);
+        links.grow(self.topology.nodes().len());
         self.streams.reshape(store, links).into_iter().for_each(|shard| self.fills.distrust(shard));
         Ok(())
     }
@@ -234,7 +257,7 @@ impl Leader {
     }
 
     /// Closes the shard's stream, and drops all that was read from its replica.
-    fn stop_serving(&mut self, shard: ShardId) {
+    pub(crate) fn stop_serving(&mut self, shard: ShardId) {
         let Router { store, links, .. } = &mut self.router;
         self.fills.distrust(shard);
         self.scans.release(shard);

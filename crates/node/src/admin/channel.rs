@@ -1,6 +1,7 @@
 //! Carries an operator's requests from the main thread to the tiers' loops.
 
 use std::sync::Mutex;
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 use liana_health::admin::{Inventory, Order, Outcome};
@@ -41,9 +42,9 @@ impl AdminChannel {
         self.ask(|reply| Request::Order(order, reply)).await
     }
 
-    /// For the leader's loop.
-    pub fn next_request(&self) -> Option<Request> {
-        self.receiver.try_recv().ok()
+    /// For the leader's supervisor.
+    pub fn next_request(&self, timeout: Duration) -> Option<Request> {
+        self.receiver.recv_timeout(timeout).ok()
     }
 
     pub fn post_follower_inventory(&self, inventory: Inventory) {

@@ -2,9 +2,13 @@
 //! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
 
 mod arrears;
-mod crew;
+mod assembly;
+mod disk_threads;
+mod mailbox;
+mod network;
 mod orders;
-mod turns;
+mod supervisor;
+mod worker;
 
 use std::net::TcpListener;
 use std::time::Duration;
@@ -14,7 +18,7 @@ use liana_graph::cluster::Role;
 use liana_store::Start;
 use liana_store::disk::DiskError;
 
-use self::turns::Stop;
+use self::assembly::Stop;
 use crate::disk::DataFolder;
 use crate::plan::Plan;
 
@@ -25,7 +29,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
     }
     while !plan.is_stopping() {
         plan.metrics.disk_failed.set((start == Start::ReadOnly).into());
-        let stop = turns::run(plan, folder, listener, start);
+        let stop = assembly::run(plan, folder, listener, start);
         plan.metrics.tier(Role::Leader).ready.set(0);
         start = match stop {
             Ok(()) => Start::InDoubt,

@@ -37,9 +37,17 @@ impl Board {
 
     /// `report` holds what only the tier's logic knows.
     pub fn post(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Links) {
+        self.count_sent(topology, links);
+        self.post_report(topology, me, report);
+    }
+
+    pub fn count_sent(&self, topology: &Topology, links: &mut Links) {
         for (peer, bytes) in links.take_carried() {
             self.sent.with_label_values(&[&topology.node(peer).region]).inc_by(bytes);
         }
+    }
+
+    pub fn post_report(&self, topology: &Topology, me: NodeId, report: Report) {
         let node = topology.node(me);
         let report = Report { node: node.name.clone(), shards: topology.shards().len(), ..report };
         lock(&self.posts).insert(node.role.as_str(), (clock::now().steady, report));

@@ -23,6 +23,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
         read: dice.pick(&[100, 5 * MS, 60 * MS]),
     };
     plan.leader.heat = dice.pick(&[1, 1, 2, 64]);
+    plan.workers = dice.clone().fork().fork().pick(&[1, 2, 2, 3, 4]);
     if dice.one_in(3) {
         plan.interest = Interest::OnDemand { linger: 5000 };
     }

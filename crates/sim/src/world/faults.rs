@@ -28,7 +28,7 @@ impl World {
     pub fn bootstrap(&mut self) {
         for machine in &mut self.machines {
             if let Some(Process::Leader(process)) = &mut machine.process {
-                let order = process.leader.bootstrap(FIRST_HISTORY);
+                let order = liana_leader::operator::bootstrap(&mut process.leaders_mut(), FIRST_HISTORY);
                 assert!(matches!(order, Ok(Ok(()))), "a new cluster refuses to bootstrap: {order:?}");
             }
         }
@@ -52,7 +52,7 @@ impl World {
     /// What SIGTERM does first.
     pub fn warn(&mut self, node: NodeId) {
         if let Some(Process::Leader(process)) = &mut self.strike(node, "is about to stop").0.process {
-            process.leader.begin_stopping();
+            process.leaders_mut().into_iter().for_each(|leader| leader.begin_stopping());
         }
     }
 
@@ -163,12 +163,17 @@ impl World {
 
     /// The node takes a link for congested when it holds more than this, or the usual amount.
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
-        let links = match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {
-            Some(Process::Leader(process)) => process.leader.links(),
-            Some(Process::Follower(process)) => process.follower.links(),
-            None => return,
-        };
-        links.set_congestion_limit(bytes);
+        match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {
+            Some(Process::Leader(process)) => {
+                process.dispatcher.links().set_congestion_limit(bytes);
+                process
+                    .leaders_mut()
+                    .into_iter()
+                    .for_each(|leader| leader.links().set_congestion_limit(bytes));
+            }
+            Some(Process::Follower(process)) => process.follower.links().set_congestion_limit(bytes),
+            None => {}
+        }
     }
 
     pub fn set_weather(&mut self, weather: Weather) {

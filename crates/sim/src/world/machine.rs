@@ -76,7 +76,7 @@ impl Machine {
     /// The one that its process has.
     pub fn shape(&self) -> Option<&Arc<Topology>> {
         Some(match self.process.as_ref()? {
-            Process::Leader(process) => process.leader.topology(),
+            Process::Leader(process) => process.dispatcher.topology(),
             Process::Follower(process) => process.view.topology(),
         })
     }
@@ -106,8 +106,8 @@ impl Machine {
             Role::Leader => {
                 let mut settings = plan.leader;
                 settings.store.start = start;
-                match Leader::open(self.disk.clone(), topology, self.me, nonce, settings) {
-                    Ok(leader) => Process::Leader(Box::new(LeaderProcess::new(leader))),
+                match LeaderProcess::open(&self.disk, topology, (self.me, plan.workers), nonce, settings) {
+                    Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
                         return self.start(Start::ReadOnly, plan, outside);
                     }
@@ -175,11 +175,11 @@ impl Machine {
             {
                 Ok(work) => {
                     work.into_iter().for_each(|work| leader::schedule(work, node, life, self.pace, outside));
-                    if process.leader.is_pausing() && self.pause_ends <= outside.now() {
+                    if process.leaders().any(Leader::is_pausing) && self.pause_ends <= outside.now() {
                         self.pause_ends = outside.now() + PAUSED_TURN;
                         outside.agenda.at(self.pause_ends, Event::Turn(node));
                     }
-                    (liana_store::TICK, process.leader.store().is_busy())
+                    (liana_store::TICK, process.is_busy())
                 }
                 Err(DiskError::Failed(_)) if !self.read_only => {
                     self.kill(outside);

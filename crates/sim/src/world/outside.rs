@@ -43,8 +43,15 @@ pub enum Event {
 }
 
 pub enum DiskWork {
-    Sync { number: u64, batches: usize },
-    Read(ReadBatch),
+    /// `numbers` has each worker that asked for the sync, with its number for it.
+    Sync {
+        numbers: Vec<(usize, u64)>,
+        batches: usize,
+    },
+    Read {
+        worker: usize,
+        batch: ReadBatch,
+    },
 }
 
 /// How badly packets fare.

@@ -9,6 +9,8 @@ use crate::time::{MS, Micros};
 pub struct Plan {
     pub spec: ClusterSpec,
     pub leader: liana_leader::Settings,
+    /// The most workers that a leader may have.
+    pub workers: u64,
     pub follower_cache_bytes: usize,
     pub interest: Interest,
     pub thrift: Thrift,
@@ -36,6 +38,7 @@ impl Plan {
                 heat: liana_leader::Settings::HEAT,
                 store: Default::default(),
             },
+            workers: 1,
             follower_cache_bytes: 1 << 20,
             interest: Interest::Everything,
             thrift: Thrift::default(),

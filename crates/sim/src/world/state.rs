@@ -7,11 +7,11 @@ use std::sync::Arc;
 use liana_follower::ClientId;
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::{NodeId, Now, RegionId, ShardId};
-use liana_store::Store;
 use liana_wire::peer::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::follower::FollowerProcess;
+use super::leader::Stores;
 use super::machine::{Machine, Process};
 use super::outside::{Event, Outside, Payload};
 use super::plan::Plan;
@@ -157,14 +157,14 @@ impl World {
     }
 
     /// That of a running leader.
-    pub fn store(&self, node: NodeId) -> Option<&Store> {
+    pub fn store(&self, node: NodeId) -> Option<Stores<'_>> {
         let Some(Process::Leader(process)) = &self.machine(node).process else { return None };
-        Some(process.leader.store())
+        Some(process.stores())
     }
 
     /// Whether a leader that was told to stop could do so now.
     pub fn has_parted(&self, node: NodeId) -> bool {
-        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leader.has_parted())
+        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.has_parted()))
     }
 
     /// The node that believes it leads the shard, in the highest term if there are several.

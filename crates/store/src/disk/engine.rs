@@ -33,7 +33,7 @@ pub enum StoreDamage {
 
 impl StoreDamage {
     /// The row by which an engine reports the damage. The engine must make this row durable before it discards
-    /// its own evidence. The store deletes the row in the batch that marks its replicas.
+    /// its own evidence. The store deletes the row in the batch that marks the last of the replicas.
     pub fn row(self) -> (Space, RawKey) {
         (Space::Log, super::keys::store_damage(self as u8))
     }

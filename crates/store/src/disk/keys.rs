@@ -215,9 +215,14 @@ pub fn replica(shard: ShardId) -> Range<RawKey> {
     under(join(&[&shard.to_be_bytes()]))
 }
 
-/// In the log space, after every shard: a range that holds only the key of the last shape that the node has acted on.
-pub fn adopted_shape() -> Range<RawKey> {
-    inventory(ShardId::MAX)
+/// In the log space, after every shard: the last shape that each worker has acted on. Each worker has its own row, so
+/// that a slow one cannot put an earlier shape in the place of a later one.
+pub fn adopted_shapes() -> Range<RawKey> {
+    inventory(ShardId::MAX).start..store_damage(1)
+}
+
+pub fn adopted_shape(worker: u16) -> RawKey {
+    join(&[&ShardId::MAX.to_be_bytes(), &[0], &worker.to_be_bytes()])
 }
 
 /// In the log space, after every shard: see [`super::StoreDamage`].

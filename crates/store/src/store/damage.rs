@@ -131,7 +131,8 @@ impl Store {
         };
         let (rolled_back, salvaged) =
             (is_reported(StoreDamage::RolledBack)?, is_reported(StoreDamage::Salvaged)?);
-        for shard in self.topology().shards() {
+        let shards = self.shards.clone();
+        for shard in self.topology().shards().filter(|&shard| shards.contains(shard)) {
             match Inventory::load(&*engine, shard) {
                 Ok(_) if salvaged => self.reconstruct(shard, true)?,
                 Err(DiskError::Damaged(_)) => self.reconstruct(shard, salvaged)?,
@@ -145,8 +146,11 @@ impl Store {
             }
         }
         if (rolled_back || salvaged) && self.takes_part() {
-            for (space, key) in [StoreDamage::RolledBack.row(), StoreDamage::Salvaged.row()] {
-                self.draft.delete(space, key);
+            // The engine's report stays until every worker has marked its replicas.
+            if shards.is_last() {
+                for (space, key) in [StoreDamage::RolledBack.row(), StoreDamage::Salvaged.row()] {
+                    self.draft.delete(space, key);
+                }
             }
             self.write_and_sync()?;
         }

@@ -1,4 +1,4 @@
-//! All of a node's replicas.
+//! All of one worker's replicas.
 
 mod damage;
 mod operator;
@@ -17,6 +17,7 @@ use liana_wire::peer::raft::{Chunk, GroupMessage};
 
 pub use self::damage::DamageCount;
 pub use self::operator::OrderResult;
+use crate::assignment::ShardSet;
 use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
 use crate::reader::Reader;
@@ -30,6 +31,7 @@ const TICKS_PER_BEAT: u64 = 3;
 
 pub struct Store {
     host: Arc<Host>,
+    shards: ShardSet,
     replicas: BTreeMap<ShardId, Replica>,
     /// The nodes that share a group with this one. Links to them are kept up even when idle, since an
     /// election has no time to dial.
@@ -65,12 +67,13 @@ impl Store {
     pub fn open(
         engine: Arc<dyn Engine>,
         topology: Arc<Topology>,
-        me: NodeId,
+        (me, shards): (NodeId, ShardSet),
         nonce: u64,
         settings: Settings,
     ) -> Result<Store> {
         let mut store = Store {
             host: Arc::new(Host { me, topology, settings, nonce, stopping: false }),
+            shards,
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
             deleted: Vec::new(),
@@ -90,6 +93,10 @@ impl Store {
             allowance: 0,
         };
         store.restore().map(|()| store)
+    }
+
+    pub fn shards(&self) -> &ShardSet {
+        &self.shards
     }
 
     pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
@@ -154,7 +161,8 @@ impl Store {
         let sharers =
             self.replica(shard).filter(is_far_ahead).map(|_| self.replicas().filter(is_far_ahead).count());
         if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.share_window(peer, sharers);
+            // A peer that is far behind is usually so in the other workers' shards too.
+            replica.share_window(peer, sharers.map(|sharers| sharers * self.shards.workers()));
         }
     }
 
@@ -222,7 +230,8 @@ impl Store {
         }
         self.ticks += 1;
         let beat = self.ticks.is_multiple_of(TICKS_PER_BEAT);
-        let share = (self.host.settings.snapshot_bytes_per_second / (1000 / TICK as usize)) as isize;
+        let per_second = self.host.settings.snapshot_bytes_per_second / self.shards.workers();
+        let share = (per_second / (1000 / TICK as usize)) as isize;
         self.allowance = (self.allowance + share).min(share);
         self.peers.iter().for_each(|&peer| _ = links.want(peer));
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };

@@ -1,5 +1,4 @@
-//! The orders that only an operator may give. Each is durable after the next flush, once the sync that
-//! [`Store::sync_wanted`] then names has finished.
+//! The orders that only an operator may give. Each writes to the engine at once, and is durable after the next sync.
 
 use liana_graph::history::HistoryId;
 use liana_graph::recovery::{CopyNumber, CopyReport, Declined, Recovery};
@@ -15,25 +14,31 @@ use crate::replica::{MAX_COUNTER, Replica};
 pub type OrderResult = Result<std::result::Result<(), Declined>>;
 
 impl Store {
-    /// Declares that the cluster is new, so this node's replicas are empty without having lost anything. A replica
-    /// may already have heard of `history` from a peer that got the order sooner.
-    pub fn bootstrap(&mut self, history: HistoryId) -> OrderResult {
+    /// A replica may already have heard of `history` from a peer that got the order sooner.
+    pub fn may_bootstrap(&self, history: HistoryId) -> std::result::Result<(), Declined> {
         let is_new = |replica: &Replica| {
             [HistoryId::NONE, history].contains(&replica.history())
                 && replica.inventory().set_aside().is_empty()
         };
         if !self.takes_part() {
-            return Ok(Err(Declined::ReadOnly));
+            return Err(Declined::ReadOnly);
         }
         if history == HistoryId::NONE || !self.replicas().all(is_new) {
-            return Ok(Err(Declined::HasHistory));
+            return Err(Declined::HasHistory);
         }
+        Ok(())
+    }
+
+    /// Declares that the cluster is new, so this node's replicas are empty without having lost anything.
+    pub fn bootstrap(&mut self, history: HistoryId) -> Result<()> {
+        assert!(self.may_bootstrap(history).is_ok(), "the caller has checked that the store is new");
         for (&shard, replica) in &mut self.replicas {
             let inventory = replica.inventory_mut();
             (inventory.history, inventory.rebuilding) = (history, false);
+            inventory.save(&mut self.draft);
             self.touched.insert(shard);
         }
-        Ok(Ok(()))
+        self.write_and_sync()
     }
 
     /// Every copy on this node, as of the last flush. A replica's live copy is listed even if it is empty.
@@ -109,7 +114,8 @@ impl Store {
         self.touched.insert(shard);
         self.deleted.push(shard);
         // The copy may have been all that kept a replica here.
-        self.adopt(self.topology().clone()).map(Ok)
+        self.adopt(self.topology().clone())?;
+        self.write_and_sync().map(Ok)
     }
 }
 

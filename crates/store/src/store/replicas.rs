@@ -1,5 +1,6 @@
 //! Which replicas a node has: those that its shape gives it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_graph::ShardId;
@@ -42,12 +43,12 @@ impl Store {
         if topology.epoch() > 0 && self.host.settings.start != Start::ReadOnly {
             let unwanted = self.replicas.values().filter(|replica| replica.is_unwanted());
             unwanted.map(Replica::shard).collect::<Vec<_>>().into_iter().for_each(|shard| self.delete(shard));
-            self.draft.put(Space::Log, keys::adopted_shape().start, topology.encode());
+            self.draft.put(Space::Log, keys::adopted_shape(self.shards.worker() as u16), topology.encode());
             self.write_and_sync()?;
         }
         let (me, holders) = (self.host.me, |shard| topology.placement(shard).holders());
         for shard in topology.shards().filter(|&shard| holders(shard).any(|node| node == me)) {
-            if !self.replicas.contains_key(&shard) && self.takes_part() {
+            if self.shards.contains(shard) && !self.replicas.contains_key(&shard) && self.takes_part() {
                 self.open_replica(Inventory::empty(shard))?;
             }
         }
@@ -74,19 +75,31 @@ impl Store {
     /// Opens every replica that is on the disk, and goes on from the later of the disk's shape and the given one.
     pub(super) fn restore(&mut self) -> Result<()> {
         let given = self.topology().clone();
-        let saved = match self.draft.engine().get(Space::Log, &keys::adopted_shape().start) {
+        let saved = match self.latest_saved_shape() {
             Err(DiskError::Damaged(_)) if self.takes_part() => {
-                // The node's peers tell it the shape again, as they would after it had lost its disk.
-                self.draft.clear(Space::Log, keys::adopted_shape());
+                // The node's peers tell it the shape again, as they would after it had lost its disk. The range is
+                // cleared at once, since another worker may soon save a shape there.
+                self.draft.clear(Space::Log, keys::adopted_shapes());
+                self.draft.write()?;
                 None
             }
             Err(DiskError::Damaged(_)) => None,
-            saved => saved?.map(|bytes| decode(&bytes)).transpose()?,
+            saved => saved?,
         };
         let topology = saved.filter(|saved| saved.epoch() > given.epoch()).map_or(given, Arc::new);
         self.set_host(Host { topology: topology.clone(), ..(*self.host).clone() });
         self.open_saved_replicas()?;
         self.adopt(topology)
+    }
+
+    fn latest_saved_shape(&self) -> Result<Option<Topology>> {
+        let (range, mut rows) = (keys::adopted_shapes(), BTreeSet::new());
+        self.draft.engine().scan(Space::Log, &range.start[..]..&range.end[..], &mut |_, row| {
+            rows.insert(row.to_vec());
+            true
+        })?;
+        let shapes = rows.iter().map(|row| decode(row)).collect::<Result<Vec<_>>>()?;
+        Ok(shapes.into_iter().max_by_key(Topology::epoch))
     }
 
     pub(super) fn is_holder(&self, shard: ShardId) -> bool {

@@ -13,6 +13,7 @@ use crate::buffer::discard;
 const CONGESTED: usize = 16 << 20;
 /// Past this, the link is broken: a slow peer costs bounded memory, and catches up on a new link.
 const OVERFLOWING: usize = 128 << 20;
+const MAX_RESERVED: usize = 64 << 10;
 
 /// What the driver tells the logic.
 #[derive(Debug)]
@@ -23,9 +24,20 @@ pub enum LinkEvent {
     Message(Message),
 }
 
+/// Whole messages on their way from a worker's [`Links`] to the one that holds the real link.
+pub struct Outgoing {
+    pub peer: NodeId,
+    generation: u64,
+    bytes: Vec<u8>,
+}
+
 #[derive(Default)]
 struct Link {
     up: bool,
+    /// How many times a link to this peer has come up or gone down.
+    generation: u64,
+    /// The real link is congested, though these bytes may be few.
+    is_congested_downstream: bool,
     bytes: Vec<u8>,
     /// How many of `bytes` have gone.
     sent: usize,
@@ -58,7 +70,8 @@ impl Links {
 
     /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
     pub fn set_up(&mut self, peer: NodeId, up: bool) {
-        self.links[usize::from(peer)] = Link { up, ..Link::default() };
+        let link = &mut self.links[usize::from(peer)];
+        *link = Link { up, generation: link.generation + 1, ..Link::default() };
         self.unsent.remove(&peer);
     }
 
@@ -98,7 +111,43 @@ impl Links {
     }
 
     pub fn is_congested(&self, peer: NodeId) -> bool {
+        self.is_backed_up(peer)
+            || self.links.get(usize::from(peer)).is_some_and(|link| link.is_congested_downstream)
+    }
+
+    /// Whether the bytes that are pending here congest the link by themselves.
+    pub fn is_backed_up(&self, peer: NodeId) -> bool {
         self.pending(peer).len() > self.congested_past
+    }
+
+    pub fn set_congested_downstream(&mut self, peer: NodeId, is_congested: bool) {
+        self.links[usize::from(peer)].is_congested_downstream = is_congested;
+    }
+
+    /// Takes all pending bytes, for [`Links::forward`] of a `Links` that is told of the same link events.
+    pub fn take_outgoing(&mut self) -> Vec<Outgoing> {
+        let take = |peer: NodeId| {
+            let link = &mut self.links[usize::from(peer)];
+            assert_eq!(link.sent, 0, "bytes are either consumed here or forwarded");
+            // The next turn is likely to write as much.
+            let next = Vec::with_capacity(link.bytes.len().min(MAX_RESERVED));
+            Outgoing { peer, generation: link.generation, bytes: std::mem::replace(&mut link.bytes, next) }
+        };
+        std::mem::take(&mut self.unsent).into_iter().map(take).collect()
+    }
+
+    /// Drops the bytes if they were written for an earlier link.
+    pub fn forward(&mut self, Outgoing { peer, generation, bytes }: Outgoing) {
+        let link = &mut self.links[usize::from(peer)];
+        if link.generation != generation {
+            return;
+        }
+        if link.bytes.is_empty() {
+            link.bytes = bytes;
+        } else {
+            link.bytes.extend_from_slice(&bytes);
+        }
+        self.unsent.insert(peer);
     }
 
     /// The driver must break such a link.

@@ -13,5 +13,5 @@ pub mod timing;
 
 pub use codec::{Malformed, decode, encode};
 pub use hello::Hello;
-pub use links::{LinkEvent, Links};
+pub use links::{LinkEvent, Links, Outgoing};
 pub use message::{Health, HeartbeatEntry, Lead, Message, Proposal, StreamEvent};

@@ -1,0 +1,165 @@
+//! Opens the store and starts a leader's threads. They all end together, when the first of them does.
+
+use std::io;
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock};
+use std::thread::Scope;
+
+use crossbeam_channel::unbounded;
+use crossbeam_utils::sync::Parker;
+use liana_graph::cluster::Topology;
+use liana_leader::{Dispatcher, Leader, Settings};
+use liana_store::disk::DiskError;
+use liana_store::{Assignment, Start};
+use mio::{Poll, Token, Waker};
+use parking_lot::Mutex;
+
+use super::disk_threads::DiskThreads;
+use super::mailbox::{Inbox, Mailbox, Wake};
+use super::network::Network;
+use super::supervisor::Supervisor;
+use super::worker::Worker;
+use crate::disk::{DataFolder, Rocks, Scribe, Scrub, reader_threads};
+use crate::memory::{self, LeaderBudget};
+use crate::net::Mesh;
+use crate::plan::Plan;
+
+pub enum Stop {
+    Disk(DiskError),
+    Network(io::Error),
+}
+
+impl From<DiskError> for Stop {
+    fn from(error: DiskError) -> Stop {
+        Stop::Disk(error)
+    }
+}
+
+impl From<io::Error> for Stop {
+    fn from(error: io::Error) -> Stop {
+        Stop::Network(error)
+    }
+}
+
+/// What a leader's threads share, for one opening of its store. The vectors have an element for each worker.
+pub struct Node<'a> {
+    pub plan: &'a Plan,
+    pub rocks: Arc<Rocks>,
+    /// A worker holds its lock for each turn. Only the supervisor competes for it, and the lock is fair, so a busy
+    /// worker cannot keep the supervisor out.
+    pub leaders: Vec<Mutex<Leader>>,
+    pub scribes: Vec<Arc<Scribe>>,
+    pub mailboxes: Vec<Mailbox>,
+    pub network_waker: Arc<Waker>,
+    /// How the first thread to end did so.
+    ending: OnceLock<Result<(), Stop>>,
+}
+
+/// Returns when the node is stopping, or when a disk that had failed works again.
+pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
+    let budget = LeaderBudget::new(plan.options.memory, memory::available());
+    let read_only = start == Start::ReadOnly;
+    let rocks = Rocks::open(folder.path(), budget.store, read_only, plan.metrics.disk.clone())?;
+    let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), plan.options.scrub_rate));
+    let settings = Settings {
+        cache_bytes: budget.items,
+        replay_bytes: budget.replay,
+        heat: Settings::HEAT,
+        store: liana_store::Settings { start, ..Default::default() },
+    };
+    let (assignment, poll) =
+        (Assignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);
+    let (node, inboxes) = Node::open(plan, rocks, &assignment, settings, &poll)?;
+    let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
+    let network = Network::new(&node, Dispatcher::new(plan.me, node.topology(), assignment), mesh, poll);
+    std::thread::scope(|scope| {
+        let disk = DiskThreads::start(scope, &node, reader_threads(node.leaders.len(), folder));
+        start_workers(scope, &node, inboxes, network, &disk);
+        node.end(Supervisor::new(&node, folder, disk).run(read_only));
+    });
+    node.ending.into_inner().expect("the supervisor has ended")
+}
+
+fn start_workers<'s>(
+    scope: &'s Scope<'s, '_>,
+    node: &'s Node,
+    inboxes: Vec<(Inbox, Option<Parker>)>,
+    network: Network<'s>,
+    disk: &DiskThreads,
+) {
+    let (outputs, collected) = unbounded();
+    for (number, (inbox, parker)) in inboxes.into_iter().enumerate() {
+        let (worker, outputs) = (Worker::new(node, number, inbox, disk.clone()), outputs.clone());
+        match parker {
+            Some(parker) => node.spawn(scope, "worker", move || worker.run(parker, outputs)),
+            None => return node.spawn(scope, "worker", move || network.run_with_worker(worker)),
+        }
+    }
+    node.spawn(scope, "network", move || network.run_with_threads(collected));
+}
+
+impl<'a> Node<'a> {
+    /// Also returns each worker's inbox, with what its thread sleeps on if it is to have a thread of its own.
+    fn open(
+        plan: &'a Plan,
+        rocks: Arc<Rocks>,
+        assignment: &Assignment,
+        settings: Settings,
+        poll: &Poll,
+    ) -> Result<(Self, Vec<(Inbox, Option<Parker>)>), Stop> {
+        let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
+        let (mut leaders, mut scribes, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
+        for shards in assignment.sets() {
+            let (scribe, topology) = (Arc::new(Scribe::start(rocks.clone())), plan.topology.clone());
+            let leader = Leader::open(scribe.clone(), topology, (plan.me, shards), rand::random(), settings)?;
+            scribe.catch_up()?;
+            leaders.push(Mutex::new(leader));
+            scribes.push(scribe);
+            let parker = (assignment.workers() > 1).then(Parker::new);
+            let (mailbox, inbox) = Mailbox::new(match &parker {
+                Some(parker) => Wake::Thread(parker.unparker().clone()),
+                None => Wake::Poll(network_waker.clone()),
+            });
+            mailboxes.push(mailbox);
+            inboxes.push((inbox, parker));
+        }
+        Ok((
+            Node { plan, rocks, leaders, scribes, mailboxes, network_waker, ending: OnceLock::new() },
+            inboxes,
+        ))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.ending.get().is_none() && !self.plan.is_stopping()
+    }
+
+    /// The latest shape that every worker has adopted.
+    pub fn topology(&self) -> Arc<Topology> {
+        let shapes = self.leaders.iter().map(|leader| leader.lock().topology().clone());
+        shapes.min_by_key(|shape| shape.epoch()).expect("a leader has a worker")
+    }
+
+    /// Holds every worker between two turns, and has each take a turn afterwards.
+    pub fn with_all_workers<T>(&self, act: impl FnOnce(&mut [&mut Leader]) -> T) -> T {
+        let mut guards: Vec<_> = self.leaders.iter().map(Mutex::lock).collect();
+        self.mailboxes.iter().for_each(Mailbox::wake);
+        act(&mut guards.iter_mut().map(|guard| &mut **guard).collect::<Vec<_>>())
+    }
+
+    pub fn spawn<'s>(
+        &'s self,
+        scope: &'s Scope<'s, '_>,
+        name: &str,
+        work: impl FnOnce() -> Result<(), Stop> + Send + 's,
+    ) {
+        let thread = std::thread::Builder::new().name(name.into());
+        thread.spawn_scoped(scope, move || self.end(work())).expect("a thread can be started");
+    }
+
+    fn end(&self, result: Result<(), Stop>) {
+        if self.ending.set(result).is_ok() {
+            self.mailboxes.iter().for_each(Mailbox::wake);
+            _ = self.network_waker.wake();
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The threads that wait for the disk, so that the workers need not. All workers share them.
+
+use std::thread::Scope;
+use std::time::Duration;
+
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
+use liana_graph::ShardId;
+use liana_leader::ReadBatch;
+use liana_store::disk::{Result, keys_of_replica};
+
+use super::assembly::Node;
+use crate::clock;
+use crate::spacing::Spacing;
+use crate::stall::Watch;
+
+const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
+
+pub enum Upkeep {
+    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
+    Sweep(ShardId),
+    /// Spares the next start from replaying the write-ahead log, while the region's misses wait.
+    Flush,
+}
+
+enum SyncRequest {
+    Worker { worker: usize, sync: u64 },
+    Everything { done: Sender<()> },
+}
+
+/// The threads end when its last clone is dropped. The queues to them need no bound of their own: each worker limits
+/// its unfinished reads, and its unsynced proposals.
+#[derive(Clone)]
+pub struct DiskThreads {
+    syncs: Sender<SyncRequest>,
+    quick_reads: Sender<(usize, ReadBatch)>,
+    slow_reads: Sender<(usize, ReadBatch)>,
+    upkeep: Sender<Upkeep>,
+}
+
+impl DiskThreads {
+    pub fn start<'s>(scope: &'s Scope<'s, '_>, node: &'s Node, readers: usize) -> DiskThreads {
+        let ((quick_reads, quick), (slow_reads, slow)) = (unbounded(), unbounded());
+        for (name, batches) in std::iter::repeat_n(("read", quick), readers).chain([("slow-read", slow)]) {
+            node.spawn(scope, name, move || Ok(run_reads(node, batches)?));
+        }
+        let ((syncs, requests), (upkeep, tasks)) = (unbounded(), unbounded());
+        node.spawn(scope, "sync", move || Ok(run_syncs(node, requests)?));
+        node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, tasks)?));
+        DiskThreads { syncs, quick_reads, slow_reads, upkeep }
+    }
+
+    pub fn sync(&self, worker: usize, sync: u64) {
+        _ = self.syncs.send(SyncRequest::Worker { worker, sync });
+    }
+
+    /// Waits until all that the workers have written is durable. Returns false if the disk failed.
+    pub fn sync_everything(&self) -> bool {
+        let (done, finished) = bounded(1);
+        _ = self.syncs.send(SyncRequest::Everything { done });
+        finished.recv().is_ok()
+    }
+
+    pub fn see_to(&self, task: Upkeep) {
+        _ = self.upkeep.send(task);
+    }
+
+    pub fn read(&self, worker: usize, batch: ReadBatch) {
+        _ = if batch.is_slow() { &self.slow_reads } else { &self.quick_reads }.send((worker, batch));
+    }
+}
+
+fn run_reads(node: &Node, batches: Receiver<(usize, ReadBatch)>) -> Result<()> {
+    for (worker, batch) in batches {
+        let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
+        let results = batch.run()?;
+        drop(watch);
+        node.mailboxes[worker].send_read(results);
+    }
+    Ok(())
+}
+
+/// One sync covers everything that any worker wrote while the last was running: the group commit.
+fn run_syncs(node: &Node, requests: Receiver<SyncRequest>) -> Result<()> {
+    let mut spacing = Spacing::of_syncs(&node.plan.topology, node.plan.me);
+    for first in &requests {
+        std::thread::sleep(Duration::from_millis(spacing.wait(clock::now().steady)));
+        spacing.note(clock::now().steady);
+        let covered: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();
+        for request in &covered {
+            match *request {
+                SyncRequest::Worker { worker, .. } => node.scribes[worker].catch_up()?,
+                SyncRequest::Everything { .. } => catch_up(node)?,
+            }
+        }
+        node.rocks.sync()?;
+        for request in covered {
+            match request {
+                SyncRequest::Worker { worker, sync } => node.mailboxes[worker].send_synced(sync),
+                SyncRequest::Everything { done } => _ = done.send(()),
+            }
+        }
+    }
+    Ok(())
+}
+
+fn run_upkeep(node: &Node, tasks: Receiver<Upkeep>) -> Result<()> {
+    loop {
+        node.rocks.fit_to_memory();
+        let task = match tasks.recv_timeout(FIT_TO_MEMORY_EVERY) {
+            Ok(task) => task,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        };
+        catch_up(node)?;
+        match task {
+            Upkeep::Sweep(shard) => node.rocks.compact(keys_of_replica(shard)),
+            Upkeep::Flush => node.rocks.flush(),
+        }
+    }
+}
+
+fn catch_up(node: &Node) -> Result<()> {
+    node.scribes.iter().try_for_each(|scribe| scribe.catch_up())
+}

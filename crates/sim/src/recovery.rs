@@ -30,7 +30,8 @@ impl Cluster {
     /// Every copy that is safely on the node's disk, as the node would list it if it started now.
     pub fn copies_on_disk(&self, node: NodeId) -> Vec<CopyReport> {
         let (disk, shape) = (Arc::new(self.world.back_up(node)), self.world.topology().clone());
-        let store = Store::open(disk, shape, node, 0, self.world.plan().leader.store);
+        let store =
+            Store::open(disk, shape, (node, liana_store::ShardSet::all()), 0, self.world.plan().leader.store);
         store.and_then(|store| store.copies()).expect("no damage keeps a store from opening")
     }
 
@@ -67,7 +68,8 @@ impl Cluster {
         };
         self.check_counters(node, order)?;
 
-        let (store, now) = (self.world.store(node).expect("it has obeyed"), self.world.now());
+        let (store, now) =
+            (self.world.store(node).and_then(|it| it.of(shard)).expect("it has obeyed"), self.world.now());
         self.world.disk(node).ignoring_damage(|| {
             self.witness.begin_history((&report, true_position), store, &mut self.model, now)
         })?;
@@ -85,9 +87,9 @@ impl Cluster {
 
     /// Whether the node's replica of the catalog holds any link type.
     pub fn has_link_types(&self, node: NodeId) -> bool {
-        let store = self.world.store(node).expect("the node is a running leader");
-        let catalog =
-            store.replica(self.world.topology().catalog_shard()).expect("the node holds the catalog");
+        let shard = self.world.topology().catalog_shard();
+        let store = self.world.store(node).and_then(|it| it.of(shard)).expect("the node holds the catalog");
+        let catalog = store.replica(shard).expect("the store was chosen for it");
         catalog.count_rows(&store.reader()).is_ok_and(|rows| rows.contains_key(&Key::CATALOG))
     }
 

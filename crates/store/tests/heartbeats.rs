@@ -49,7 +49,8 @@ fn a_heartbeat_does_not_commit_what_a_rebuilding_replica_took_from_a_deposed_pri
     let (engine, topology) = (Arc::new(MemoryEngine::default()), Arc::new(Topology::new(spec).unwrap()));
 
     // The replica had acknowledged entry 1 of term 2. Then it started again empty, and the primary has not heard.
-    let mut store = Store::open(engine, topology, me, 1, Settings::default()).unwrap();
+    let mut store =
+        Store::open(engine, topology, (me, liana_store::ShardSet::all()), 1, Settings::default()).unwrap();
     assert!(store.replica(0).unwrap().is_rebuilding());
 
     let abandoned = RaftMessage { entries: vec![(1, Bytes::new())], ..message(Kind::Append, 1) };

@@ -4,8 +4,8 @@ use liana_graph::history::Position;
 use liana_graph::recovery::{CopyNumber, CopyReport, Declined, Recovery};
 use liana_graph::{NodeId, ShardId};
 use liana_health::{Member, Report, Status};
-use liana_leader::Leader;
-use liana_store::OrderResult;
+use liana_leader::{Leader, operator};
+use liana_store::{OrderResult, Store};
 
 use super::machine::Process;
 use super::state::World;
@@ -20,7 +20,7 @@ impl World {
 
     /// The node's copies of the shard. A node that is not a running leader has none.
     pub fn copies(&self, node: NodeId, shard: ShardId) -> Checked<Vec<CopyReport>> {
-        match self.store(node).map_or(Ok(Vec::new()), |store| store.copies()) {
+        match self.store(node).and_then(|stores| stores.of(shard)).map_or(Ok(Vec::new()), Store::copies) {
             Ok(copies) => Ok(copies.into_iter().filter(|copy| copy.shard == shard).collect()),
             Err(error) => broken!(Promise::NoCrash, "node {node} cannot list its copies: {error}"),
         }
@@ -39,7 +39,9 @@ impl World {
 
     pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
         let now = self.clocks(node);
-        self.give_order(node, &format!("is given {order:?}"), |leader| leader.recover(order, now))
+        self.give_order(node, &format!("is given {order:?}"), |workers| {
+            operator::recover(workers, order, now)
+        })
     }
 
     pub fn discard(
@@ -49,21 +51,22 @@ impl World {
         copy: CopyNumber,
     ) -> Checked<Result<(), Declined>> {
         let what = format!("is told to discard copy {copy} of shard {shard}");
-        self.give_order(node, &what, |leader| leader.discard(shard, copy))
+        self.give_order(node, &what, |workers| operator::discard(workers, shard, copy))
     }
 
     fn give_order(
         &mut self,
         node: NodeId,
         what: &str,
-        order: impl FnOnce(&mut Leader) -> OrderResult,
+        order: impl FnOnce(&mut [&mut Leader]) -> OrderResult,
     ) -> Checked<Result<(), Declined>> {
         let (machine, outside) = self.strike(node, what);
         machine.wake(outside);
         let Some(Process::Leader(process)) = &mut machine.process else {
             panic!("only a running leader takes orders")
         };
-        order(&mut process.leader).or_else(|error| broken!(Promise::NoCrash, "node {node} {what}: {error}"))
+        order(&mut process.leaders_mut())
+            .or_else(|error| broken!(Promise::NoCrash, "node {node} {what}: {error}"))
     }
 
     fn member(&self, node: NodeId) -> Member {
@@ -75,7 +78,10 @@ impl World {
         let (now, shards) = (self.clocks(node), self.topology().shards().len());
         let report = Report { shards, has_history: true, ..Report::default() };
         match self.machine(node).process.as_ref().ok_or("does not answer")? {
-            Process::Leader(process) => Ok(Report { replicas: process.leader.report(now), ..report }),
+            Process::Leader(process) => Ok(Report {
+                replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),
+                ..report
+            }),
             Process::Follower(it) => {
                 Ok(Report { follower: Some(it.follower.report(&it.view, now)), ..report })
             }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use liana_graph::query::Query;
 use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_store::disk::{Area, DiskError, Result};
-use liana_store::{Item, Reader};
+use liana_store::{Item, PrefetchRead, PrefetchResults, Reader};
 use smallvec::{SmallVec, smallvec};
 
 use crate::rosters::Stretch;
@@ -20,11 +20,13 @@ const LONG_WALK: u64 = 2000;
 pub enum ReadBatch {
     Items(ItemReads),
     Page(PageRead),
+    Prefetch(PrefetchRead),
 }
 
 pub enum ReadResults {
     Items(ItemsFound),
     Page(PageFound),
+    Prefetch(PrefetchResults),
 }
 
 pub(crate) struct Job {
@@ -83,6 +85,7 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.jobs.first().is_some_and(|(_, job)| job.is_slow()),
             ReadBatch::Page(_) => true,
+            ReadBatch::Prefetch(_) => false,
         }
     }
 
@@ -90,6 +93,7 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
             ReadBatch::Page(read) => read.run().map(ReadResults::Page),
+            ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),
         }
     }
 }

@@ -6,7 +6,7 @@
 //! - `assignment`: a node with several workers has a store for each, and each store has some of the shards.
 //! - [`disk`]: the engine, and where everything lies in it.
 //! - `copies`: the live copy of each shard, and the damaged or superseded ones that are set aside.
-//! - `machine`: applies committed entries.
+//! - `machine`: applies committed entries, and has their rows read ahead on other threads.
 //! - `replica`: Raft, and what must be added to it: doubt, ticks, handover, snapshots and regrouping.
 
 pub mod disk;
@@ -23,6 +23,7 @@ mod store;
 
 pub use assignment::{Assignment, ShardSet};
 pub use event::{Event, Ticket};
+pub use machine::prefetch::{PrefetchRead, PrefetchResults};
 pub use machine::{Account, Entry, Members, Verdict, Waiting};
 pub use reader::{Item, Reader};
 pub use replica::{Replica, TICK};

@@ -155,6 +155,7 @@ impl Leader {
                 self.fills.finish(results, &mut self.streams, &mut self.router.links)
             }
             ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
+            ReadResults::Prefetch(results) => self.router.store.finish_prefetch(results),
         }
     }
 
@@ -172,7 +173,8 @@ impl Leader {
         }
         self.mirrors.deliver(&mut self.router, now)?;
         let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
-        Ok(items.chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
+        let prefetches = self.router.store.start_prefetches().into_iter().map(ReadBatch::Prefetch);
+        Ok(items.chain(prefetches).chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
     }
 
     pub fn stats(&self, now: Now) -> Stats {

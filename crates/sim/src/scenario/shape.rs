@@ -32,7 +32,9 @@ pub fn draw(dice: &mut Dice) -> Plan {
     if plan.interest == Interest::Everything && dice.one_in(4) {
         plan.interest = Interest::Sparing;
     }
-    Plan { thrift: thrift(dice), ..plan }
+    plan.thrift = thrift(dice);
+    plan.leader.store.prefetch_bytes = dice.pick(&[0, 4 << 10, 16 << 20, 16 << 20]);
+    plan
 }
 
 fn thrift(dice: &mut Dice) -> Thrift {

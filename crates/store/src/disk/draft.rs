@@ -1,6 +1,7 @@
 //! The writes of one turn, readable before they reach the engine. A key that is written many times in
 //! a turn, such as the head of a hot list, reaches it once.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,11 +18,12 @@ pub struct Draft {
     batch: Batch,
     /// Where a record is encoded, so that it then takes one allocation of the right size.
     scratch: Vec<u8>,
+    engine_reads: Cell<u64>,
 }
 
 impl Draft {
     pub fn new(engine: Arc<dyn Engine>) -> Draft {
-        Draft { engine, batch: Batch::default(), scratch: Vec::new() }
+        Draft { engine, batch: Batch::default(), scratch: Vec::new(), engine_reads: Cell::new(0) }
     }
 
     pub fn engine(&self) -> &Arc<dyn Engine> {
@@ -30,7 +32,16 @@ impl Draft {
 
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
         let key = (Space::Graph, key);
-        self.batch.find(&key).map_or_else(|| self.engine.get(key.0, &key.1), Ok)
+        if let Some(value) = self.batch.find(&key) {
+            return Ok(value);
+        }
+        self.engine_reads.update(|count| count + 1);
+        self.engine.get(key.0, &key.1)
+    }
+
+    /// How many gets it has passed on to the engine.
+    pub fn engine_reads(&self) -> u64 {
+        self.engine_reads.get()
     }
 
     pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
@@ -42,10 +53,15 @@ impl Draft {
     }
 
     pub fn save(&mut self, space: Space, key: RawKey, value: &impl Serialize) {
+        let value = self.encode(value);
+        self.put(space, key, value);
+    }
+
+    pub fn encode(&mut self, value: &impl Serialize) -> Bytes {
         self.scratch.clear();
         self.scratch =
             postcard::to_extend(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
-        self.put(space, key, Bytes::copy_from_slice(&self.scratch));
+        Bytes::copy_from_slice(&self.scratch)
     }
 
     pub fn delete(&mut self, space: Space, key: RawKey) {

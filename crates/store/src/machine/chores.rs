@@ -6,7 +6,6 @@ use liana_graph::command::{Chore, Command, Duty, Operation, Outcome};
 use smallvec::SmallVec;
 
 use super::writer::{Verdict, Writer};
-use crate::disk::Space;
 
 pub fn is_pin(command: &Command) -> bool {
     matches!(command, Command::Write(write) if matches!(write.operation, Operation::Chore { chore: Chore::Pin, .. }))
@@ -24,7 +23,7 @@ impl Writer<'_> {
             }
             Ok(next) => {
                 self.progress.shape_epoch = next.epoch();
-                self.draft.put(Space::Graph, self.area.shape(), shape);
+                self.rows.put(self.area.shape(), shape);
                 Outcome::Done(self.receipt(next.epoch(), 0))
             }
         }

@@ -14,7 +14,7 @@ type Edge = (Id, LinkType, Id);
 type Assignments = SmallVec<[Assignment; 4]>;
 
 /// Sets the link in its own list and, if that is a different link, in the inverse list.
-fn both_ways((id1, kind, id2): Edge, value: Option<(u64, Bytes)>) -> Assignments {
+pub fn both_ways((id1, kind, id2): Edge, value: Option<(u64, Bytes)>) -> Assignments {
     let forward = Assignment { list: Key::list(id1, kind.id), id2, value: value.clone() };
     let backward = kind.inverse.map(|inverse| Assignment { list: Key::list(id2, inverse), id2: id1, value });
     let backward = backward.filter(|backward| backward.list != forward.list);

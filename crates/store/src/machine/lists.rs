@@ -11,7 +11,7 @@ use liana_graph::list::{Capacity, Link, List, Position};
 use liana_graph::{Id, Key, Version};
 
 use super::writer::Writer;
-use crate::disk::{Result, Space};
+use crate::disk::Result;
 
 const HEAD: Capacity = Capacity { links: 64, bytes: 4 << 10 };
 
@@ -26,7 +26,7 @@ impl Writer<'_> {
         let Some(position) = self.position(list, &List::decode(&head), id2)? else { return Ok(None) };
         let data = match List::decode(&head).links.find(|link| link.position == position) {
             Some(link) => head.slice_ref(link.data),
-            None => self.draft.get(self.area.row(list, position))?.unwrap_or_default(),
+            None => self.rows.get(self.area.row(list, position))?.unwrap_or_default(),
         };
         Ok(Some((position.time, data)))
     }
@@ -47,7 +47,7 @@ impl Writer<'_> {
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
         let state = old.patched(version, removed, link, HEAD);
         self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link);
-        self.draft.put(Space::Graph, self.area.item(key), state);
+        self.rows.put(self.area.item(key), state);
         self.changes.push(Change {
             key,
             version,
@@ -57,13 +57,13 @@ impl Writer<'_> {
     }
 
     fn head(&self, list: Key) -> Result<Bytes> {
-        Ok(self.draft.get(self.area.item(list))?.unwrap_or_default())
+        Ok(self.rows.get(self.area.item(list))?.unwrap_or_default())
     }
 
     fn position(&self, key: Key, list: &List, id2: Id) -> Result<Option<Position>> {
         match list.links.map(|link| link.position).find(|position| position.id2 == id2) {
             None if !list.is_whole() => {
-                Ok(self.draft.load(self.area.time(key, id2))?.map(|time| Position { time, id2 }))
+                Ok(self.rows.load(self.area.time(key, id2))?.map(|time| Position { time, id2 }))
             }
             found => Ok(found),
         }
@@ -92,12 +92,12 @@ impl Writer<'_> {
     }
 
     fn put_row(&mut self, list: Key, Link { position, data }: Link) {
-        self.draft.put(Space::Graph, self.area.row(list, position), Bytes::copy_from_slice(data));
-        self.draft.save(Space::Graph, self.area.time(list, position.id2), &position.time);
+        self.rows.put(self.area.row(list, position), Bytes::copy_from_slice(data));
+        self.rows.save(self.area.time(list, position.id2), &position.time);
     }
 
     fn delete_row(&mut self, list: Key, position: Position) {
-        self.draft.delete(Space::Graph, self.area.row(list, position));
-        self.draft.delete(Space::Graph, self.area.time(list, position.id2));
+        self.rows.delete(self.area.row(list, position));
+        self.rows.delete(self.area.time(list, position.id2));
     }
 }

@@ -5,12 +5,12 @@ use liana_graph::command::{Duty, Outcome, Receipt, Report};
 use liana_graph::{ShardId, Version};
 
 use super::writer::{Account, Verdict, Waiting, Writer};
-use crate::disk::{Result, Space};
+use crate::disk::Result;
 
 impl Writer<'_> {
     pub fn issue(&mut self, to: ShardId, duty: Duty, receipt: Receipt) -> Verdict {
         let number = self.update_account(to, |account| account.issued += 1).issued;
-        self.draft.save(Space::Graph, self.area.duty(to, number), &duty);
+        self.rows.save(self.area.duty(to, number), &duty);
         Verdict::Mirroring(Waiting { receipt, to, duty: number, needs_report: duty.report.is_some() })
     }
 
@@ -47,7 +47,7 @@ impl Writer<'_> {
         let Some(&Account { issued, settled, .. }) = self.accounts.get(&to) else { return };
         let through = through.min(issued).max(settled);
         for number in settled + 1..=through {
-            self.draft.delete(Space::Graph, self.area.duty(to, number));
+            self.rows.delete(self.area.duty(to, number));
         }
         self.update_account(to, |account| account.settled = through);
     }
@@ -76,7 +76,7 @@ impl Writer<'_> {
             ..Account::default()
         });
         update(account);
-        self.draft.save(Space::Graph, self.area.account(with), account);
+        self.rows.save(self.area.account(with), account);
         *account
     }
 }

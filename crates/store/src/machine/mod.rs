@@ -3,6 +3,7 @@
 //! It depends on nothing but the log, so every replica gives each write the same version.
 
 mod chores;
+mod ids;
 mod links;
 mod lists;
 mod members;
@@ -12,6 +13,7 @@ mod objects;
 mod once;
 #[cfg(test)]
 mod recovery_tests;
+pub mod prefetch;
 mod salvage;
 mod writer;
 
@@ -25,8 +27,11 @@ use liana_graph::{Id, Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
 pub use self::chores::is_pin;
+use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
+pub use self::prefetch::{Fetched, PrefetchQueue};
+use self::prefetch::{Lookahead, Rows};
 pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
 use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
@@ -64,6 +69,8 @@ pub struct Machine {
     members: Members,
     failover_log: FailoverLog,
     accounts: BTreeMap<ShardId, Account>,
+    ids: UpcomingIds,
+    pub lookahead: Lookahead,
     /// Of the last entry applied; see [`MAX_EFFORT`].
     pub effort: usize,
 }
@@ -89,6 +96,8 @@ impl Machine {
             members,
             failover_log,
             accounts,
+            ids: UpcomingIds::new(area.shard),
+            lookahead: Lookahead::default(),
             effort: 0,
         })
     }
@@ -175,6 +184,7 @@ impl Machine {
         }
         // In the same batch as the data, so that a crash keeps both or neither.
         draft.save(Space::Graph, self.area.progress(), &self.progress);
+        self.lookahead.advance();
         Ok(verdicts)
     }
 
@@ -184,8 +194,9 @@ impl Machine {
         draft: &'a mut Draft,
         changes: &'a mut Vec<Change>,
     ) -> Writer<'a> {
-        let Machine { area, progress, members, accounts, effort, .. } = self;
-        Writer { area: *area, progress, members, accounts, topology, draft, changes, effort }
+        let Machine { area, progress, members, accounts, ids, lookahead, effort, .. } = self;
+        let rows = Rows::new(draft, &mut lookahead.rows);
+        Writer { area: *area, progress, members, accounts, topology, rows, ids, changes, effort }
     }
 }
 

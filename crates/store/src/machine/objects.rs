@@ -9,25 +9,18 @@ use liana_graph::object::{MAX_DATA, Object};
 use liana_graph::{Id, Key, Version, json};
 
 use super::writer::Writer;
-use crate::disk::{Result, Space};
-
-/// Far above the ids that people count up to, and still exact as a JavaScript number.
-const FIRST_ID: Id = 1 << 50;
+use crate::disk::Result;
 
 impl Writer<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
-        let mut id = self.progress.last_id.max(FIRST_ID) + 1;
-        while !self.is_local(id) || self.draft.get(self.area.item(Key::object(id)))?.is_some() {
-            id += 1;
-        }
-        self.progress.last_id = id;
+        let id = self.allocate_id()?;
         let version = self.set_object(Key::object(id), Some((kind.as_bytes(), data)));
         Ok(self.receipt(id, version))
     }
 
     pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
         let key = Key::object(id);
-        let state = self.draft.get(self.area.item(key))?.unwrap_or_default();
+        let state = self.rows.get(self.area.item(key))?.unwrap_or_default();
         *self.effort += state.len();
         let old = Object::decode(&state);
         let present = old.map_or(0, |object| object.version);
@@ -56,7 +49,7 @@ impl Writer<'_> {
     }
 
     pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
-        let state = self.draft.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
+        let state = self.rows.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
         *self.effort += state.len();
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse) {
@@ -73,8 +66,8 @@ impl Writer<'_> {
         let state =
             value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
         match value {
-            Some(_) => self.draft.put(Space::Graph, self.area.item(key), state.clone()),
-            None => self.draft.delete(Space::Graph, self.area.item(key)),
+            Some(_) => self.rows.put(self.area.item(key), state.clone()),
+            None => self.rows.delete(self.area.item(key)),
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
         version

@@ -7,17 +7,22 @@ use liana_graph::command::Digest;
 use liana_graph::{Millis, Version};
 
 use super::writer::Writer;
-use crate::disk::{Result, Space};
+use crate::disk::Result;
 
 /// The five minutes in which a retry may be sent, the minute that it may take to expire, and slack.
 const ERA: Millis = 7 * 60_000;
 
+/// The newest comes first.
+pub fn eras_remembered(age: Millis) -> impl Iterator<Item = u64> {
+    ((age / ERA).saturating_sub(1)..=age / ERA).rev()
+}
+
 impl Writer<'_> {
     /// The first attempt's result and version, if there was one.
     pub fn recall(&self, once: Option<Digest>) -> Result<Option<(Digest, (u64, Version))>> {
-        let (Some(digest), era) = (once, self.era()) else { return Ok(None) };
-        for era in (era.saturating_sub(1)..=era).rev() {
-            if let Some(first) = self.draft.load(self.area.once(era, &digest))? {
+        let Some(digest) = once else { return Ok(None) };
+        for era in eras_remembered(self.progress.watermark.age) {
+            if let Some(first) = self.rows.load(self.area.once(era, &digest))? {
                 return Ok(Some((digest, first)));
             }
         }
@@ -26,13 +31,13 @@ impl Writer<'_> {
 
     pub fn remember(&mut self, once: Option<Digest>, result: u64, version: Version) {
         if let Some(digest) = once {
-            self.draft.save(Space::Graph, self.area.once(self.era(), &digest), &(result, version));
+            self.rows.save(self.area.once(self.era(), &digest), &(result, version));
         }
     }
 
     pub fn forget_old_keys(&mut self, age_before: Millis) {
         if self.era() > (age_before / ERA).max(1) {
-            self.draft.clear(Space::Graph, self.area.once_before(self.era() - 1));
+            self.rows.clear(self.area.once_before(self.era() - 1));
         }
     }
 

@@ -9,8 +9,10 @@ use liana_graph::history::HistoryId;
 use liana_graph::{Id, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
+use super::ids::UpcomingIds;
 use super::members::Members;
-use crate::disk::{Area, Draft};
+use super::prefetch::Rows;
+use crate::disk::Area;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -61,7 +63,8 @@ pub struct Writer<'a> {
     pub members: &'a Members,
     pub accounts: &'a mut BTreeMap<ShardId, Account>,
     pub topology: &'a Topology,
-    pub draft: &'a mut Draft,
+    pub rows: Rows<'a>,
+    pub ids: &'a mut UpcomingIds,
     pub changes: &'a mut Vec<Change>,
     /// How many bytes of stored data the entry's commands have gone through.
     pub effort: &'a mut usize,

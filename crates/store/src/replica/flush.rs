@@ -13,17 +13,24 @@ use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
 use crate::disk::{Draft, Result, decode};
 use crate::event::{Event, Ticket};
-use crate::machine::{Entry, MAX_EFFORT, Verdict, is_pin};
+use crate::machine::{Entry, MAX_EFFORT, PrefetchQueue, Verdict, is_pin};
 use crate::reader::Reader;
 use crate::scan::Pinned;
 
 /// An entry costs every replica two rows and four messages, however little it holds. So while one is on its way,
 /// the next waits for the next slot of this length. All of a node's shards have the same slots, and share packets.
 const SLOT: Millis = 8;
+/// A replica applies no further entry in a flush once it has applied this much of its log, so that turns stay short.
+const APPLY_BYTES: usize = 8 << 10;
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
-    pub(crate) fn flush(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
+    pub(crate) fn flush(
+        &mut self,
+        sync: u64,
+        prefetches: &mut PrefetchQueue,
+        context: &mut Context,
+    ) -> Result<bool> {
         if !self.is_gathering(context.now) {
             self.log_proposals(context)?;
         }
@@ -32,7 +39,10 @@ impl Replica {
             self.catch_up(sync, context.draft);
         }
         let mut needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
+        self.prefetch(prefetches);
         self.apply(sync, context)?;
+        // Applying has freed memory for later entries.
+        self.prefetch(prefetches);
         self.currency.applied(self.machine.applied().0);
         if std::mem::take(&mut self.inventory_changed) {
             self.inventory.save(context.draft);
@@ -85,7 +95,15 @@ impl Replica {
 
     /// Whether another flush would find work at once.
     pub(crate) fn is_busy(&self) -> bool {
-        self.raft.has_ready() || !(self.backlog.is_empty() || self.inventory.diverged)
+        self.raft.has_ready() || self.can_apply()
+    }
+
+    /// Whether the next entry is committed, and the rows that it needs have been read.
+    pub(super) fn can_apply(&self) -> bool {
+        let lookahead = &self.machine.lookahead;
+        let is_prepared =
+            self.backlog.front().is_some_and(|next| lookahead.is_prepared((next.index, next.term)));
+        is_prepared && !lookahead.is_waiting() && !self.inventory.diverged
     }
 
     pub(crate) fn has_arrears(&self) -> bool {
@@ -183,6 +201,9 @@ impl Replica {
         if let Some(state) = ready.hs() {
             self.raft.mut_store().save_vote(state, context.draft);
         }
+        if let Some(first) = ready.entries().first() {
+            self.machine.lookahead.note_appended(first.index);
+        }
         self.raft.mut_store().append(ready.take_entries(), context.draft);
         self.backlog.extend(ready.take_committed_entries());
 
@@ -245,13 +266,18 @@ impl Replica {
     fn apply(&mut self, sync: u64, context: &mut Context) -> Result<()> {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
-        let mut effort = 0;
+        let (mut effort, mut bytes) = (0, 0);
         self.machine.set_history(self.history());
         while effort < MAX_EFFORT
-            && !self.inventory.diverged
+            && bytes < APPLY_BYTES
+            && self.can_apply()
             && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front()
         {
-            let entry: Option<Entry> = (!data.is_empty()).then(|| decode(&data)).transpose()?;
+            let entry = match self.machine.lookahead.take_entry() {
+                None if !data.is_empty() => Some(decode::<Entry>(&data)?),
+                entry => entry,
+            };
+            bytes += data.len();
             if entry.as_ref().is_some_and(|entry| !self.machine.is_followed_by(entry)) {
                 self.diverge();
                 break;

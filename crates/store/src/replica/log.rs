@@ -64,6 +64,10 @@ impl Log {
         self.unapplied.iter().rev().find(|entry| !entry.data.is_empty())
     }
 
+    pub fn unapplied_after(&self, index: u64) -> impl Iterator<Item = &Entry> {
+        self.unapplied.range(self.unapplied.partition_point(|entry| entry.index <= index)..)
+    }
+
     /// The unapplied entries that change the group.
     pub fn regroupings(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.unapplied.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChangeV2)

@@ -13,6 +13,7 @@ mod inspect;
 pub(crate) mod log;
 mod loss;
 mod membership;
+mod prefetch;
 mod proposals;
 mod regroup;
 mod restart;

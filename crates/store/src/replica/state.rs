@@ -103,7 +103,7 @@ pub struct Replica {
     pub(super) host: Arc<Host>,
     pub(super) raft: RawNode<Log>,
     pub(super) machine: Machine,
-    /// Committed entries that the machine has not had time for yet.
+    /// Committed entries that wait for their rows to be read, or for a later turn.
     pub(super) backlog: VecDeque<Entry>,
     pub(super) inventory: Inventory,
     /// The inventory has changed since the last flush.

@@ -2,6 +2,7 @@
 
 mod damage;
 mod operator;
+mod prefetch;
 mod replicas;
 mod snapshots;
 
@@ -20,6 +21,7 @@ pub use self::operator::OrderResult;
 use crate::assignment::ShardSet;
 use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
+use crate::machine::PrefetchQueue;
 use crate::reader::Reader;
 use crate::replica::{Context, Host, Replica, TICK};
 use crate::settings::{Settings, Start};
@@ -42,6 +44,7 @@ pub struct Store {
     /// How many times a replica has been opened.
     opened: u64,
     draft: Draft,
+    prefetches: PrefetchQueue,
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
     touched: BTreeSet<ShardId>,
@@ -80,6 +83,7 @@ impl Store {
             damage: DamageCount::default(),
             opened: 0,
             draft: Draft::new(engine),
+            prefetches: PrefetchQueue::new(settings.prefetch_bytes),
             events: Vec::new(),
             touched: BTreeSet::new(),
             resume_at: 0,
@@ -300,7 +304,7 @@ impl Store {
     fn flush_replica(&mut self, shard: ShardId, sync: u64, links: &mut Links, now: Now) -> Result<()> {
         let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
         let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
-        if replica.flush(sync, context)? {
+        if replica.flush(sync, &mut self.prefetches, context)? {
             self.sync = self.sync.max(sync);
         }
         if !replica.is_rebuilding() {

@@ -1,0 +1,62 @@
+//! Chooses the id of a new object: the next one that lies on this shard, unless a client has already taken it.
+//!
+//! An import can take millions of ids in a row. So after each id that it finds taken, the search jumps twice as far,
+//! and it leaves any such run in a few dozen reads. The ids that it skips are never handed out.
+
+use std::collections::VecDeque;
+
+use liana_graph::cluster::Topology;
+use liana_graph::{Id, Key, ShardId};
+
+use super::writer::Writer;
+use crate::disk::Result;
+
+/// Far above the ids that people count up to, and still exact as a JavaScript number.
+const FIRST_ID: Id = 1 << 50;
+/// Keeps a few objects from using up the ids that JavaScript can hold.
+const LONGEST_JUMP: Id = 1 << 32;
+
+/// The shard's next few ids. With thousands of shards, finding one takes microseconds, so the prefetch and the write
+/// share the work.
+pub struct UpcomingIds {
+    shard: ShardId,
+    ids: VecDeque<Id>,
+}
+
+impl UpcomingIds {
+    pub fn new(shard: ShardId) -> UpcomingIds {
+        UpcomingIds { shard, ids: VecDeque::new() }
+    }
+
+    /// The shard's ids above `last`, in order. `last` must never fall from one call to the next.
+    pub fn upcoming<'a>(&'a mut self, last: Id, topology: &'a Topology) -> impl Iterator<Item = Id> + 'a {
+        let last = last.max(FIRST_ID);
+        self.ids.drain(..self.ids.partition_point(|&id| id <= last));
+        (0..).map(move |place| {
+            if place == self.ids.len() {
+                let mut id = self.ids.back().unwrap_or(&last) + 1;
+                while topology.shard_of(id) != self.shard {
+                    id += 1;
+                }
+                self.ids.push_back(id);
+            }
+            self.ids[place]
+        })
+    }
+}
+
+impl Writer<'_> {
+    pub fn allocate_id(&mut self) -> Result<Id> {
+        let mut jump = self.topology.shards().len() as Id;
+        loop {
+            let id = self.ids.upcoming(self.progress.last_id, self.topology).next().expect("it is endless");
+            self.progress.last_id = id;
+            if self.rows.get(self.area.item(Key::object(id)))?.is_none() {
+                return Ok(id);
+            }
+            // The version follows the clock, so no set of objects can be laid out to meet every jump.
+            self.progress.last_id += jump + self.progress.watermark.version % jump;
+            jump = (2 * jump).min(LONGEST_JUMP);
+        }
+    }
+}

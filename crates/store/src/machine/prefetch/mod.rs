@@ -1,0 +1,142 @@
+//! Reads the rows that log entries will need on other threads, so that applying an entry does not wait for the disk.
+//!
+//! As soon as an entry is appended to the log, the replica works out its *read set* from its commands. The rows
+//! that the replica does not hold yet join the node's [`PrefetchQueue`], which hands them to the reader threads in
+//! batches. Those reads overlap the entry's replication and sync. A committed entry is applied when its reads have
+//! finished, and a row is dropped when the last entry that needs it has been applied.
+//!
+//! A read can finish late, after an earlier entry has rewritten the row. Three rules keep the rows current:
+//!
+//! 1. A row enters the [`RowCache`] *before* the snapshot that reads it is taken, so the snapshot has every write
+//!    from before that moment.
+//! 2. Every later write of the state machine also goes to the cache, if the row is there.
+//! 3. The result of a read fills only a row that no such write has reached.
+//!
+//! A prefetch never changes what an entry does. A row that is not in the cache is read on the spot. That happens
+//! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
+//! meets and handles itself. The cache belongs to the [`Machine`], so it goes when a snapshot replaces the state.
+
+mod queue;
+mod read_set;
+mod rows;
+
+use std::collections::VecDeque;
+
+use liana_graph::cluster::Topology;
+
+use self::queue::Request;
+pub use self::queue::{Fetched, PrefetchQueue, PrefetchRead, PrefetchResults};
+use self::read_set::Lookup;
+pub use self::rows::{RowCache, Rows};
+use super::{Entry, Machine};
+use crate::disk::{RawKey, decode};
+
+/// What a replica has prepared for the entries that it has not applied yet.
+#[derive(Default)]
+pub struct Lookahead {
+    pub rows: RowCache,
+    /// Consecutive entries, from the next to be applied.
+    entries: VecDeque<Prepared>,
+    entry_bytes: usize,
+    /// How many ids those entries will hand out.
+    new_objects: usize,
+}
+
+struct Prepared {
+    /// The entry's index and term.
+    at: (u64, u64),
+    /// Unique on the node and rising, so that a late read is never taken for that of another entry.
+    number: u64,
+    /// `None` if the entry is empty, or is left for the replica to reject.
+    entry: Option<Entry>,
+    bytes: usize,
+    new_objects: usize,
+    read_set: Vec<RawKey>,
+    unfinished_reads: usize,
+}
+
+impl Lookahead {
+    /// The index and term of the last entry that has been prepared.
+    pub fn last(&self) -> Option<(u64, u64)> {
+        self.entries.back().map(|prepared| prepared.at)
+    }
+
+    /// The log has a new entry at that index. If it overwrites one that was prepared, the lookahead starts again.
+    pub fn note_appended(&mut self, index: u64) {
+        if self.last().is_some_and(|(last, _)| index <= last) {
+            *self = Lookahead::default();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.entry_bytes + self.rows.bytes()
+    }
+
+    /// Whether the next entry waits for its rows.
+    pub fn is_waiting(&self) -> bool {
+        self.entries.front().is_some_and(|next| next.unfinished_reads > 0)
+    }
+
+    pub fn is_prepared(&self, at: (u64, u64)) -> bool {
+        self.entries.front().is_some_and(|next| next.at == at)
+    }
+
+    /// The next entry, if it has been decoded.
+    pub fn take_entry(&mut self) -> Option<Entry> {
+        self.entries.front_mut()?.entry.take()
+    }
+
+    /// The next entry has been applied.
+    pub(super) fn advance(&mut self) {
+        let Some(applied) = self.entries.pop_front() else { return };
+        self.entry_bytes -= applied.bytes;
+        self.new_objects -= applied.new_objects;
+        for key in &applied.read_set {
+            self.rows.release(key, applied.number);
+        }
+    }
+
+    pub fn finish_read(&mut self, fetched: Fetched) {
+        let Ok(at) = self.entries.binary_search_by_key(&fetched.entry, |prepared| prepared.number) else {
+            return;
+        };
+        self.entries[at].unfinished_reads -= 1;
+        for (key, value) in fetched.rows {
+            self.rows.fill(&key, value);
+        }
+    }
+}
+
+impl Machine {
+    /// Starts the reads for the entry that follows [`Lookahead::last`], or the last one applied.
+    pub fn prepare(&mut self, at: (u64, u64), data: &[u8], topology: &Topology, queue: &mut PrefetchQueue) {
+        let entry: Option<Entry> = if data.is_empty() { None } else { decode(data).ok() };
+        let commands = entry.as_ref().map_or(&[][..], |entry| &entry.commands);
+        let (lookups, new_objects) = self.read_set(commands, topology);
+
+        let (lookahead, number) = (&mut self.lookahead, queue.next_entry_number());
+        let (mut read_set, mut unfinished_reads) = (Vec::with_capacity(lookups.len()), 0);
+        let mut reserve = |key: RawKey| {
+            read_set.push(key.clone());
+            lookahead.rows.reserve(&key, number).then_some(key)
+        };
+        for lookup in lookups {
+            let missing = match lookup {
+                Lookup::Row(key) => reserve(key).map(Lookup::Row),
+                Lookup::Link { head, time } => match (reserve(head), reserve(time)) {
+                    (Some(head), Some(time)) => Some(Lookup::Link { head, time }),
+                    (head, time) => head.or(time).map(Lookup::Row),
+                },
+            };
+            if let Some(lookup) = missing {
+                queue.push(Request { shard: self.area.shard, entry: number, lookup });
+                unfinished_reads += 1;
+            }
+        }
+        let bytes = size_of::<Prepared>() + data.len() + size_of_val(commands) + size_of_val(&read_set[..]);
+        lookahead.entry_bytes += bytes;
+        lookahead.new_objects += new_objects;
+        let prepared = Prepared { at, number, entry, bytes, new_objects, read_set, unfinished_reads };
+        lookahead.entries.push_back(prepared);
+    }
+}

@@ -1,0 +1,145 @@
+//! The prefetches of all of a store's replicas: their queue, their memory, and the reads themselves.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_graph::list::List;
+use liana_graph::{Map, ShardId};
+use smallvec::SmallVec;
+
+use super::read_set::Lookup;
+use crate::disk::{DiskError, Engine, RawKey, Read, Result, Space};
+
+/// One reader thread takes this many lookups at a time.
+const BATCH: usize = 32;
+/// Misses share the reader threads, so no more lookups than this may be ahead of a miss.
+const MAX_IN_FLIGHT: usize = 1024;
+
+pub struct Request {
+    pub shard: ShardId,
+    /// The number of the entry that waits for it.
+    pub entry: u64,
+    pub lookup: Lookup,
+}
+
+/// The answer to one request. It has no rows if they could not be read.
+pub struct Fetched {
+    pub shard: ShardId,
+    pub entry: u64,
+    pub rows: SmallVec<[(RawKey, Option<Bytes>); 2]>,
+}
+
+pub struct PrefetchQueue {
+    /// Each request is for an entry that a replica holds, so `limit` bounds this queue too.
+    waiting: VecDeque<Request>,
+    in_flight: usize,
+    entries: u64,
+    /// The memory of each replica that has prepared any entries, and the sum.
+    held: Map<ShardId, usize>,
+    total_held: usize,
+    limit: usize,
+}
+
+impl PrefetchQueue {
+    pub fn new(limit: usize) -> PrefetchQueue {
+        let (waiting, held) = Default::default();
+        PrefetchQueue { waiting, in_flight: 0, entries: 0, held, total_held: 0, limit }
+    }
+
+    /// Whether a replica may prepare more than its next entry. The other half of the memory is for what is read.
+    pub fn has_room_for_entries(&self) -> bool {
+        self.total_held < self.limit / 2
+    }
+
+    pub fn has_room_for_rows(&self) -> bool {
+        self.total_held < self.limit
+    }
+
+    pub fn note_held(&mut self, shard: ShardId, bytes: usize) {
+        let before = if bytes == 0 { self.held.remove(&shard) } else { self.held.insert(shard, bytes) };
+        self.total_held = self.total_held - before.unwrap_or(0) + bytes;
+    }
+
+    pub(super) fn next_entry_number(&mut self) -> u64 {
+        self.entries += 1;
+        self.entries
+    }
+
+    pub(super) fn push(&mut self, request: Request) {
+        self.waiting.push_back(request);
+    }
+
+    /// The engine must have been given every write of the entries applied so far.
+    pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
+        let (mut reads, mut snapshot) = (Vec::new(), None);
+        while !self.waiting.is_empty() && self.in_flight + BATCH <= MAX_IN_FLIGHT {
+            let requests: Vec<_> = self.waiting.drain(..BATCH.min(self.waiting.len())).collect();
+            self.in_flight += requests.len();
+            let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
+            reads.push(PrefetchRead { snapshot, requests });
+        }
+        reads
+    }
+
+    pub fn finish(&mut self, results: PrefetchResults) -> Vec<Fetched> {
+        self.in_flight -= results.0.len();
+        results.0
+    }
+}
+
+/// A batch of prefetches, to be run on any thread.
+pub struct PrefetchRead {
+    snapshot: Arc<dyn Read>,
+    requests: Vec<Request>,
+}
+
+pub struct PrefetchResults(Vec<Fetched>);
+
+impl PrefetchRead {
+    pub fn run(self) -> Result<PrefetchResults> {
+        let values = match self.read() {
+            // Each replica reads its rows for itself, and the one that owns the damage then deals with it.
+            Err(DiskError::Damaged(_)) => Vec::new(),
+            values => values?,
+        };
+        let mut values = values.into_iter();
+        let answer = |Request { shard, entry, lookup }| {
+            let rows = match (lookup, values.next()) {
+                (_, None) => SmallVec::new(),
+                (Lookup::Row(key), Some([value, _])) => [(key, value)].into_iter().collect(),
+                (Lookup::Link { head, time }, Some([first, second])) => {
+                    [(head, first), (time, second)].into()
+                }
+            };
+            Fetched { shard, entry, rows }
+        };
+        Ok(PrefetchResults(self.requests.into_iter().map(answer).collect()))
+    }
+
+    /// For each request, its row or its list's head, and then its link's time.
+    fn read(&self) -> Result<Vec<[Option<Bytes>; 2]>> {
+        let first_key = |request: &Request| match &request.lookup {
+            Lookup::Row(key) | Lookup::Link { head: key, .. } => key.clone(),
+        };
+        let keys: Vec<_> = self.requests.iter().map(first_key).collect();
+        let firsts = self.snapshot.get_many(Space::Graph, &keys)?;
+        let mut values: Vec<_> = firsts.into_iter().map(|first| [first, None]).collect();
+
+        let (mut time_keys, mut times) = (Vec::new(), Vec::new());
+        for (request, [first, second]) in self.requests.iter().zip(&mut values) {
+            if let (Lookup::Link { time, .. }, Some(head)) = (&request.lookup, first)
+                && !List::decode(head).is_whole()
+            {
+                time_keys.push(time.clone());
+                times.push(second);
+            }
+        }
+        if !time_keys.is_empty() {
+            for (slot, time) in times.into_iter().zip(self.snapshot.get_many(Space::Graph, &time_keys)?) {
+                *slot = time;
+            }
+        }
+        Ok(values)
+    }
+}

@@ -9,6 +9,7 @@ mod fallback;
 mod holdings;
 mod logs;
 mod moves;
+mod prefetch;
 mod regrouping;
 mod replay;
 mod restarts;

@@ -6,16 +6,18 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
-use liana_store::disk::{Batch, Result, Space};
+use liana_store::disk::{Batch, RawKey, Result, Space};
 use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
-use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, DB, DBRecoveryMode, WriteBatch};
+use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, WriteBatch};
 
 use super::errors::{classify, failed, tables_named};
+use super::tombstones::Reported;
 use super::tuning::{self, Indexes, Memory};
 use super::unreadable::{self, Unreadable};
 use crate::disk::scratch::Scratch;
@@ -37,6 +39,7 @@ pub struct Instance {
     folder: (File, PathBuf),
     /// Once another instance has replaced this one: its folder, under the name that it has been given.
     pub retired: OnceLock<Scratch>,
+    pub mostly_tombstones: Reported,
     indexes: Mutex<Indexes>,
 }
 
@@ -60,6 +63,7 @@ impl Instance {
             db,
             folder: (folder, path),
             retired: OnceLock::new(),
+            mostly_tombstones: Reported::default(),
             indexes: Indexes::InPieces.into(),
         })
     }
@@ -114,6 +118,12 @@ impl Instance {
 
     pub fn flush(&self) -> Result<()> {
         SPACES.into_iter().try_for_each(|space| self.db.flush_cf(self.family(space))).map_err(classify)
+    }
+
+    pub fn compact(&self, space: Space, range: &Range<RawKey>) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        self.db.compact_range_cf_opt(self.family(space), Some(&range.start), Some(&range.end), &options);
     }
 
     /// Adapts to the size of the graph: how new tables keep their indexes, and whether reads use the page cache.

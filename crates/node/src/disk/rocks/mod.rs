@@ -24,6 +24,7 @@ mod staging;
 mod table;
 #[cfg(test)]
 mod tests;
+mod tombstones;
 mod tuning;
 mod unreadable;
 mod view;
@@ -35,7 +36,7 @@ use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
-use rocksdb::{CompactOptions, ReadOptions};
+use rocksdb::ReadOptions;
 
 use self::errors::failed;
 use self::instance::{Instance, SPACES};
@@ -98,12 +99,17 @@ impl Rocks {
         self.view().instance.fit_to_memory(self.memory.budget);
     }
 
-    pub fn compact(&self, range: Range<RawKey>) {
-        let (instance, mut options) = (&self.view().instance, CompactOptions::default());
-        options.set_exclusive_manual_compaction(false);
-        for family in SPACES.map(|space| instance.family(space)) {
-            instance.db.compact_range_cf_opt(family, Some(&range.start), Some(&range.end), &options);
+    /// Compacts a range whose tombstones have slowed a scan, if there is one. To be called every few seconds.
+    pub fn purge_tombstones(&self) {
+        let instance = &self.view().instance;
+        if let Some(range) = instance.mostly_tombstones.take() {
+            instance.compact(Space::Graph, &range);
         }
+    }
+
+    pub fn compact(&self, range: Range<RawKey>) {
+        let instance = &self.view().instance;
+        SPACES.into_iter().for_each(|space| instance.compact(space, &range));
     }
 
     /// Moves what is only in memory and the write-ahead log to files. A failure shows at the next write.
@@ -150,7 +156,7 @@ impl Read for Rocks {
         let mut visited: Option<RawKey> = None;
         self.read(|view| {
             let start = visited.as_deref().map_or_else(|| range.start.into(), just_after);
-            view.scan(ReadOptions::default(), space, &start[..]..range.end, &mut |key, value| {
+            view.scan(ReadOptions::default, space, &start[..]..range.end, &mut |key, value| {
                 visited = Some(RawKey::from_slice(key));
                 visit(key, value)
             })

@@ -28,12 +28,17 @@ impl RocksSnapshot {
         RocksSnapshot { pinned: Pinned::new(view, |view| view.instance.db.snapshot()), engine }
     }
 
+    fn options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.pinned.borrow_dependent());
+        options
+    }
+
     /// The snapshot cannot move to the repaired instance, so a read that meets damage fails. But it first has
     /// the engine repair the table, so that the caller finds the range listed.
-    fn read<T>(&self, read: impl FnOnce(&View, ReadOptions) -> Attempt<T>) -> Result<T> {
-        let (view, mut options) = (self.pinned.borrow_owner(), ReadOptions::default());
-        options.set_snapshot(self.pinned.borrow_dependent());
-        let attempt = read(view, options);
+    fn read<T>(&self, read: impl FnOnce(&View) -> Attempt<T>) -> Result<T> {
+        let view = self.pinned.borrow_owner();
+        let attempt = read(view);
         if let Err(DiskError::Damaged(complaint)) = &attempt
             && let Some(engine) = self.engine.upgrade()
         {
@@ -45,14 +50,14 @@ impl RocksSnapshot {
 
 impl Read for RocksSnapshot {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        self.read(|view, options| view.get(options, space, key))
+        self.read(|view| view.get(self.options(), space, key))
     }
 
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
-        self.read(|view, options| view.get_many(options, space, keys))
+        self.read(|view| view.get_many(self.options(), space, keys))
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.read(|view, options| view.scan(seldom_keeping(options), space, range, visit))
+        self.read(|view| view.scan(|| seldom_keeping(self.options()), space, range, visit))
     }
 }

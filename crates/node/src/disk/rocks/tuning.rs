@@ -96,6 +96,8 @@ pub fn family(space: Space, memory: &Memory) -> Options {
             options.set_compression_type(DBCompressionType::Lz4);
             // Each compaction of new files rewrites the whole next level, however few they are.
             options.set_level_zero_file_num_compaction_trigger(8);
+            // A file that is three quarters tombstones comes from a purge. Ordinary traffic stays far below that.
+            options.add_compact_on_deletion_collector_factory(0, 0, 0.75);
         }
         Space::Log => {
             options.set_write_buffer_size(LOG_BUFFER);

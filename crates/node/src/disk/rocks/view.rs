@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_store::disk::{RawKey, Result, Space, Visit};
-use rocksdb::{DBPinnableSlice, ReadOptions};
+use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions};
 
 use super::damage_rows;
 use super::errors::classify;
 use super::instance::{Instance, Mode};
 use super::tuning::Memory;
-use super::unreadable::{Unreadable, refusal};
+use super::tombstones::{LONGEST_GAP, ScanTimer};
+use super::unreadable::{Unreadable, just_after, refusal};
 
 /// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted
 /// again, and keeping one costs nearly half as much as reading it. A block that is wanted often, as those of
@@ -65,24 +66,53 @@ impl View {
     /// A scan is refused only when it reaches an unreadable range, so a visitor that stops earlier succeeds.
     pub fn scan(
         &self,
-        mut options: ReadOptions,
+        options: impl Fn() -> ReadOptions,
         space: Space,
         range: Range<&[u8]>,
         visit: Visit,
     ) -> Attempt<()> {
         let unreadable = self.unreadable.first_from(space, range.start).filter(|first| *first < range.end);
-        options.set_iterate_upper_bound(unreadable.unwrap_or(range.end));
-        let mut rows = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
-        rows.seek(range.start);
-        while let Some((key, value)) = rows.item() {
-            if !visit(key, value) {
-                return Ok(Ok(()));
+        let end = unreadable.unwrap_or(range.end);
+        let mut limited = options();
+        limited.set_max_skippable_internal_keys(LONGEST_GAP);
+        let mut walk = self.walk(limited, space, range.start..end, visit);
+
+        if walk.status.as_ref().is_err_and(|error| error.kind() == ErrorKind::Incomplete) {
+            let start = walk.last.as_deref().map_or_else(|| range.start.into(), just_after);
+            let timer = ScanTimer::start();
+            walk = self.walk(options(), space, &start[..]..end, visit);
+            if space == Space::Graph && timer.is_slow_for(walk.rows) {
+                let stop = walk.last.clone().filter(|_| walk.was_stopped).unwrap_or_else(|| end.into());
+                self.instance.mostly_tombstones.report(start..stop);
             }
-            rows.next();
         }
-        rows.status().map_err(classify)?;
-        Ok(unreadable.map_or(Ok(()), |key| Err(refusal(space, key))))
+        walk.status.map_err(classify)?;
+        Ok(unreadable.filter(|_| !walk.was_stopped).map_or(Ok(()), |key| Err(refusal(space, key))))
     }
+
+    fn walk(&self, mut options: ReadOptions, space: Space, range: Range<&[u8]>, visit: Visit) -> Walk {
+        options.set_iterate_upper_bound(range.end);
+        let mut iterator = self.instance.db.raw_iterator_cf_opt(self.instance.family(space), options);
+        let (mut rows, mut last) = (0u32, None);
+        iterator.seek(range.start);
+        while let Some((key, value)) = iterator.item() {
+            (rows, last) = (rows.saturating_add(1), Some(RawKey::from_slice(key)));
+            if !visit(key, value) {
+                return Walk { rows, last, was_stopped: true, status: Ok(()) };
+            }
+            iterator.next();
+        }
+        Walk { rows, last, was_stopped: false, status: iterator.status() }
+    }
+}
+
+/// How far one iterator came.
+struct Walk {
+    rows: u32,
+    last: Option<RawKey>,
+    /// The visitor wanted no more rows.
+    was_stopped: bool,
+    status: std::result::Result<(), rocksdb::Error>,
 }
 
 pub fn seldom_keeping(mut options: ReadOptions) -> ReadOptions {

@@ -4,6 +4,7 @@ mod measurements;
 mod opening;
 mod random;
 mod tables;
+mod tombstones;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -1,0 +1,30 @@
+use super::*;
+
+#[test]
+fn a_scan_crosses_gaps_of_deleted_rows_and_has_them_compacted_away() {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    let mut set = |rows: Vec<u32>, value: Option<Bytes>| {
+        let values = rows.into_iter().map(|row| ((Space::Graph, key(0, row)), value.clone())).collect();
+        disk.write(&rocks, Batch { values, cleared: Vec::new() });
+    };
+    let survives = |row: &u32| row % 1000 < 2;
+    set((0..100_000).collect(), Some("link".into()));
+    rocks.flush();
+    set((0..100_000).filter(|row| !survives(row)).collect(), None);
+    let scan = || {
+        let (range, mut found) = (keys_of(0), Vec::new());
+        let mut note = |key: &[u8], _: &[u8]| {
+            found.push(RawKey::from_slice(key));
+            true
+        };
+        rocks.scan(Space::Graph, &range.start[..]..&range.end[..], &mut note).unwrap();
+        assert!(found.into_iter().eq((0..100_000).filter(survives).map(|row| key(0, row))));
+    };
+
+    scan();
+    rocks.purge_tombstones();
+    let stored: u64 = rocks.view().instance.tables().unwrap().iter().map(|(_, size)| size).sum();
+    assert!(stored < 20_000, "200 rows take {stored} bytes");
+    scan();
+}

@@ -10,6 +10,7 @@ use liana_wire::peer::Health;
 pub struct Stats {
     pub fills: u64,
     pub store_reads: u64,
+    pub blocking_reads: u64,
     pub cache_bytes: usize,
     pub cache_entries: usize,
     pub replicas: usize,
@@ -30,6 +31,7 @@ impl std::iter::Sum for Stats {
         workers.fold(Stats::default(), |total, worker| Stats {
             fills: total.fills + worker.fills,
             store_reads: total.store_reads + worker.store_reads,
+            blocking_reads: total.blocking_reads + worker.blocking_reads,
             cache_bytes: total.cache_bytes + worker.cache_bytes,
             cache_entries: total.cache_entries + worker.cache_entries,
             replicas: total.replicas + worker.replicas,

@@ -10,7 +10,7 @@ pub struct Settings {
     pub snapshot_chunk_bytes: usize,
     /// For all the snapshots that a node sends.
     pub snapshot_bytes_per_second: usize,
-    /// For the entries that are about to be applied, and the rows that have been read for them.
+    /// For all of a node's entries that are about to be applied, and the rows that have been read for them.
     pub prefetch_bytes: usize,
     pub start: Start,
 }
@@ -33,7 +33,7 @@ impl Default for Settings {
             append_bytes: 288 << 10,
             snapshot_chunk_bytes: 64 << 10,
             snapshot_bytes_per_second: 32 << 20,
-            prefetch_bytes: 16 << 20,
+            prefetch_bytes: 32 << 20,
             start: Start::InDoubt,
         }
     }

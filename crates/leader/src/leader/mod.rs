@@ -182,6 +182,7 @@ impl Leader {
         Stats {
             fills: self.fills.asked,
             store_reads: self.fills.reads.taken,
+            blocking_reads: self.store().blocking_reads(),
             cache_bytes: self.fills.cache.bytes(),
             cache_entries: self.fills.cache.entries(),
             replicas: replicas().count(),

@@ -70,6 +70,7 @@ impl<'a> Supervisor<'a> {
         let before = std::mem::replace(&mut self.reported, stats);
         metrics.fills.inc_by(stats.fills - before.fills);
         metrics.store_reads.inc_by(stats.store_reads - before.store_reads);
+        metrics.blocking_reads.inc_by(stats.blocking_reads.saturating_sub(before.blocking_reads));
         metrics.replicas.set(stats.replicas as i64);
         metrics.replicas_current.set(stats.replicas_current as i64);
         metrics.replicas_leading.set(stats.replicas_leading as i64);

@@ -28,6 +28,7 @@ pub struct Metrics {
     pub misses: IntCounter,
     pub fills: IntCounter,
     pub store_reads: IntCounter,
+    pub blocking_reads: IntCounter,
     pub connections: IntGauge,
     pub replicas: IntGauge,
     pub replicas_current: IntGauge,
@@ -91,6 +92,10 @@ impl Metrics {
             store_reads: counter(
                 "liana_store_reads_total",
                 "Fills and queries that this leader had to read from its store",
+            ),
+            blocking_reads: counter(
+                "liana_blocking_reads_total",
+                "Rows that this leader's workers read for themselves, because no prefetch had supplied them",
             ),
             connections: gauge("liana_client_connections", "Open connections of clients"),
             replicas: gauge("liana_replicas", "Replicas that this leader holds"),

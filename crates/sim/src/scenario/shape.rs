@@ -33,7 +33,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
         plan.interest = Interest::Sparing;
     }
     plan.thrift = thrift(dice);
-    plan.leader.store.prefetch_bytes = dice.pick(&[0, 4 << 10, 16 << 20, 16 << 20]);
+    plan.leader.store.prefetch_bytes = dice.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
     plan
 }
 

@@ -2,6 +2,7 @@ use liana_graph::command::{LinkEdit, ObjectEdit, Operation};
 use liana_sim::clients::{FRIEND, Receipt};
 use liana_sim::world::Pace;
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::Store;
 
 use crate::cast::*;
 
@@ -33,7 +34,9 @@ fn an_update_finds_the_object_that_was_made_while_its_row_was_being_read() -> Ch
 fn no_replica_reads_the_disk_on_its_own_thread_to_apply_ordinary_writes() -> Checked {
     let (mut cluster, id) = begin(three_regions())?;
     let blocking_reads = |cluster: &Cluster| {
-        [HOME, NEAR, FAR].map(|region| cluster.world.store(region.leader).unwrap().blocking_reads())
+        [HOME, NEAR, FAR].map(|region| {
+            cluster.world.store(region.leader).unwrap().iter().map(Store::blocking_reads).sum::<u64>()
+        })
     };
     let before = blocking_reads(&cluster);
 

@@ -11,9 +11,9 @@ mod mirrors;
 mod new_history;
 mod objects;
 mod once;
+pub mod prefetch;
 #[cfg(test)]
 mod recovery_tests;
-pub mod prefetch;
 mod salvage;
 mod writer;
 

@@ -9,13 +9,13 @@ impl Replica {
         let (log, machine) = (self.raft.store(), &mut self.machine);
         let (last, _) = machine.lookahead.last().unwrap_or(machine.applied());
         for entry in log.unapplied_after(last) {
-            queue.note_held(self.shard, machine.lookahead.bytes());
+            queue.note_held(self.shard, machine.lookahead.memory());
             if machine.lookahead.last().is_some() && !queue.has_room_for_entries() {
                 break;
             }
             machine.prepare((entry.index, entry.term), &entry.data, &self.host.topology, queue);
         }
-        queue.note_held(self.shard, machine.lookahead.bytes());
+        queue.note_held(self.shard, machine.lookahead.memory());
     }
 
     /// Returns whether a committed entry can be applied now.
@@ -24,7 +24,7 @@ impl Replica {
             fetched.rows.clear();
         }
         self.machine.lookahead.finish_read(fetched);
-        queue.note_held(self.shard, self.machine.lookahead.bytes());
+        queue.note_held(self.shard, self.machine.lookahead.memory());
         self.can_apply()
     }
 }

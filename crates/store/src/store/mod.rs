@@ -75,6 +75,7 @@ impl Store {
         settings: Settings,
     ) -> Result<Store> {
         let mut store = Store {
+            prefetches: PrefetchQueue::new(settings.prefetch_bytes, shards.workers()),
             host: Arc::new(Host { me, topology, settings, nonce, stopping: false }),
             shards,
             replicas: BTreeMap::new(),
@@ -83,7 +84,6 @@ impl Store {
             damage: DamageCount::default(),
             opened: 0,
             draft: Draft::new(engine),
-            prefetches: PrefetchQueue::new(settings.prefetch_bytes),
             events: Vec::new(),
             touched: BTreeSet::new(),
             resume_at: 0,

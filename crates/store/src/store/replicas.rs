@@ -128,7 +128,7 @@ impl Store {
         {
             shards.remove(&shard);
         }
-        self.prefetches.note_held(shard, 0);
+        self.prefetches.note_held(shard, Default::default());
         self.replicas.remove(&shard).expect("only a replica that is open is removed")
     }
 

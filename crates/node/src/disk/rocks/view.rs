@@ -11,8 +11,8 @@ use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions};
 use super::damage_rows;
 use super::errors::classify;
 use super::instance::{Instance, Mode};
-use super::tuning::Memory;
 use super::tombstones::{LONGEST_GAP, ScanTimer};
+use super::tuning::Memory;
 use super::unreadable::{Unreadable, just_after, refusal};
 
 /// The gets that reach the store are for what the caches above it lack, so few of their blocks are wanted

@@ -24,8 +24,8 @@ use std::collections::VecDeque;
 
 use liana_graph::cluster::Topology;
 
-use self::queue::Request;
 pub use self::queue::{Fetched, PrefetchQueue, PrefetchRead, PrefetchResults};
+use self::queue::{Memory, Request};
 use self::read_set::Lookup;
 pub use self::rows::{RowCache, Rows};
 use super::{Entry, Machine};
@@ -68,8 +68,8 @@ impl Lookahead {
         }
     }
 
-    pub fn bytes(&self) -> usize {
-        self.entry_bytes + self.rows.bytes()
+    pub fn memory(&self) -> Memory {
+        Memory { entries: self.entry_bytes + self.rows.table_bytes(), values: self.rows.value_bytes() }
     }
 
     /// Whether the next entry waits for its rows.

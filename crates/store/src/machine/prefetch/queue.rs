@@ -13,8 +13,8 @@ use crate::disk::{DiskError, Engine, RawKey, Read, Result, Space};
 
 /// One reader thread takes this many lookups at a time.
 const BATCH: usize = 32;
-/// Misses share the reader threads, so no more lookups than this may be ahead of a miss.
-const MAX_IN_FLIGHT: usize = 1024;
+/// Misses share the reader threads, so no more of a node's lookups than this may be ahead of a miss.
+const MAX_IN_FLIGHT: usize = 2048;
 
 pub struct Request {
     pub shard: ShardId,
@@ -30,35 +30,50 @@ pub struct Fetched {
     pub rows: SmallVec<[(RawKey, Option<Bytes>); 2]>,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Memory {
+    /// Decoded entries and their keys.
+    pub entries: usize,
+    pub values: usize,
+}
+
+/// As memory runs short, replicas first stop looking past their next entry. Then reads go one batch at a time. Only
+/// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
-    /// Each request is for an entry that a replica holds, so `limit` bounds this queue too.
+    /// Each request is for an entry that a replica holds, which bounds this queue.
     waiting: VecDeque<Request>,
     in_flight: usize,
     entries: u64,
+    max_in_flight: usize,
     /// The memory of each replica that has prepared any entries, and the sum.
-    held: Map<ShardId, usize>,
-    total_held: usize,
+    held: Map<ShardId, Memory>,
+    total: Memory,
     limit: usize,
 }
 
 impl PrefetchQueue {
-    pub fn new(limit: usize) -> PrefetchQueue {
-        let (waiting, held) = Default::default();
-        PrefetchQueue { waiting, in_flight: 0, entries: 0, held, total_held: 0, limit }
+    /// `limit` is in bytes, for all of the node's `workers`.
+    pub fn new(limit: usize, workers: usize) -> PrefetchQueue {
+        let (waiting, held, total) = Default::default();
+        let (limit, max_in_flight) = (limit / workers, MAX_IN_FLIGHT / workers);
+        PrefetchQueue { waiting, in_flight: 0, entries: 0, max_in_flight, held, total, limit }
     }
 
-    /// Whether a replica may prepare more than its next entry. The other half of the memory is for what is read.
+    /// Whether a replica may prepare more than its next entry.
     pub fn has_room_for_entries(&self) -> bool {
-        self.total_held < self.limit / 2
+        self.total.entries + self.total.values < self.limit / 4
     }
 
     pub fn has_room_for_rows(&self) -> bool {
-        self.total_held < self.limit
+        self.total.values < self.limit
     }
 
-    pub fn note_held(&mut self, shard: ShardId, bytes: usize) {
-        let before = if bytes == 0 { self.held.remove(&shard) } else { self.held.insert(shard, bytes) };
-        self.total_held = self.total_held - before.unwrap_or(0) + bytes;
+    pub fn note_held(&mut self, shard: ShardId, now: Memory) {
+        let before =
+            if now == Memory::default() { self.held.remove(&shard) } else { self.held.insert(shard, now) };
+        let before = before.unwrap_or_default();
+        self.total.entries = self.total.entries - before.entries + now.entries;
+        self.total.values = self.total.values - before.values + now.values;
     }
 
     pub(super) fn next_entry_number(&mut self) -> u64 {
@@ -73,7 +88,8 @@ impl PrefetchQueue {
     /// The engine must have been given every write of the entries applied so far.
     pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
         let (mut reads, mut snapshot) = (Vec::new(), None);
-        while !self.waiting.is_empty() && self.in_flight + BATCH <= MAX_IN_FLIGHT {
+        let max_in_flight = if self.total.values < self.limit / 2 { self.max_in_flight } else { 1 };
+        while !self.waiting.is_empty() && self.in_flight < max_in_flight {
             let requests: Vec<_> = self.waiting.drain(..BATCH.min(self.waiting.len())).collect();
             self.in_flight += requests.len();
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();

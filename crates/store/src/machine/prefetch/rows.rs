@@ -33,8 +33,12 @@ impl Row {
 }
 
 impl RowCache {
-    pub fn bytes(&self) -> usize {
-        self.rows.len() * size_of::<(RawKey, Row)>() + self.value_bytes
+    pub(super) fn table_bytes(&self) -> usize {
+        self.rows.len() * size_of::<(RawKey, Row)>()
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        self.value_bytes
     }
 
     /// Keeps the row until that entry has been applied. Returns whether it is new, and so must be read.

@@ -19,7 +19,8 @@ const MAX_RANK: usize = 9;
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
         let log = &self.raft.raft.raft_log;
-        if !self.leads() && !(self.is_recent(log.last_term(), log.last_index()) && self.could_win()) {
+        let may_stand = self.is_recent(log.last_term(), log.last_index()) && self.could_win();
+        if !self.leads() && !may_stand {
             // It only keeps time, so that a dead leader's lease runs out.
             self.raft.raft.election_elapsed += 1;
             return;

@@ -17,7 +17,7 @@ use super::log::snapshot_at;
 use super::membership;
 use super::state::{Context, Replica};
 use super::transfer::{Incoming, Outgoing};
-use crate::disk::{Batch, Result, Space};
+use crate::disk::{Batch, DiskError, Result, Space};
 use crate::event::Event;
 use crate::machine::Machine;
 
@@ -37,6 +37,11 @@ impl Replica {
         self.office.as_ref().is_some_and(|office| !office.transfers.is_empty())
     }
 
+    /// Whether the spare area holds a snapshot that is arriving, or is about to be installed.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.incoming.is_some() || self.raft.snap().is_some()
+    }
+
     /// How many chunks each receiver has yet to acknowledge.
     pub(crate) fn chunks_in_flight(&self) -> impl Iterator<Item = (NodeId, u64)> {
         let transfers = self.office.iter().flat_map(|office| &office.transfers);
@@ -51,21 +56,28 @@ impl Replica {
     ) -> Result<usize> {
         let Some(office) = &mut self.office else { return Ok(0) };
         let (engine, size) = (&**context.draft.engine(), self.host.settings.snapshot_chunk_bytes);
-        let (mut chunks, mut total) = (Vec::new(), 0);
+        let (mut chunks, mut total, mut failed) = (Vec::new(), 0, Vec::new());
         for (&to, transfer) in &mut office.transfers {
             if transfer.has_more() && has_room(to) && !context.links.is_congested(to) {
-                let (chunk, size) = transfer.next_chunk(
-                    engine,
-                    self.machine.area(),
-                    (self.inventory.history, office.term),
-                    size,
-                    context.now,
-                )?;
+                let sender = (self.inventory.history, office.term);
+                let (chunk, size) =
+                    match transfer.next_chunk(engine, self.machine.area(), sender, size, context.now) {
+                        // The transfer reads an older view of the engine, whose damage need not be this replica's. If it
+                        // is, the engine reports it, and the next tick sets the replica aside.
+                        Err(DiskError::Damaged(_)) => {
+                            failed.push(to);
+                            continue;
+                        }
+                        result => result?,
+                    };
                 chunks.push((to, chunk));
                 total += size;
                 *office.snapshot_bytes.entry(to).or_default() += size;
                 office.keep_log_until = context.now.steady + CATCH_UP;
             }
+        }
+        for to in failed {
+            self.end_transfer(to, SnapshotStatus::Failure);
         }
         for (to, chunk) in chunks {
             self.send(to, GroupMessage::Snapshot(chunk), context.links);

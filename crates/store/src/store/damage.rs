@@ -1,14 +1,16 @@
 //! Confines damage, and a change of history, to the replica that it concerns. [`crate::copies`] explains how.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use liana_graph::ShardId;
 use liana_graph::history::HistoryId;
 
 use super::Store;
 use crate::copies::Inventory;
-use crate::disk::{DiskError, Read, ReadableRows, Result, Space, StoreDamage, keys, overlap};
+use crate::disk::{DiskError, RawKey, Read, ReadableRows, Result, Space, StoreDamage, keys, overlap};
 use crate::event::Event;
+use crate::replica::Replica;
 use crate::settings::Start;
 
 /// How many replicas have been found damaged since the store was opened, and how many have been rebuilt.
@@ -61,7 +63,25 @@ impl Store {
         for shard in damaged.map(|replica| replica.shard()).collect::<Vec<_>>() {
             self.replace_damaged(shard, "some of its rows cannot be read")?;
         }
+        if self.takes_part() {
+            self.clear_unused(&unreadable);
+            // A snapshot's chunks go straight to the engine, and must not be overtaken by these deletions.
+            self.draft.write()?;
+        }
         Ok(())
+    }
+
+    /// A bad block's range reaches from one readable row to the next, so it can cover keys that no copy uses. Those
+    /// would stay listed as unreadable for ever.
+    fn clear_unused(&mut self, unreadable: &[(Space, Range<RawKey>)]) {
+        for (&shard, replica) in &self.replicas {
+            for (space, range) in unreadable {
+                let Some(range) = overlap(range, &keys::replica(shard)) else { continue };
+                if !uses(replica, *space, &range) {
+                    self.draft.clear(*space, range);
+                }
+            }
+        }
     }
 
     fn replace_damaged(&mut self, shard: ShardId, reason: &str) -> Result<()> {
@@ -177,4 +197,12 @@ impl Store {
         }
         self.set_aside_damaged(inventory, true, "its inventory cannot be trusted")
     }
+}
+
+fn uses(replica: &Replica, space: Space, range: &Range<RawKey>) -> bool {
+    let inventory = replica.inventory();
+    let set_aside = inventory.set_aside().iter().map(|copy| inventory.area(copy.number));
+    let spare = Some(inventory.spare()).filter(|_| replica.is_receiving());
+    set_aside.chain([inventory.live()]).chain(spare).any(|area| overlap(range, &area.all()).is_some())
+        || (space == Space::Log && overlap(range, &keys::inventory(replica.shard())).is_some())
 }

@@ -46,11 +46,7 @@ impl Store {
         let has_room = |peer| in_flight[&peer] < WINDOW;
         for &shard in &self.transferring {
             let replica = self.replicas.get_mut(&shard).expect("only replicas transfer");
-            let sent =
-                match if self.allowance > 0 { replica.send_chunks(has_room, &mut context) } else { Ok(0) } {
-                    Ok(sent) => sent,
-                    Err(error) => return self.confine(shard, Err(error)),
-                };
+            let sent = if self.allowance > 0 { replica.send_chunks(has_room, &mut context)? } else { 0 };
             if sent > 0 {
                 // The next turn comes at once.
                 self.allowance -= sent as isize;

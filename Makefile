@@ -19,6 +19,7 @@ test: build
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 	cargo test $(CARGO_FLAGS)
 	target/release/liana sim --seeds 0..2000
+	target/release/liana sim --damage --seeds 0..500
 	@scripts/defects.sh --check
 	@scripts/dependencies.sh
 	@scripts/conformance.sh

@@ -12,7 +12,7 @@ use liana_store::{Account, Reader, Replica, Store};
 
 use super::items::{Items, State, Value};
 use super::model::{Model, Shard};
-use super::witness::Witness;
+use super::witness::{Committed, Witness};
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, broken, demand};
 
@@ -35,7 +35,7 @@ impl Witness {
             false => self.former.get(&(shard, position.history)),
         };
         let truth = log.and_then(|log| log.get(position.entry.index as usize));
-        truth.is_some_and(|truth| (truth.0, truth.1) == (position.entry.term, position.version))
+        truth.is_some_and(|truth| truth.is_at(position))
     }
 
     /// To be called as soon as `store` has obeyed the order to recover from the copy in `report`. `position` is how
@@ -51,9 +51,9 @@ impl Witness {
         let replica = store.replica(shard).expect("a node that has obeyed has a replica");
         let is_true = self.is_true(shard, &position);
 
-        let (entry, version) = (replica.applied(), replica.watermark().version);
-        let mut log = vec![(0, 0, now); entry.index as usize];
-        log.push((entry.term, version, now));
+        let Position { entry, version, nonce, .. } = replica.position();
+        let mut log = vec![Committed { at: now, ..Committed::default() }; entry.index as usize];
+        log.push(Committed { term: entry.term, version, nonce, at: now });
         let ended = (shard, std::mem::replace(&mut self.histories[usize::from(shard)], replica.history()));
         self.former.insert(ended, std::mem::replace(&mut self.logs[usize::from(shard)], log));
         model.former.insert(ended, model.items.split_off(|key| topology.shard_of(key.id) == shard));
@@ -73,12 +73,12 @@ impl Witness {
         let (history, applied) = ((report.shard, position.history), position.entry);
         // If the copy has heard of no later term, the end of its log is from the primary of its last applied entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(report.unapplied as usize);
-        let known = tail.take_while(|entry| report.term == applied.term && entry.0 == applied.term);
+        let known = tail.take_while(|entry| report.term == applied.term && entry.term == applied.term);
         Expected {
             report,
             items: &model.former[&history],
             applied: position.version,
-            version: known.clone().last().map_or(position.version, |entry| entry.1),
+            version: known.clone().last().map_or(position.version, |entry| entry.version),
             has_unknown_entries: (known.count() as u64) < report.unapplied,
         }
     }

@@ -1,7 +1,7 @@
 //! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
 
 use liana_graph::cluster::LogPosition;
-use liana_graph::history::HistoryId;
+use liana_graph::history::{HistoryId, Position};
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::query::{MAX_LIMIT, Query};
@@ -15,8 +15,23 @@ use super::model::Model;
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, broken, demand};
 
-/// For each index: the entry's term, the shard's version after it, and when it was committed.
-pub(super) type Log = Vec<(u64, Version, Micros)>;
+/// An entry of a true history, and the shard's version and nonce after it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Committed {
+    pub term: u64,
+    pub version: Version,
+    pub nonce: u32,
+    pub at: Micros,
+}
+
+impl Committed {
+    pub fn is_at(&self, position: &Position) -> bool {
+        (self.term, self.version, self.nonce) == (position.entry.term, position.version, position.nonce)
+    }
+}
+
+/// By index.
+pub(super) type Log = Vec<Committed>;
 
 pub struct Witness {
     /// For each shard, its present history and that history's log.
@@ -30,7 +45,7 @@ pub struct Witness {
 
 impl Witness {
     pub fn new(shards: usize) -> Witness {
-        let (histories, logs) = (vec![HistoryId::NONE; shards], vec![vec![(0, 0, 0)]; shards]);
+        let (histories, logs) = (vec![HistoryId::NONE; shards], vec![vec![Committed::default()]; shards]);
         Witness { histories, logs, former: Map::default(), leaders: Map::default() }
     }
 
@@ -41,7 +56,7 @@ impl Witness {
     /// Whether the replica has applied all that was committed before that time.
     pub fn has_reached(&self, replica: &Replica, time: Micros) -> bool {
         let next = self.logs[usize::from(replica.shard())].get(replica.applied().index as usize + 1);
-        next.is_none_or(|&(_, _, committed_at)| committed_at >= time)
+        next.is_none_or(|next| next.at >= time)
     }
 
     /// To be called after each of a leader's turns.
@@ -65,8 +80,8 @@ impl Witness {
         Ok(())
     }
 
-    /// Whether the replica has left the true history, in a shard that was allowed to. A replica that notices this
-    /// in the same turn shows the fork to nobody, so the shard's answers can still be judged.
+    /// Whether the replica has left the true history, in a shard that was allowed to. The shard's answers can still be
+    /// judged if the replica has noticed in the same turn, or has so far applied only the empty entry of a new term.
     fn has_forked(&self, replica: &Replica, model: &mut Model) -> bool {
         let (shard, position) = (replica.shard(), replica.position());
         if !model.losses.may_fork.contains(&shard) || model.losses.forked.contains_key(&shard) {
@@ -74,15 +89,17 @@ impl Witness {
         }
         let log = &self.logs[usize::from(shard)];
         let index = position.entry.index.min(log.len() as u64 - 1);
-        let (term, version, _) = log[index as usize];
+        let truth = log[index as usize];
         let has_left = match index == position.entry.index {
-            true => (term, version) != (position.entry.term, position.version),
-            false => replica.applied_entry(index).is_some_and(|(its_term, entry)| {
-                its_term != term || entry.is_some_and(|entry| entry.wall_us > version)
+            true => !truth.is_at(&position),
+            false => replica.applied_entry(index).is_some_and(|(term, entry)| {
+                term != truth.term || entry.is_some_and(|entry| entry.nonce != truth.nonce)
             }),
         };
         let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
-        if has_left && !has_noticed {
+        let has_true_state =
+            || log.iter().any(|it| (it.version, it.nonce) == (position.version, position.nonce));
+        if has_left && !has_noticed && !has_true_state() {
             model.fork(shard, index);
         }
         has_left
@@ -98,21 +115,22 @@ impl Witness {
                     "{node} is past entry {index} of shard {shard}, which nobody applied"
                 );
             };
+            let nonce = entry.as_ref().map_or(log[log.len() - 1].nonce, |entry| entry.nonce);
             entry.map_or(Ok(()), |entry| model.apply(shard, entry, now))?;
-            log.push((term, model.shards[usize::from(shard)].version, now));
+            log.push(Committed { term, version: model.shards[usize::from(shard)].version, nonce, at: now });
         }
         let (truth, version) = (log[applied as usize], replica.watermark().version);
         demand!(
-            term == truth.0,
+            term == truth.term,
             Promise::Saved,
             "entry {applied} of shard {shard} was committed in term {}, but {node} has applied one of term {term}",
-            truth.0
+            truth.term
         );
         demand!(
-            version == truth.1,
+            version == truth.version,
             Promise::OneOrder,
             "after entry {applied}, shard {shard} should be at version {}, but on {node} it is at {version}",
-            truth.1
+            truth.version
         );
         Ok(())
     }

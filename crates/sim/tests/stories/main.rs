@@ -3,12 +3,15 @@
 
 mod caches;
 mod cast;
+mod damage;
 mod disks;
 mod elections;
 mod fallback;
 mod holdings;
+mod injuries;
 mod logs;
 mod moves;
+mod recovery;
 mod regrouping;
 mod replay;
 mod restarts;

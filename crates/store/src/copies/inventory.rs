@@ -2,7 +2,7 @@
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Topology;
-use liana_graph::history::HistoryId;
+use liana_graph::history::{HistoryId, Position};
 use liana_graph::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,8 @@ pub struct Inventory {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetAside {
     pub number: CopyNumber,
-    pub history: HistoryId,
+    /// How far the copy had come. It may be the only evidence that the other replicas have lost writes.
+    pub position: Position,
     /// Rows may be missing outside the unreadable ranges too.
     pub unverified: bool,
 }
@@ -53,15 +54,12 @@ impl Inventory {
         for number in 0..=CopyNumber::MAX {
             let area = inventory.area(number);
             if rows.has_rows(Space::Graph, &area.all())? || rows.has_rows(Space::Log, &area.all())? {
-                let history = Machine::open(rows, area, topology)?.position().history;
+                let mut position = Machine::open(rows, area, topology)?.position();
+                inventory.history = inventory.history.max(position.history);
+                position.history = position.history.max(HistoryId::UNKNOWN);
                 // A snapshot that has only partly arrived has no log header.
                 let unverified = salvaged || rows.get(Space::Log, &area.log_header())?.is_none();
-                inventory.history = inventory.history.max(history);
-                inventory.set_aside.push(SetAside {
-                    number,
-                    history: history.max(HistoryId::UNKNOWN),
-                    unverified,
-                });
+                inventory.set_aside.push(SetAside { number, position, unverified });
             }
         }
         inventory.live = inventory.unused_number(None)?;
@@ -73,10 +71,9 @@ impl Inventory {
         draft.save(Space::Log, keys::inventory(self.shard).start, self);
     }
 
-    /// Saves an inventory whose live copy is to begin empty. Clearing the ranges first makes them readable.
-    pub fn save_with_empty_copy(&self, draft: &mut Draft) {
+    /// Saves an inventory whose row may be damaged. Clearing its range first makes the row readable.
+    pub fn overwrite(&self, draft: &mut Draft) {
         draft.clear(Space::Log, keys::inventory(self.shard));
-        draft.clear_area(self.live());
         self.save(draft);
     }
 
@@ -102,7 +99,7 @@ impl Inventory {
 
     /// Whether a copy is kept that only an operator may delete.
     pub fn has_superseded_copy(&self) -> bool {
-        self.set_aside.iter().any(|copy| copy.history < self.history)
+        self.set_aside.iter().any(|copy| copy.position.history < self.history)
     }
 
     /// The spare area holds a whole snapshot, which becomes the live copy.
@@ -110,11 +107,12 @@ impl Inventory {
         std::mem::swap(&mut self.live, &mut self.spare);
     }
 
-    /// Takes another area for the live copy. The present one is set aside unless it holds nothing.
-    pub fn retire_live_copy(&mut self, is_empty: bool) -> Result<()> {
+    /// Takes another area for the live copy. The present one is set aside, unless it is empty and so has no
+    /// `position`.
+    pub fn retire_live_copy(&mut self, position: Option<Position>) -> Result<()> {
         self.rebuilding = true;
-        if !is_empty {
-            self.set_aside.push(SetAside { number: self.live, history: self.history, unverified: false });
+        if let Some(position) = position {
+            self.set_aside.push(SetAside { number: self.live, position, unverified: false });
             self.live = self.unused_number(Some(self.spare))?;
         }
         Ok(())
@@ -132,14 +130,10 @@ impl Inventory {
         draft.clear_area(self.area(number));
     }
 
-    /// The replica has all of its history again, so its damaged copies of that history hold nothing unique.
-    pub fn finish_rebuilding(&mut self, first: bool, draft: &mut Draft) {
-        self.rebuilding = false;
-        for copy in self.set_aside.clone() {
-            if copy.history == self.history || (first && copy.history == HistoryId::UNKNOWN) {
-                self.delete_copy(copy.number, draft);
-            }
-        }
+    /// The furthest position in the present history that a damaged copy had reached.
+    pub fn furthest_set_aside(&self) -> Option<Position> {
+        let positions = self.set_aside.iter().map(|copy| copy.position);
+        positions.filter(|position| position.history == self.history).max_by_key(|position| position.version)
     }
 
     fn unused_number(&self, except: Option<CopyNumber>) -> Result<CopyNumber> {

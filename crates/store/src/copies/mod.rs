@@ -16,6 +16,6 @@ mod inventory;
 mod promote;
 mod report;
 
-pub(crate) use inventory::Inventory;
+pub(crate) use inventory::{Inventory, SetAside};
 pub(crate) use promote::promote;
 pub(crate) use report::{report, unreadable_parts};

@@ -38,7 +38,7 @@ pub fn promote(
     log::create(area, machine.applied(), draft);
 
     (inventory.history, inventory.rebuilding, inventory.diverged) = (history, false, false);
-    inventory.save(draft);
+    inventory.overwrite(draft);
     Ok(())
 }
 

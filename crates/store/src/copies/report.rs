@@ -15,9 +15,10 @@ pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -
     let state = if inventory.rebuilding { CopyState::Rebuilding } else { CopyState::Live };
     let mut reports = vec![describe(rows, inventory.live(), state, inventory.history, topology)?];
     for copy in inventory.set_aside() {
-        let is_superseded = copy.history != HistoryId::UNKNOWN && copy.history < inventory.history;
+        let history = copy.position.history;
+        let is_superseded = history != HistoryId::UNKNOWN && history < inventory.history;
         let state = if is_superseded { CopyState::Superseded } else { CopyState::Damaged };
-        let mut report = describe(rows, inventory.area(copy.number), state, copy.history, topology)?;
+        let mut report = describe(rows, inventory.area(copy.number), state, history, topology)?;
         if copy.unverified {
             report.unreadable.push(Unreadable::Unverified);
         }

@@ -41,7 +41,8 @@ impl Writer<'_> {
             found |= self.assign(assignment, version)?;
         }
         let changed = adding || found;
-        let version = if changed || !self.is_local(named.id) { version } else { self.list_version(named)? };
+        // After a recovery from a damaged copy, a delete may find the link in its inverse list alone.
+        let version = if adding || !self.is_local(named.id) { version } else { self.list_version(named)? };
         let receipt = self.receipt((found != adding).into(), version);
 
         let Some(far) = far else { return Ok(receipt.into()) };

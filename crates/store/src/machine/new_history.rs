@@ -25,6 +25,11 @@ pub struct NewHistory {
 }
 
 impl Machine {
+    /// Whether the shard has had another history before this one.
+    pub fn has_been_recovered(&self) -> bool {
+        self.progress.outbox_start > 0
+    }
+
     pub fn begin_history(&mut self, new: NewHistory, topology: &Topology, draft: &mut Draft) -> Result<()> {
         let progress = &mut self.progress;
         (progress.history, progress.index, progress.term) = (new.history, progress.index + 1, new.term);

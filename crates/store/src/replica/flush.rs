@@ -34,6 +34,7 @@ impl Replica {
         let mut needs_sync = self.raft.has_ready() && self.handle_ready(sync, context)?;
         self.apply(sync, context)?;
         self.currency.applied(self.machine.applied().0);
+        self.delete_redundant_copies(context.draft);
         if std::mem::take(&mut self.inventory_changed) {
             self.inventory.save(context.draft);
             needs_sync = true;
@@ -58,8 +59,7 @@ impl Replica {
     /// numbered `sync` is done, because a power cut would bring the old inventory back.
     fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
         if self.is_rebuilding() {
-            let first = self.machine.outbox_start() == 0;
-            self.inventory_mut().finish_rebuilding(first, draft);
+            self.inventory_mut().rebuilding = false;
             self.inventory.save(draft);
             self.trusted_after = Some(sync);
         } else if self.trusted_after.is_none() {
@@ -245,7 +245,7 @@ impl Replica {
     fn apply(&mut self, sync: u64, context: &mut Context) -> Result<()> {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
-        let mut effort = 0;
+        let (applied_before, mut effort) = (self.applied(), 0);
         self.machine.set_history(self.history());
         while effort < MAX_EFFORT
             && !self.inventory.diverged
@@ -278,13 +278,15 @@ impl Replica {
         }
         self.raft.mut_store().set_applied(self.machine.applied());
         self.tell_raft_applied();
-        if self.watermark().version != follows {
+        if self.applied() != applied_before {
             self.review_evidence();
-            if self.inventory.diverged {
-                // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
-                self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
-                return Ok(());
-            }
+        }
+        if self.inventory.diverged {
+            // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
+            self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
+            return Ok(());
+        }
+        if self.watermark().version != follows {
             context.events.push(Event::Advanced { shard, changes });
         }
         context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {

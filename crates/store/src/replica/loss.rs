@@ -6,13 +6,13 @@
 //!   *rebuilding*. If the other voters are no majority, a committed entry may have been only on the disks that
 //!   were lost. The rules for a returning voter then allow no election and no commit, and this module merely
 //!   reports that. It is not latched, because the right disks may yet come back.
-//! - **Divergence.** Voters that all return with old disks notice nothing. But a learner or a follower has seen a
-//!   later position, and reports it. A replica that passes that position without passing through it has proof of
-//!   a loss. That is latched on disk and spreads to the other replicas, and the group stops for good.
+//! - **Divergence.** Voters that all return with old disks notice nothing. But a learner, a follower or a damaged
+//!   copy has seen a later position, which is reported. A replica that passes that position without passing through
+//!   it has proof of a loss. That is latched on disk and spreads to the other replicas, and the group stops for good.
 //!
 //! Both end when an operator starts a new history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::history::{HistoryId, Position, Relation};
 use liana_graph::recovery::Loss;
@@ -21,14 +21,35 @@ use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, ReplicaStatus};
 
 use super::state::{LEASE_TICKS, Replica};
+use crate::copies::SetAside;
+use crate::disk::Draft;
+
+/// A replica that is this many primaries behind ignores further positions. Their senders will repeat them.
+const MAX_UNJUDGED: usize = 16;
 
 /// What other nodes have said that may show a loss.
-#[derive(Default)]
 pub struct Evidence {
     /// The peers that have said that they are rebuilding, since this replica last applied an entry.
     rebuilding: BTreeSet<NodeId>,
-    /// The furthest reported position that this replica has yet to reach, and so cannot judge yet.
-    unjudged: Option<Position>,
+    /// The reported positions that this replica has yet to reach, and so cannot judge yet: the furthest for each
+    /// primary's nonce. One position would not do, since a fork's newer positions would displace the lost ones.
+    unjudged: BTreeMap<u32, Position>,
+}
+
+impl Evidence {
+    /// `set_aside` is the position of a damaged copy on the same node.
+    pub fn new(set_aside: Option<Position>) -> Evidence {
+        let unjudged = set_aside.into_iter().map(|position| (position.nonce, position)).collect();
+        Evidence { rebuilding: BTreeSet::new(), unjudged }
+    }
+
+    fn keep(&mut self, position: Position) {
+        if let Some(kept) = self.unjudged.get_mut(&position.nonce) {
+            *kept = std::cmp::max_by_key(*kept, position, |it| it.version);
+        } else if self.unjudged.len() < MAX_UNJUDGED {
+            self.unjudged.insert(position.nonce, position);
+        }
+    }
 }
 
 impl Replica {
@@ -89,9 +110,7 @@ impl Replica {
     pub(crate) fn observe(&mut self, position: Position) {
         match self.relation(&position) {
             Relation::Diverged => self.diverge(),
-            Relation::NotReached if self.evidence.unjudged.is_none_or(|it| it.version < position.version) => {
-                self.evidence.unjudged = Some(position)
-            }
+            Relation::NotReached if position.history == self.history() => self.evidence.keep(position),
             _ => {}
         }
     }
@@ -100,8 +119,28 @@ impl Replica {
     pub(super) fn review_evidence(&mut self) {
         // A peer that is still rebuilding says so again on its next beat.
         self.evidence.rebuilding.clear();
-        if let Some(position) = self.evidence.unjudged.take() {
+        for position in std::mem::take(&mut self.evidence.unjudged).into_values() {
             self.observe(position);
+        }
+    }
+
+    /// Deletes each damaged copy that the rebuilt replica is known to have passed. To finish rebuilding is not enough,
+    /// since the peers that it was rebuilt from may all have had old disks.
+    pub(super) fn delete_redundant_copies(&mut self, draft: &mut Draft) {
+        if self.inventory.set_aside().is_empty() || self.is_rebuilding() || self.inventory.diverged {
+            return;
+        }
+        for SetAside { number, position, .. } in self.inventory.set_aside().to_vec() {
+            let is_redundant = match position.history {
+                HistoryId::UNKNOWN => !self.machine.has_been_recovered(),
+                history => {
+                    history == self.history()
+                        && matches!(self.relation(&position), Relation::Reached | Relation::Obsolete)
+                }
+            };
+            if is_redundant {
+                self.inventory_mut().delete_copy(number, draft);
+            }
         }
     }
 
@@ -114,7 +153,9 @@ impl Replica {
         if status.diverged && status.position.history == self.history() {
             self.diverge();
         }
-        self.observe(status.position);
+        for position in status.unjudged.into_iter().chain([status.position]) {
+            self.observe(position);
+        }
     }
 
     /// A peer that cannot be heard may have caught up. But a verdict of loss stands until something disproves it.
@@ -127,10 +168,12 @@ impl Replica {
     /// Sends the status to each of the shard's other holders for which `is_wanted` is true.
     pub(super) fn send_status(&self, is_wanted: impl Fn(NodeId) -> bool, links: &mut Links) {
         let (rebuilding, diverged) = (self.is_rebuilding(), self.inventory.diverged);
-        let status = ReplicaStatus { position: self.position(), rebuilding, diverged };
+        // Evidence is passed on, so that the primary has it before it acknowledges a write.
+        let unjudged = self.evidence.unjudged.values().copied().collect();
+        let status = ReplicaStatus { position: self.position(), unjudged, rebuilding, diverged };
         for peer in self.host.topology.placement(self.shard).holders() {
             if peer != self.host.me && links.is_up(peer) && is_wanted(peer) {
-                self.send(peer, GroupMessage::Status(status), links);
+                self.send(peer, GroupMessage::Status(status.clone()), links);
             }
         }
     }

@@ -166,9 +166,9 @@ impl Replica {
                 || inventory.rebuilding,
             trusted_after: None,
             reported: None,
+            evidence: Evidence::new(inventory.furthest_set_aside()),
             inventory,
             inventory_changed: false,
-            evidence: Evidence::default(),
             nonce,
             host,
             machine,
@@ -248,9 +248,9 @@ impl Replica {
         &mut self.inventory
     }
 
-    /// Whether the live copy has never had an entry.
-    pub(crate) fn is_empty(&self) -> bool {
-        self.raft.raft.raft_log.last_index() == 0
+    /// Returns `None` if the live copy has never had an entry.
+    pub(crate) fn position_unless_empty(&self) -> Option<Position> {
+        (self.raft.raft.raft_log.last_index() > 0).then(|| self.position())
     }
 
     pub(crate) fn shape_epoch(&self) -> u64 {

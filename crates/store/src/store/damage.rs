@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use liana_graph::ShardId;
-use liana_graph::history::HistoryId;
+use liana_graph::history::{HistoryId, Position};
 
 use super::Store;
 use crate::copies::Inventory;
@@ -87,20 +87,20 @@ impl Store {
     fn replace_damaged(&mut self, shard: ShardId, reason: &str) -> Result<()> {
         // The replica may have stopped in the middle of an entry. The copy keeps only whole ones.
         self.draft.forget(Space::Graph, &self.replicas[&shard].area().all());
-        let (inventory, is_empty) = self.close(shard);
-        self.set_aside_damaged(inventory, is_empty, reason)
+        let (inventory, position) = self.close(shard);
+        self.set_aside_damaged(inventory, position, reason)
     }
 
     pub(super) fn set_aside_damaged(
         &mut self,
         mut inventory: Inventory,
-        is_empty: bool,
+        position: Option<Position>,
         reason: &str,
     ) -> Result<()> {
         let shard = inventory.shard();
         tracing::error!(shard, "the replica is damaged ({reason}); its copy is set aside");
         self.damage.note_found(shard);
-        inventory.retire_live_copy(is_empty)?;
+        inventory.retire_live_copy(position)?;
         self.start_empty(inventory)
     }
 
@@ -117,19 +117,19 @@ impl Store {
             return Ok(());
         }
         tracing::warn!(shard, %history, "an operator has started a new history; this node's copy is set aside");
-        let (mut inventory, is_empty) = self.close(shard);
-        inventory.retire_live_copy(is_empty)?;
+        let (mut inventory, position) = self.close(shard);
+        inventory.retire_live_copy(position)?;
         (inventory.history, inventory.diverged) = (history, false);
         self.start_empty(inventory)
     }
 
-    /// Takes a replica out of service. Returns its inventory, and whether its live copy is empty.
-    pub(super) fn close(&mut self, shard: ShardId) -> (Inventory, bool) {
+    /// Takes a replica out of service. Returns its inventory, and its position unless it is empty.
+    pub(super) fn close(&mut self, shard: ShardId) -> (Inventory, Option<Position>) {
         let replica = self.remove(shard);
-        let (inventory, is_empty) = (replica.inventory().clone(), replica.is_empty());
+        let (inventory, position) = (replica.inventory().clone(), replica.position_unless_empty());
         replica.close(&mut self.events);
         self.events.push(Event::Reset { shard });
-        (inventory, is_empty)
+        (inventory, position)
     }
 
     /// A node that cannot write to its disk goes without the replica until it can.
@@ -137,7 +137,8 @@ impl Store {
         if !self.takes_part() {
             return Ok(());
         }
-        inventory.save_with_empty_copy(&mut self.draft);
+        self.draft.clear_area(inventory.live());
+        inventory.overwrite(&mut self.draft);
         self.write_and_sync()?;
         self.open_replica(inventory)
     }
@@ -195,7 +196,7 @@ impl Store {
             }
             return Ok(());
         }
-        self.set_aside_damaged(inventory, true, "its inventory cannot be trusted")
+        self.set_aside_damaged(inventory, None, "its inventory cannot be trusted")
     }
 }
 

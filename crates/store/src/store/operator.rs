@@ -76,7 +76,7 @@ impl Store {
         let is_unverified =
             inventory.set_aside().iter().any(|copy| copy.number == order.copy && copy.unverified);
         if inventory.live().copy != order.copy {
-            inventory.retire_live_copy(replica.is_empty())?;
+            inventory.retire_live_copy(replica.position_unless_empty())?;
             inventory.reinstate(order.copy);
         }
         ReadableRows::with(&**engine, |rows| {

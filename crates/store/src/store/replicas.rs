@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Topology;
-use liana_graph::history::HistoryId;
+use liana_graph::history::{HistoryId, Position};
 
 use super::Store;
 use crate::copies::Inventory;
-use crate::disk::{DiskError, Result, Space, keys};
+use crate::disk::{DiskError, ReadableRows, Result, Space, keys};
+use crate::machine::Machine;
 use crate::replica::{Host, Replica};
 use crate::settings::Start;
 
@@ -102,8 +103,12 @@ impl Store {
                 Ok(())
             }
             Err(DiskError::Damaged(reason)) => {
-                let is_empty = inventory.history == HistoryId::NONE;
-                self.set_aside_damaged(inventory, is_empty, &reason)
+                let machine = ReadableRows::with(&**self.draft.engine(), |rows| {
+                    Machine::open(rows, inventory.live(), self.topology())
+                })?;
+                let position = Position { history: inventory.history, ..machine.position() };
+                let has_history = inventory.history != HistoryId::NONE;
+                self.set_aside_damaged(inventory, has_history.then_some(position), &reason)
             }
             Err(error) => Err(error),
         }

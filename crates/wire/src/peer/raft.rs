@@ -35,9 +35,11 @@ impl GroupMessage {
 
 /// What a replica knows that may show a loss. It is sent on each new connection, and on each beat while the
 /// replica is not current.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub position: Position,
+    /// Positions that others have reported to the sender, and that it has not reached.
+    pub unjudged: Vec<Position>,
     pub rebuilding: bool,
     pub diverged: bool,
 }

@@ -216,6 +216,12 @@ impl<'a> Stores<'a> {
         self.iter().flat_map(Store::replicas)
     }
 
+    /// How many replicas have been found damaged, and how many of them have been repaired.
+    pub fn damage(self) -> (u64, u64) {
+        let counts = self.iter().map(Store::damage);
+        counts.fold((0, 0), |(found, repaired), count| (found + count.found, repaired + count.repaired))
+    }
+
     pub fn has_lead_to_pass(self) -> bool {
         self.iter().any(Store::has_lead_to_pass)
     }

@@ -3,13 +3,16 @@
 
 mod caches;
 mod cast;
+mod damage;
 mod disks;
 mod elections;
 mod fallback;
 mod holdings;
+mod injuries;
 mod logs;
 mod moves;
 mod prefetch;
+mod recovery;
 mod regrouping;
 mod replay;
 mod restarts;

@@ -44,6 +44,7 @@ impl Replica {
         // Applying has freed memory for later entries.
         self.prefetch(prefetches);
         self.currency.applied(self.machine.applied().0);
+        self.delete_redundant_copies(context.draft);
         if std::mem::take(&mut self.inventory_changed) {
             self.inventory.save(context.draft);
             needs_sync = true;
@@ -68,8 +69,7 @@ impl Replica {
     /// numbered `sync` is done, because a power cut would bring the old inventory back.
     fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
         if self.is_rebuilding() {
-            let first = self.machine.outbox_start() == 0;
-            self.inventory_mut().finish_rebuilding(first, draft);
+            self.inventory_mut().rebuilding = false;
             self.inventory.save(draft);
             self.trusted_after = Some(sync);
         } else if self.trusted_after.is_none() {
@@ -266,7 +266,7 @@ impl Replica {
     fn apply(&mut self, sync: u64, context: &mut Context) -> Result<()> {
         let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
         let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
-        let (mut effort, mut bytes) = (0, 0);
+        let (applied_before, mut effort, mut bytes) = (self.applied(), 0, 0);
         self.machine.set_history(self.history());
         while effort < MAX_EFFORT
             && bytes < APPLY_BYTES
@@ -304,13 +304,15 @@ impl Replica {
         }
         self.raft.mut_store().set_applied(self.machine.applied());
         self.tell_raft_applied();
-        if self.watermark().version != follows {
+        if self.applied() != applied_before {
             self.review_evidence();
-            if self.inventory.diverged {
-                // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
-                self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
-                return Ok(());
-            }
+        }
+        if self.inventory.diverged {
+            // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
+            self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
+            return Ok(());
+        }
+        if self.watermark().version != follows {
             context.events.push(Event::Advanced { shard, changes });
         }
         context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {

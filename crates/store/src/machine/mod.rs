@@ -3,7 +3,6 @@
 //! It depends on nothing but the log, so every replica gives each write the same version.
 
 mod chores;
-pub mod effects;
 mod ids;
 mod links;
 mod lists;
@@ -56,7 +55,6 @@ pub struct Entry {
     /// The boot nonces of the replicas that the proposer knew to be in doubt.
     pub vouches: Vec<u64>,
     pub commands: Vec<Command>,
-    pub effects: Option<effects::Effects>,
 }
 
 impl Entry {
@@ -169,9 +167,6 @@ impl Machine {
         (self.progress.index, self.progress.term, self.effort) = (index, term, 0);
         let mut verdicts = Vec::new();
         if let Some(mut entry) = entry {
-            if let Some(effects) = entry.effects.take() {
-                return self.apply_effects(effects, draft, changes).map(|()| verdicts);
-            }
             if let Some(members) = entry.members.take() {
                 draft.save(Space::Graph, self.area.members(), &members);
                 self.members = members;

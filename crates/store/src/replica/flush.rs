@@ -2,8 +2,6 @@
 //! the peers. Nothing here waits for the disk. Whatever needs a sync is set aside until one has covered
 //! it, and meanwhile later turns add to the next.
 
-use std::sync::LazyLock;
-
 use liana_graph::command::{Outcome, Refusal};
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::Links;
@@ -15,7 +13,6 @@ use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
 use crate::disk::{Draft, Result, decode};
 use crate::event::{Event, Ticket};
-use crate::machine::effects::Evaluator;
 use crate::machine::{Entry, MAX_EFFORT, PrefetchQueue, Verdict, is_pin};
 use crate::reader::Reader;
 use crate::scan::Pinned;
@@ -25,23 +22,6 @@ use crate::scan::Pinned;
 const SLOT: Millis = 8;
 /// A replica applies no further entry in a flush once it has applied this much of its log, so that turns stay short.
 const APPLY_BYTES: usize = 8 << 10;
-
-static REPLICATES_EFFECTS: LazyLock<bool> =
-    LazyLock::new(|| std::env::var_os("LIANA_REPLICATE_EFFECTS").is_some());
-static COUNTS_BYTES: LazyLock<bool> = LazyLock::new(|| std::env::var_os("LIANA_COUNT_BYTES").is_some());
-
-/// For the experiment: prints the bytes of log applied, and of the changes that a feed would keep, when idle.
-fn count_bytes(log: usize, changes: &[liana_graph::change::Change]) {
-    static TOTALS: std::sync::Mutex<(usize, usize)> = std::sync::Mutex::new((0, 0));
-    if *COUNTS_BYTES {
-        let (mut totals, size) = (TOTALS.lock().unwrap(), postcard::ser_flavors::Size::default());
-        totals.0 += log;
-        totals.1 += postcard::serialize_with_flavor(changes, size).unwrap();
-        if changes.is_empty() {
-            eprintln!("bytes {} {}", totals.0, totals.1);
-        }
-    }
-}
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
@@ -160,7 +140,6 @@ impl Replica {
             let last = self.raft.store().last_unapplied().map(|entry| decode::<Entry>(&entry.data));
             office.follows = last.transpose()?.map_or(self.machine.position().nonce, |entry| entry.nonce);
         }
-        self.prepare_evaluator(context)?;
         while let Some((term, bundle)) = self.proposals.next_bundle() {
             if let Err(bundle) = self.log_entry(term, bundle, context.now) {
                 let refusal = Outcome::Refused(Refusal::NoLeader);
@@ -173,28 +152,12 @@ impl Replica {
         Ok(())
     }
 
-    fn prepare_evaluator(&mut self, context: &Context) -> Result<()> {
-        let (applied, last) = (self.machine.applied().0, self.raft.raft.raft_log.last_index());
-        let Some(office) = self.office.as_mut().filter(|_| *REPLICATES_EFFECTS) else { return Ok(()) };
-        office.evaluator.take_if(|evaluator| evaluator.next_index() != last + 1);
-        match &mut office.evaluator {
-            Some(evaluator) => evaluator.forget_through(applied),
-            None if applied == last => {
-                let engine = context.draft.engine();
-                office.evaluator = Some(Evaluator::new(engine, self.machine.area(), &self.host.topology)?)
-            }
-            None => {}
-        }
-        Ok(())
-    }
-
     /// Gives the bundle back if this replica no longer leads in that term, or is handing over.
     fn log_entry(&mut self, term: u64, mut bundle: Bundle, now: Now) -> std::result::Result<(), Bundle> {
         let Some(office) = self.office.as_mut().filter(|office| office.term == term) else {
             return Err(bundle);
         };
-        let mut entry = Entry {
-            effects: None,
+        let entry = Entry {
             members: office.regroup.take(),
             nonce: office.nonce,
             follows: office.follows,
@@ -203,12 +166,6 @@ impl Replica {
             vouches: office.doubted.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
-        let index = self.raft.raft.raft_log.last_index() + 1;
-        office.evaluator.take_if(|it| it.next_index() != index || entry.members.is_some());
-        if let Some(evaluator) = office.evaluator.as_mut().filter(|_| !entry.commands.iter().any(is_pin)) {
-            let verdicts = evaluator.evaluate((index, term), &mut entry, &self.host.topology);
-            office.verdicts.insert(index, verdicts.expect("the experiment does not handle a failing disk"));
-        }
         if self
             .raft
             .propose(Vec::new(), postcard::to_stdvec(&entry).expect("an entry always encodes"))
@@ -330,8 +287,6 @@ impl Replica {
             let former = Entry::regroups(&data).then(|| self.members().clone());
             let verdicts =
                 self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
-            let verdicts =
-                self.office.as_mut().and_then(|office| office.verdicts.remove(&index)).unwrap_or(verdicts);
             effort += self.machine.effort + data.len();
             former.map_or(Ok(()), |former| self.regrouped(&former))?;
             if carries_nonce {
@@ -358,7 +313,6 @@ impl Replica {
             return Ok(());
         }
         if self.watermark().version != follows {
-            count_bytes(bytes, &changes);
             context.events.push(Event::Advanced { shard, changes });
         }
         context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {

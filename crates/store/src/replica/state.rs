@@ -79,9 +79,6 @@ pub struct Office {
     pub regrouped_at: u64,
     /// The commit index at each of the last few beats, oldest first.
     pub commits: [u64; 4],
-    pub evaluator: Option<crate::machine::effects::Evaluator>,
-    /// By index, for the entries that were evaluated before they were logged.
-    pub verdicts: BTreeMap<u64, Vec<crate::machine::Verdict>>,
 }
 
 /// What a voter has seen of the other candidates, since it last had a leader.

@@ -15,16 +15,16 @@ pub enum Command {
     Write(Write),
     /// Changes nothing. Its outcome names a version that covers every write acknowledged before it.
     Barrier,
-    /// Duties that the shard `from` owes to this one, numbered from `first`.
+    /// Inverse writes from the outbox of the shard `from`, numbered from `first`.
     Mirror {
         from: ShardId,
-        /// The sender will never send this number or a lower one again. The receiver already has them all, unless
-        /// an operator has recovered one of the two shards.
+        /// The sender will never send this number or a lower one again. The receiver already has all such
+        /// writes, unless an operator has recovered one of the two shards.
         confirmed: u64,
         first: u64,
-        duties: Vec<Duty>,
+        writes: Vec<InverseWrite>,
     },
-    /// This shard's duties to the shard `to` are done, up to and including `through`.
+    /// The shard `to` has applied this shard's inverse writes, up to and including `through`.
     Settle {
         to: ShardId,
         through: u64,
@@ -77,7 +77,7 @@ pub enum Operation {
 pub enum Chore {
     /// Every replica keeps its state as of this entry, to be scanned. The result names the pin.
     Pin,
-    /// Is answered once that shard has done every duty that this one owed it.
+    /// Is answered once that shard has applied every inverse write in this one's outbox.
     Drain(ShardId),
     /// No id up to this one will be handed out. The result is the highest that is now spoken for.
     Reserve(Id),
@@ -115,9 +115,9 @@ pub struct Assignment {
 }
 
 /// The half of a write that falls on another shard. A write that changed nothing still leaves an
-/// empty duty, and so waits for the duties before it.
+/// empty one, and so waits for those before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duty {
+pub struct InverseWrite {
     pub assignments: SmallVec<[Assignment; 1]>,
     /// Set when the list that the client named is on the far shard, which then supplies the version.
     pub report: Option<Report>,
@@ -127,7 +127,7 @@ pub struct Duty {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
-    /// The list's version after the duty, to be remembered under the digest.
+    /// The list's version after the write, to be remembered under the digest.
     Version { list: Key, once: Option<Digest> },
     /// The version that was remembered.
     Replay(Digest),
@@ -144,8 +144,8 @@ pub enum Outcome {
     /// Did not take effect, and never will. It is safe to send again.
     Refused(Refusal),
     Unknown,
-    /// Answers [`Command::Mirror`]: every duty up to `through` is saved, at or before `watermark`.
-    /// `reports` has a version for each numbered duty that asked for one, and was new.
+    /// Answers [`Command::Mirror`]: every inverse write up to `through` is saved, at or before `watermark`.
+    /// `reports` has a version for each numbered write that asked for one, and was new.
     Mirrored {
         through: u64,
         watermark: Version,
@@ -189,7 +189,7 @@ impl Operation {
     }
 }
 
-impl Duty {
+impl InverseWrite {
     pub fn size(&self) -> usize {
         64 + self.assignments.iter().flat_map(|a| &a.value).map(|(_, data)| data.len()).sum::<usize>()
     }
@@ -199,7 +199,7 @@ impl Command {
     pub fn size(&self) -> usize {
         match self {
             Command::Write(write) => write.operation.size(),
-            Command::Mirror { duties, .. } => 16 + duties.iter().map(Duty::size).sum::<usize>(),
+            Command::Mirror { writes, .. } => 16 + writes.iter().map(InverseWrite::size).sum::<usize>(),
             Command::Barrier | Command::Settle { .. } => 16,
         }
     }

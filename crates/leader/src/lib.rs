@@ -5,16 +5,16 @@
 //! - `queue` and `reads`: ration the reads of the store, and run them on other threads.
 //! - `rosters`: spares the store when a hot list is asked for links that it does not have.
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
-//! - `mirrors`: delivers the other half of each write that has an inverse.
+//! - `delivery`: delivers the other half of each write that has an inverse.
 //! - `scans`: reads whole shards for export, backup and check.
 //! - `parting`: hands over, and finishes what it has begun, before the node stops.
 //! - `workers`: divides a node's shards among several [`Leader`]s, so that each can have a thread.
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
 
+mod delivery;
 mod fills;
 mod leader;
-mod mirrors;
 mod parting;
 mod queue;
 mod reads;

@@ -11,7 +11,7 @@ use liana_graph::{NodeId, Now, ShardId};
 use liana_store::{Store, Ticket};
 use liana_wire::peer::{Health, Lead, Links, Message, Proposal};
 
-/// A shard takes no more writes whose mirrors would join a backlog this long.
+/// A shard takes no more writes whose inverses would join a backlog this long.
 const MAX_UNSETTLED: u64 = 50_000;
 
 /// Numbers a proposal of inverse writes, so that its outcome finds the shard that sent it, and the attempt.
@@ -153,7 +153,6 @@ impl Router {
     fn owes_too_much(&self, proposal: &Proposal) -> bool {
         let Command::Write(write) = &proposal.command else { return false };
         let Some((_, Some(far))) = self.topology.shards_for(&write.operation) else { return false };
-        let account = self.store.replica(proposal.shard).and_then(|replica| replica.accounts().get(&far));
-        account.is_some_and(|account| account.issued - account.settled > MAX_UNSETTLED)
+        self.store.replica(proposal.shard).is_some_and(|replica| replica.backlog(far).count() > MAX_UNSETTLED)
     }
 }

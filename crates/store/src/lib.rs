@@ -24,7 +24,7 @@ mod store;
 pub use assignment::{Assignment, ShardSet};
 pub use event::{Event, Ticket};
 pub use machine::prefetch::{PrefetchRead, PrefetchResults};
-pub use machine::{Account, Entry, Members, Verdict, Waiting};
+pub use machine::{Backlog, Cursor, Entry, Members, Verdict, Waiting};
 pub use reader::{Item, Reader};
 pub use replica::{Replica, TICK};
 pub use scan::Pinned;

@@ -11,8 +11,8 @@ use liana_store::disk::{Engine, Result};
 use liana_store::{Event, ShardSet, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
+use crate::delivery::Delivery;
 use crate::fills::Fills;
-use crate::mirrors::Mirrors;
 use crate::parting::Parting;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::report::{self, Stats};
@@ -31,7 +31,7 @@ pub struct Leader {
     router: Router,
     streams: Streams,
     fills: Fills,
-    mirrors: Mirrors,
+    delivery: Delivery,
     scans: Scans,
     parting: Parting,
 }
@@ -53,7 +53,7 @@ impl Leader {
             snapshots_installed: 0,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
-            mirrors: Mirrors::default(),
+            delivery: Delivery::default(),
             scans: Scans::default(),
             parting: Parting::NotAsked,
             router: Router::new(me, topology.clone(), store),
@@ -128,7 +128,7 @@ impl Leader {
     /// To be called every [`liana_store::TICK`].
     pub fn tick(&mut self, now: Now) {
         let beat = self.router.store.tick(&mut self.router.links, now);
-        self.mirrors.tick(beat, &mut self.router, now);
+        self.delivery.tick(beat, &mut self.router, now);
         self.scans.tick(now);
         self.part(self.parting.next(&self.router, now));
         self.fills.rosters.tick();
@@ -171,7 +171,7 @@ impl Leader {
             self.adopt(shape.clone())?;
             self.committed_shape = Some(shape);
         }
-        self.mirrors.deliver(&mut self.router, now)?;
+        self.delivery.deliver(&mut self.router, now)?;
         let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
         let prefetches = self.router.store.start_prefetches().into_iter().map(ReadBatch::Prefetch);
         Ok(items.chain(prefetches).chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
@@ -244,7 +244,7 @@ impl Leader {
                 self.admit_subscribers(shard, now);
             }
             Event::Reset { shard } => {
-                self.mirrors.abandon(shard, &mut self.router);
+                self.delivery.abandon(shard, &mut self.router);
                 self.stop_serving(shard);
             }
             Event::Lost { shard } => self.stop_serving(shard),
@@ -254,7 +254,7 @@ impl Leader {
                 self.router.answer(shard, ticket, outcome)
             }
             Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => {
-                self.mirrors.hold(shard, ticket, write, now)
+                self.delivery.hold(shard, ticket, write, now)
             }
         }
     }

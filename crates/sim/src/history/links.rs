@@ -1,10 +1,10 @@
 //! The model's links. It keeps its own duties, and takes from the log only when they are done.
 
 use liana_graph::catalog::LinkType;
-use liana_graph::command::{Assignment, Duty, LinkEdit};
+use liana_graph::command::{Assignment, InverseWrite, LinkEdit};
 use liana_graph::{Id, Key, ShardId, Version};
 
-use super::duties::Half;
+use super::duties::{Half, Owed};
 use super::items::Link;
 use super::ledger::{Effect, WriteId};
 use super::model::Model;
@@ -13,7 +13,7 @@ use crate::violation::{Checked, Promise, demand};
 impl Model {
     /// Whether every link with an inverse is in both of its lists, or in neither.
     pub fn owes_nothing(&self) -> bool {
-        self.duties.values().all(|duties| duties.done.max(duties.waived) >= duties.last())
+        self.duties.values().all(|duties| duties.done.max(duties.waived) >= duties.last)
     }
 
     pub(super) fn edit_link(
@@ -46,13 +46,18 @@ impl Model {
         let mut effect = Effect { result: result.into(), owed: far.is_some(), ..Effect::default() };
         self.perform(&near, named, version, &mut effect);
         if let Some(far) = far {
-            self.duties.entry((shard, far)).or_default().issued.push(Some((write, named, distant)));
+            self.owe(shard, far, Some((write, named, distant)));
         }
         effect
     }
 
     pub(super) fn owe_nothing(&mut self, from: ShardId, to: ShardId) {
-        self.duties.entry((from, to)).or_default().issued.push(None);
+        self.owe(from, to, None);
+    }
+
+    fn owe(&mut self, from: ShardId, to: ShardId, owed: Owed) {
+        let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
+        self.duties.entry((from, to)).or_default().issue(owed, last_sequence);
     }
 
     /// The shard `to` has committed the inverse writes `sent`, numbered from `first`. Their sender believes that
@@ -61,15 +66,17 @@ impl Model {
         &mut self,
         (from, to): (ShardId, ShardId),
         (confirmed, first): (u64, u64),
-        sent: Vec<Duty>,
+        sent: Vec<InverseWrite>,
     ) -> Checked {
         let duties = self.duties.entry((from, to)).or_default();
         demand!(
-            first - 1 + sent.len() as u64 <= duties.last(),
+            (first..)
+                .take(sent.len())
+                .all(|number| number <= duties.base || duties.issued.contains_key(&number)),
             Promise::Inverses,
             "shard {to} was sent a duty that shard {from} never committed"
         );
-        let (done, base) = (duties.done.max(confirmed.min(duties.waived)), duties.base);
+        let (done, base) = (duties.done.max(confirmed.min(duties.skippable())), duties.base);
         if first > done + 1 {
             return Ok(());
         }
@@ -78,16 +85,14 @@ impl Model {
         }
         duties.done = done.max(first - 1 + sent.len() as u64);
         let before_jump = duties.done_before_jump;
-        let is_new = |(number, logged): &(u64, Duty)| {
+        let is_new = |(number, logged): &(u64, InverseWrite)| {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
             let version = self.next_version(to);
             if number <= base {
                 self.perform_logged(logged, version)?;
-            } else if let Some((write, named, halves)) =
-                self.duties[&(from, to)].issued[(number - base - 1) as usize].clone()
-            {
+            } else if let Some((write, named, halves)) = self.duties[&(from, to)].issued[&number].clone() {
                 let mut effect = self.ledger.writes[write].effect.take().expect("it issued the duty");
                 self.perform(&halves, named, version, &mut effect);
                 self.ledger.writes[write].effect = Some(Effect { owed: false, ..effect });
@@ -96,7 +101,7 @@ impl Model {
         Ok(())
     }
 
-    fn perform_logged(&mut self, logged: Duty, version: Version) -> Checked {
+    fn perform_logged(&mut self, logged: InverseWrite, version: Version) -> Checked {
         for Assignment { list, id2, value } in logged.assignments {
             let link = value.map(|(time, data)| self.ledger.link(time, id2, &data)).transpose()?;
             self.perform(&[Half { list, id2, link, applies: true }], list, version, &mut Effect::default());

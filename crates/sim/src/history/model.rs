@@ -24,6 +24,8 @@ pub(super) struct Shard {
     pub wall_us: u64,
     pub age: Millis,
     pub last_id: Id,
+    /// The highest number that an inverse write has had.
+    pub last_sequence: u64,
 }
 
 pub struct Model {
@@ -63,8 +65,11 @@ impl Model {
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::Mirror { from, confirmed, first, duties } => {
-                    self.mirror((from, shard), (confirmed, first), duties)?
+                Command::Mirror { from, confirmed, first, writes } => {
+                    self.mirror((from, shard), (confirmed, first), writes)?
+                }
+                Command::Settle { to, through } => {
+                    self.duties.entry((shard, to)).or_default().settle(through)
                 }
                 _ => {}
             }
@@ -85,8 +90,7 @@ impl Model {
     pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
         self.losses.forked.insert(shard, index);
         for to in self.topology.shards() {
-            let duties = self.duties.entry((shard, to)).or_default();
-            (duties.base, duties.waived, duties.issued) = (u64::MAX, u64::MAX, Vec::new());
+            self.duties.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
         }
     }
 

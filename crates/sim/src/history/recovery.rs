@@ -8,7 +8,7 @@ use liana_graph::object::Object;
 use liana_graph::query::{MAX_LIMIT, Query};
 use liana_graph::recovery::{CopyReport, Unreadable};
 use liana_graph::{Key, ShardId, Version};
-use liana_store::{Account, Reader, Replica, Store};
+use liana_store::{Backlog, Reader, Replica, Store};
 
 use super::items::{Items, State, Value};
 use super::model::{Model, Shard};
@@ -65,7 +65,7 @@ impl Witness {
         for (key, State { version, value, .. }) in recovered {
             model.items.set(key, version, value, now);
         }
-        model.continue_from(replica);
+        model.continue_from(replica, &store.reader());
         Ok(())
     }
 
@@ -123,19 +123,19 @@ impl Expected<'_> {
 }
 
 impl Model {
-    fn continue_from(&mut self, replica: &Replica) {
+    fn continue_from(&mut self, replica: &Replica, reader: &Reader) {
         let (shard, watermark) = (replica.shard(), replica.watermark());
         let (version, wall_us, age) = (watermark.version, watermark.wall_us, watermark.age);
-        self.shards[usize::from(shard)] = Shard { version, wall_us, age, last_id: replica.last_id() };
-        let (had_forked, start) = (self.losses.forked.contains_key(&shard), replica.outbox_start());
+        let (last_id, last_sequence) = (replica.last_id(), replica.last_sequence());
+        self.shards[usize::from(shard)] = Shard { version, wall_us, age, last_id, last_sequence };
+        let had_forked = self.losses.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
-            let unused = Account { issued: start, settled: start, ..Account::default() };
-            let account = replica.accounts().get(&other).copied().unwrap_or(unused);
-            let outgoing = self.duties.entry((shard, other)).or_default();
-            (outgoing.base, outgoing.waived, outgoing.issued) = (account.issued, account.settled, Vec::new());
+            let Backlog { settled, issued } = replica.backlog(other);
+            self.duties.entry((shard, other)).or_default().restart(settled, issued);
+            let cursor = replica.cursor(reader, other).expect("a recovered shard is readable");
             let incoming = self.duties.entry((other, shard)).or_default();
-            incoming.waived = incoming.waived.max(if had_forked { incoming.last() } else { incoming.done });
-            (incoming.done, incoming.done_before_jump) = (account.received, account.received_before_jump);
+            incoming.waived = incoming.waived.max(if had_forked { incoming.last } else { incoming.done });
+            (incoming.done, incoming.done_before_jump) = (cursor.received, cursor.received_before_jump);
         }
         self.losses.begin_history(shard);
     }

@@ -103,3 +103,18 @@ fn a_write_is_given_up_as_soon_as_its_relay_loses_the_leader() -> Checked {
     assert_eq!(cluster.clients.kept[&write].as_ref().and_then(|reply| reply.code()), Some("UNKNOWN"));
     Ok(())
 }
+
+#[test]
+fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() -> Checked {
+    let (mut cluster, _) = begin(three_regions())?;
+    for _ in 0..3 {
+        let write = unfriend(&mut cluster);
+        assert_eq!(cluster.reply(write)?.code(), None);
+        cluster.run_for(SECOND)?;
+
+        let store = cluster.world.store(HOME.leader).expect("it is running");
+        assert!(store.replicas().all(|replica| replica.backlogs().is_empty()));
+        assert!(store.iter().all(|store| store.blocking_reads() == 0));
+    }
+    cluster.audit()
+}

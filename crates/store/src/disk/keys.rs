@@ -38,8 +38,8 @@ enum Table {
     Members,
     FailoverLog,
     Shape,
-    Account,
-    Duty,
+    Cursor,
+    Outbox,
     Once,
     Item,
     Row,
@@ -90,16 +90,16 @@ impl Area {
         self.of(Table::Shape, &[])
     }
 
-    pub(crate) fn account(self, with: ShardId) -> RawKey {
-        self.of(Table::Account, &[&with.to_be_bytes()])
+    pub(crate) fn cursor(self, from: ShardId) -> RawKey {
+        self.of(Table::Cursor, &[&from.to_be_bytes()])
     }
 
-    pub(crate) fn accounts(self) -> Range<RawKey> {
-        under(self.of(Table::Account, &[]))
+    pub(crate) fn outbox(self) -> Range<RawKey> {
+        under(self.of(Table::Outbox, &[]))
     }
 
-    pub(crate) fn duty(self, to: ShardId, number: u64) -> RawKey {
-        self.of(Table::Duty, &[&to.to_be_bytes(), &number.to_be_bytes()])
+    pub(crate) fn inverse_write(self, to: ShardId, sequence: u64) -> RawKey {
+        self.of(Table::Outbox, &[&to.to_be_bytes(), &sequence.to_be_bytes()])
     }
 
     pub(crate) fn once(self, era: u64, digest: &Digest) -> RawKey {
@@ -206,8 +206,10 @@ pub fn position_of_row(key: &[u8]) -> Position {
     Position { time: (bits >> 64) as u64, id2: bits as u64 }
 }
 
-pub fn shard_of_account(key: &[u8]) -> ShardId {
-    key.last_chunk().map_or(0, |bytes| ShardId::from_be_bytes(*bytes))
+/// An inverse write's destination and sequence number.
+pub fn place_in_outbox(key: &[u8]) -> (ShardId, u64) {
+    let [high, low, sequence @ ..] = key.last_chunk::<10>().copied().unwrap_or_default();
+    (ShardId::from_be_bytes([high, low]), u64::from_be_bytes(sequence))
 }
 
 /// All that a replica has, in either space.

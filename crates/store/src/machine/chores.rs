@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use liana_graph::cluster::Topology;
-use liana_graph::command::{Chore, Command, Duty, Operation, Outcome};
+use liana_graph::command::{Chore, Command, InverseWrite, Operation, Outcome};
 use smallvec::SmallVec;
 
 use super::writer::{Verdict, Writer};
@@ -44,7 +44,7 @@ impl Writer<'_> {
                 Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
             }
             Chore::Drain(to) => {
-                let empty = Duty { assignments: SmallVec::new(), report: None, first_number: None };
+                let empty = InverseWrite { assignments: SmallVec::new(), report: None, first_number: None };
                 self.issue(to, empty, self.receipt(0, version))
             }
             Chore::Reserve(id) => {

@@ -1,9 +1,9 @@
 //! Writes to links. Each becomes a few assignments: those on this shard are made at once, and the rest
-//! are saved, in the same batch, as a duty to the shard of the other end.
+//! are saved, in the same batch, as an inverse write to the shard of the other end.
 
 use bytes::Bytes;
 use liana_graph::catalog::LinkType;
-use liana_graph::command::{Assignment, Digest, Duty, LinkEdit, Operation, Receipt, Report};
+use liana_graph::command::{Assignment, Digest, InverseWrite, LinkEdit, Operation, Receipt, Report};
 use liana_graph::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
@@ -48,11 +48,11 @@ impl Writer<'_> {
         let Some(far) = far else { return Ok(receipt.into()) };
         let assignments = distant.into_iter().filter(|_| changed).collect();
         let report = (!self.is_local(named.id)).then_some(Report::Version { list: named, once });
-        Ok(self.issue(far, Duty { assignments, report, first_number: None }, receipt))
+        Ok(self.issue(far, InverseWrite { assignments, report, first_number: None }, receipt))
     }
 
-    /// Answers a write that was made before. The first attempt's duty may not be done yet, so this
-    /// one queues an empty duty behind it.
+    /// Answers a write that was made before. The first attempt's inverse write may not have arrived yet, so this
+    /// one queues an empty one behind it.
     pub fn replay(
         &mut self,
         receipt: Receipt,
@@ -62,7 +62,7 @@ impl Writer<'_> {
     ) -> Verdict {
         let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
         let report = (!self.is_local(*id1)).then_some(Report::Replay(digest));
-        self.issue(far, Duty { assignments: SmallVec::new(), report, first_number: None }, receipt)
+        self.issue(far, InverseWrite { assignments: SmallVec::new(), report, first_number: None }, receipt)
     }
 
     fn plan(&self, edge: Edge, edit: LinkEdit) -> Result<Assignments> {

@@ -7,10 +7,10 @@ mod ids;
 mod links;
 mod lists;
 mod members;
-mod mirrors;
 mod new_history;
 mod objects;
 mod once;
+mod outbox;
 pub mod prefetch;
 #[cfg(test)]
 mod recovery_tests;
@@ -30,11 +30,12 @@ pub use self::chores::is_pin;
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
+pub use self::outbox::{Backlog, Cursor};
 pub use self::prefetch::{Fetched, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
-pub use self::writer::{Account, Verdict, Waiting};
 use self::writer::{Progress, Writer};
-use crate::disk::{Area, Draft, Read, Result, Space, decode, keys};
+pub use self::writer::{Verdict, Waiting};
+use crate::disk::{Area, Draft, Read, Result, Space, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other
 /// writes are refused, to be sent again, and a turn's other entries wait for the next.
@@ -68,7 +69,7 @@ pub struct Machine {
     progress: Progress,
     members: Members,
     failover_log: FailoverLog,
-    accounts: BTreeMap<ShardId, Account>,
+    backlogs: BTreeMap<ShardId, Backlog>,
     ids: UpcomingIds,
     pub lookahead: Lookahead,
     /// Of the last entry applied; see [`MAX_EFFORT`].
@@ -84,18 +85,12 @@ impl Machine {
         let progress = engine.get(Space::Graph, &area.progress())?.map(|bytes| decode(&bytes)).transpose()?;
         let failover_log = engine.get(Space::Graph, &area.failover_log())?;
         let failover_log = failover_log.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default();
-        let (range, mut accounts) = (area.accounts(), Vec::new());
-        engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, value| {
-            accounts.push(decode(value).map(|account| (keys::shard_of_account(key), account)));
-            true
-        })?;
-        let accounts = accounts.into_iter().collect::<Result<_>>()?;
         Ok(Machine {
             area,
             progress: progress.unwrap_or_default(),
             members,
             failover_log,
-            accounts,
+            backlogs: outbox::read_backlogs(engine, area)?,
             ids: UpcomingIds::new(area.shard),
             lookahead: Lookahead::default(),
             effort: 0,
@@ -137,10 +132,6 @@ impl Machine {
         self.progress.last_id
     }
 
-    pub fn outbox_start(&self) -> u64 {
-        self.progress.outbox_start
-    }
-
     pub fn members(&self) -> &Members {
         &self.members
     }
@@ -148,10 +139,6 @@ impl Machine {
     /// Only the catalog's shard holds a shape.
     pub fn shape_epoch(&self) -> u64 {
         self.progress.shape_epoch
-    }
-
-    pub fn accounts(&self) -> &BTreeMap<ShardId, Account> {
-        &self.accounts
     }
 
     /// Returns a verdict for each of the entry's commands. `entry` is `None` for the empty one with
@@ -194,9 +181,9 @@ impl Machine {
         draft: &'a mut Draft,
         changes: &'a mut Vec<Change>,
     ) -> Writer<'a> {
-        let Machine { area, progress, members, accounts, ids, lookahead, effort, .. } = self;
+        let Machine { area, progress, members, backlogs, ids, lookahead, effort, .. } = self;
         let rows = Rows::new(draft, &mut lookahead.rows);
-        Writer { area: *area, progress, members, accounts, topology, rows, ids, changes, effort }
+        Writer { area: *area, progress, members, backlogs, topology, rows, ids, changes, effort }
     }
 }
 
@@ -212,8 +199,8 @@ impl Writer<'_> {
     fn execute(&mut self, command: Command) -> Result<Verdict> {
         Ok(match command {
             Command::Write(write) => return self.write(write),
-            Command::Mirror { from, confirmed, first, duties } => {
-                self.mirror(from, confirmed, first, duties)?.into()
+            Command::Mirror { from, confirmed, first, writes } => {
+                self.receive(from, confirmed, first, writes)?.into()
             }
             Command::Barrier => self.receipt(0, 0).into(),
             Command::Settle { to, through } => {

@@ -5,11 +5,11 @@
 //! microseconds, which outruns the other two, so all three continue from the new history's first version.
 
 use liana_graph::cluster::Topology;
-use liana_graph::command::Duty;
+use liana_graph::command::InverseWrite;
 use liana_graph::history::{FailoverLog, HistoryId};
 use liana_graph::{Id, NodeId, Version};
 
-use super::{Account, Machine, Members};
+use super::{Backlog, Machine, Members};
 use crate::disk::{Draft, Result, Space};
 
 /// An import may have pushed the ids above the clock. They then keep that lead, and gain this much more. The lead is
@@ -55,18 +55,21 @@ impl Machine {
     /// waiting write also keeps its first number, so that the other shard can still tell a real duplicate.
     fn renumber_outboxes(&mut self, draft: &mut Draft) -> Result<()> {
         let (area, start) = (self.area, self.progress.outbox_start);
-        for (&to, account) in &mut self.accounts {
+        self.progress.last_sequence = start;
+        for (to, backlog) in std::mem::take(&mut self.backlogs) {
             let mut issued = start;
-            for number in account.settled + 1..=account.issued {
-                if let Some(mut inverse_write) = draft.load::<Duty>(area.duty(to, number))? {
+            for number in backlog.settled + 1..=backlog.issued {
+                if let Some(mut inverse_write) = draft.load::<InverseWrite>(area.inverse_write(to, number))? {
                     inverse_write.first_number.get_or_insert(number);
                     issued += 1;
-                    draft.delete(Space::Graph, area.duty(to, number));
-                    draft.save(Space::Graph, area.duty(to, issued), &inverse_write);
+                    draft.delete(Space::Graph, area.inverse_write(to, number));
+                    draft.save(Space::Graph, area.inverse_write(to, issued), &inverse_write);
                 }
             }
-            *account = Account { issued, settled: start, ..*account };
-            draft.save(Space::Graph, area.account(to), account);
+            if issued > start {
+                self.backlogs.insert(to, Backlog { settled: start, issued });
+                self.progress.last_sequence = self.progress.last_sequence.max(issued);
+            }
         }
         Ok(())
     }

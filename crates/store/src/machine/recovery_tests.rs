@@ -47,10 +47,10 @@ impl Shard {
     /// Sends the waiting inverse writes one at a time, and does not record that they arrived.
     fn deliver_to(&self, other: &mut Shard) {
         let (from, to) = (self.machine.area.shard, other.machine.area.shard);
-        let Account { issued, settled, .. } = self.machine.accounts[&to];
+        let Backlog { issued, settled } = self.machine.backlog(to);
         for first in settled + 1..=issued {
-            let duties = vec![self.draft.load(self.machine.area.duty(to, first)).unwrap().unwrap()];
-            other.apply(Command::Mirror { from, confirmed: settled, first, duties });
+            let writes = vec![self.draft.load(self.machine.area.inverse_write(to, first)).unwrap().unwrap()];
+            other.apply(Command::Mirror { from, confirmed: settled, first, writes });
         }
     }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
 use liana_graph::cluster::Topology;
-use liana_graph::command::{Outcome, Receipt};
+use liana_graph::command::{InverseWrite, Outcome, Receipt};
 use liana_graph::history::HistoryId;
 use liana_graph::{Id, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
 use super::ids::UpcomingIds;
 use super::members::Members;
+use super::outbox::Backlog;
 use super::prefetch::Rows;
 use crate::disk::Area;
 
@@ -27,17 +28,8 @@ pub struct Progress {
     pub shape_epoch: u64,
     /// In this history, the sequence numbers of the inverse writes to each shard start after this one.
     pub outbox_start: u64,
-}
-
-/// The duties between this shard and another. Each direction numbers them consecutively.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Account {
-    pub issued: u64,
-    /// Known to be saved by the other shard.
-    pub settled: u64,
-    pub received: u64,
-    /// What `received` was when the other shard's numbers last jumped, after a recovery.
-    pub received_before_jump: u64,
+    /// The highest sequence number that an inverse write has had.
+    pub last_sequence: u64,
 }
 
 /// What came of a command on the shard that ordered it.
@@ -47,21 +39,21 @@ pub enum Verdict {
     Mirroring(Waiting),
 }
 
-/// A write that is saved here, and may be acknowledged once another shard has done its duty.
+/// A write that is saved here, and may be acknowledged once another shard has applied its inverse write.
 #[derive(Debug)]
 pub struct Waiting {
     pub receipt: Receipt,
     pub to: ShardId,
-    pub duty: u64,
-    /// The receipt's version must come from the other shard's report.
-    pub needs_report: bool,
+    pub sequence: u64,
+    /// If it asks for a report, the receipt's version must come from that.
+    pub write: InverseWrite,
 }
 
 pub struct Writer<'a> {
     pub area: Area,
     pub progress: &'a mut Progress,
     pub members: &'a Members,
-    pub accounts: &'a mut BTreeMap<ShardId, Account>,
+    pub backlogs: &'a mut BTreeMap<ShardId, Backlog>,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,

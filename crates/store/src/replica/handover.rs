@@ -54,11 +54,12 @@ impl Replica {
     pub(super) fn continue_handover(&mut self, now: Now) {
         let Some(office) = &mut self.office else { return };
         let Some((heir, since)) = office.handover else { return };
-        let settled = || self.machine.accounts().values().all(|account| account.settled == account.issued);
         if now.since(since) >= HANDOVER {
             office.handover = None;
             self.raft.raft.abort_leader_transfer();
-        } else if now.since(since) >= DRAIN || (self.proposals.is_empty() && settled()) {
+        } else if now.since(since) >= DRAIN
+            || (self.proposals.is_empty() && self.machine.backlogs().is_empty())
+        {
             self.pass_lead(raft_id(heir));
         }
     }

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use liana_graph::{Id, Key, TypeId};
+use liana_graph::{Id, Key, ShardId, TypeId};
 use raft::{GetEntriesContext, Storage};
 
 use super::state::Replica;
 use crate::disk::{Result, Space, decode, keys};
-use crate::machine::Entry;
+use crate::machine::{Cursor, Entry};
 use crate::reader::Reader;
 
 impl Replica {
@@ -31,9 +31,16 @@ impl Replica {
         self.machine.last_id()
     }
 
-    /// The sequence numbers of this history's inverse writes start after this one.
-    pub fn outbox_start(&self) -> u64 {
-        self.machine.outbox_start()
+    /// The highest sequence number that an inverse write has had.
+    pub fn last_sequence(&self) -> u64 {
+        self.machine.last_sequence()
+    }
+
+    pub fn cursor(&self, reader: &Reader, from: ShardId) -> Result<Cursor> {
+        reader
+            .0
+            .get(Space::Graph, &self.area().cursor(from))?
+            .map_or(Ok(Cursor::default()), |row| decode(&row))
     }
 
     /// For each item that has any row: how many heads, link rows and link times it has.

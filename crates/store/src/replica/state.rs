@@ -23,7 +23,7 @@ use super::transfer::{Incoming, Outgoing};
 use crate::copies::Inventory;
 use crate::disk::{Area, DiskError, Draft, Engine, Result};
 use crate::event::Event;
-use crate::machine::{Account, Machine, Members};
+use crate::machine::{Backlog, Machine, Members};
 use crate::settings::{Settings, Start};
 
 /// A leader that has not heard from a majority for this many ticks steps down, and a voter that has
@@ -205,8 +205,13 @@ impl Replica {
         self.machine.area()
     }
 
-    pub fn accounts(&self) -> &BTreeMap<ShardId, Account> {
-        self.machine.accounts()
+    /// The inverse writes in its outbox, by destination.
+    pub fn backlogs(&self) -> &BTreeMap<ShardId, Backlog> {
+        self.machine.backlogs()
+    }
+
+    pub fn backlog(&self, to: ShardId) -> Backlog {
+        self.machine.backlog(to)
     }
 
     pub fn health(&self, now: Now) -> Health {

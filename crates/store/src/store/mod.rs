@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
-use liana_graph::command::{Command, Duty, Refusal};
+use liana_graph::command::{Command, InverseWrite, Refusal};
 use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_wire::peer::Links;
@@ -116,10 +116,11 @@ impl Store {
         Reader(self.draft.engine().snapshot())
     }
 
-    /// A duty that the replica has issued to the shard `to`, and not yet settled.
-    pub fn duty(&self, replica: &Replica, to: ShardId, number: u64) -> Result<Duty> {
-        let duty = self.draft.load(replica.area().duty(to, number))?;
-        duty.ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
+    /// An inverse write that the replica has issued to the shard `to`, and not yet settled.
+    pub fn inverse_write(&self, replica: &Replica, to: ShardId, sequence: u64) -> Result<InverseWrite> {
+        let write = self.draft.load(replica.area().inverse_write(to, sequence))?;
+        write
+            .ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
     }
 
     /// Takes a command if this node leads the shard, and in `term` if that is given.

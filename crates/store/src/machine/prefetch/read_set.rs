@@ -2,7 +2,7 @@
 
 use liana_graph::catalog::LinkType;
 use liana_graph::cluster::Topology;
-use liana_graph::command::{Command, Digest, Duty, LinkEdit, Operation, Report, Write};
+use liana_graph::command::{Command, Digest, InverseWrite, LinkEdit, Operation, Report, Write};
 use liana_graph::{Id, Key, Millis};
 
 use crate::disk::{Area, RawKey};
@@ -34,7 +34,10 @@ impl Machine {
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
-                Command::Mirror { duties, .. } => duties.iter().for_each(|duty| set.add_inverse_write(duty)),
+                Command::Mirror { from, writes, .. } => {
+                    set.lookups.push(Lookup::Row(area.cursor(*from)));
+                    writes.iter().for_each(|write| set.add_inverse_write(write));
+                }
                 Command::Barrier | Command::Settle { .. } => {}
             }
         }
@@ -67,11 +70,11 @@ impl ReadSet<'_> {
         }
     }
 
-    fn add_inverse_write(&mut self, duty: &Duty) {
-        for assignment in &duty.assignments {
+    fn add_inverse_write(&mut self, write: &InverseWrite) {
+        for assignment in &write.assignments {
             self.add_link(assignment.list, assignment.id2);
         }
-        match &duty.report {
+        match &write.report {
             Some(Report::Version { list, .. }) => self.add_item(*list),
             Some(Report::Replay(digest)) => self.add_once(digest),
             None => {}

@@ -1,7 +1,7 @@
 # Sourced by scripts that need a server for a while. It gives them $liana and a folder, $scratch. However
 # they end, the server is stopped and the folder is removed.
 
-liana=${CARGO_TARGET_DIR:-target}/release/liana
+liana=${LIANA:-${CARGO_TARGET_DIR:-target}/release/liana}
 scratch=$(mktemp -d)
 server=
 

@@ -1,10 +1,12 @@
 # Sourced by the comparisons. It starts Liana and its peers, and stops them however the script ends.
 #
+# A script that needs no peers sets $liana_only first.
+#
 #   RUNS   of each side, taken in turn      3
 #   PORT   the first of a thousand ports    16000
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-scripts/install.sh compare
+[ -n "${liana_only:-}" ] || scripts/install.sh compare
 . scripts/server.sh
 
 runs=${RUNS:-3}

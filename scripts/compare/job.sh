@@ -7,22 +7,11 @@
 #   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
 . "$(dirname "$0")/common.sh"
 . scripts/graph.sh
+. scripts/compare/postgres.sh
 
 server_cores=${CORES:-$((cores >= 8 ? 4 : 1))}
 give_servers "$server_cores"
 halves=$(((server_cores + 1) / 2))
-database=$scratch/postgres
-PATH=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
-
-as_owner() {
-    if [ "$(id -u)" = 0 ]; then (cd / && runuser -u postgres -- "$@"); else "$@"; fi
-}
-
-# start_postgres CORES SYNCHRONOUS_COMMIT
-start_postgres() {
-    as_owner taskset -c "$1" pg_ctl start --silent -D "$database" -l "$database/log" -o "-c synchronous_commit=$2"
-    peers+=("$(head -1 "$database/postmaster.pid")")
-}
 
 # Redis has one thread, so it runs as several servers. EVICTION is its policy.
 start_caches() {
@@ -34,28 +23,7 @@ start_caches() {
     look_aside=(--redis "$caches" --postgres "$database")
 }
 
-mkdir "$database"
-[ "$(id -u)" != 0 ] || { chmod 711 "$scratch" && chown postgres "$database"; }
-as_owner initdb --username postgres --auth trust --no-locale --no-sync -D "$database" >/dev/null
-cat >>"$database/postgresql.conf" <<SETTINGS
-listen_addresses = '127.0.0.1'
-port = $((port + 900))
-unix_socket_directories = ''
-max_connections = 200
-shared_buffers = ${cache_kib}kB
-maintenance_work_mem = 256MB
-max_wal_size = 16GB
-checkpoint_timeout = 30min
-wal_level = minimal
-max_wal_senders = 0
-random_page_cost = 1.1
-enable_seqscan = off
-enable_bitmapscan = off
-enable_sort = off
-plan_cache_mode = force_generic_plan
-jit = off
-SETTINGS
-
+create_postgres "$cache_kib"
 echo "Loading PostgreSQL, which alone is spared fsync while it loads."
 start_postgres "0-$((cores - 1))" off
 start_caches

@@ -8,7 +8,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, value_parser};
 
 use crate::celebrity::Celebrity;
-use crate::hits::{Fill, Hits};
+use crate::hits::{Fill, Hits, Objects};
 use crate::net::resolve;
 use crate::workload::{Mix, Named, Workload};
 
@@ -38,6 +38,8 @@ pub(crate) enum Action {
     Fill(Fill),
     /// Measure one server's best case: renders of one round that always hit, in a closed loop
     Hits(Hits),
+    /// Read and overwrite the objects that `fill` stored, uniformly and in a closed loop, as blocking clients do
+    Objects(Objects),
     /// Read and like one post at every follower, and count what that costs
     Celebrity(Celebrity),
     /// Join the JSON reports of generators that ran at the same time

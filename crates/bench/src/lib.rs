@@ -47,6 +47,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Fill(fill) => fill.run(),
         Action::Celebrity(celebrity) => celebrity.run(),
         Action::Hits(hits) => hits.run(),
+        Action::Objects(objects) => objects.run(),
         Action::Merge { reports, json } => {
             let rest = &mut reports.iter().map(|path| Report::read(path));
             let first = rest.next().expect("clap requires one")?;

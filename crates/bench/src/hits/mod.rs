@@ -4,6 +4,7 @@
 //! Zipf 0.99, and every read hits. The loop is closed, so the latencies are those of saturation.
 
 mod layout;
+mod objects;
 mod pump;
 
 use std::cell::RefCell;
@@ -24,6 +25,7 @@ use crate::op::{Answers, Query, Read};
 use crate::report::Latencies;
 use crate::targets::{Liana, Target, family_usage};
 use layout::{EMPTY, FULL, LINKS, Layout, SHOWN};
+pub use objects::Objects;
 use pump::Pump;
 
 const WARM_UP: Duration = Duration::from_secs(1);

@@ -16,6 +16,9 @@ pub struct Sizes {
     /// Each follower's serving threads, and each leader's workers [default: fits the machine]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    /// Each leader's workers, if they should differ from --threads
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
+    leader_threads: Option<u16>,
 }
 
 fn parse_size(text: &str) -> Result<ByteSize, &'static str> {
@@ -31,6 +34,7 @@ impl Sizes {
         let threads = self.threads.map_or((cores() / 2 / nodes).clamp(1, 4), usize::from);
         move |role| {
             let memory = if role == Role::Leader { self.leader_memory } else { self.follower_memory };
+            let threads = self.leader_threads.filter(|_| role == Role::Leader).map_or(threads, usize::from);
             let kib = memory.unwrap_or(share).as_u64() / bytesize::KIB;
             [format!("--memory={kib}KiB"), format!("--threads={threads}")]
         }

@@ -11,6 +11,8 @@ use crate::record::Seen;
 pub type ClientId = u64;
 /// Names a gap in a session's replies.
 pub(crate) type Hole = u64;
+/// A hole with this bit is a ticket. So they come after all the other holes, as they do in time.
+pub(crate) const TICKET: Hole = 1 << 63;
 
 /// Every command is answered within five seconds. A write gives up first, so that a read pipelined
 /// behind it still has time for a miss.
@@ -18,6 +20,18 @@ pub(crate) const WRITE_TIME: Millis = 4200;
 pub(crate) const READ_TIME: Millis = 4600;
 
 pub struct Job(pub(crate) Work);
+
+impl Job {
+    /// Whether its client's later replies must wait for it. They need not if it was answered with a ticket.
+    pub fn blocks_its_client(&self) -> bool {
+        let hole = match &self.0 {
+            Work::Read(read) => read.parts.first().map(|part| part.0),
+            Work::Write(write) => Some(write.hole),
+            Work::Scan(scan) => Some(scan.hole),
+        };
+        hole.is_none_or(|hole| hole & TICKET == 0)
+    }
+}
 
 pub(crate) enum Work {
     Read(Read),

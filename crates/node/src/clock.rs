@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use liana_graph::{Millis, Now};
 
-/// A loop that holds something back, such as bytes, changes or a sync, sleeps no longer than this.
+/// A loop that holds something back, such as a hot item's changes, sleeps no longer than this.
 pub const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 pub fn now() -> Now {

@@ -37,10 +37,6 @@ impl Spacing {
         Spacing { gap: LONGEST_GAP.min(trip / GAPS_IN_TRIP), ..Spacing::default() }
     }
 
-    pub fn holds(&self, now: Millis) -> bool {
-        self.wait(now) > 0
-    }
-
     /// How long the next must be held back.
     pub fn wait(&self, now: Millis) -> Millis {
         self.due.saturating_sub(now + BURST * self.gap)
@@ -58,7 +54,7 @@ mod tests {
     /// Has something to send at each of these times, and returns those at which it did.
     fn send(mut spacing: Spacing, times: impl Iterator<Item = Millis>) -> Vec<Millis> {
         let sends = |&now: &Millis| {
-            let sends = !spacing.holds(now);
+            let sends = spacing.wait(now) == 0;
             if sends {
                 spacing.note(now);
             }

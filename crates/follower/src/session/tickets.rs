@@ -4,10 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::job::Hole;
-
-/// A hole with this bit is a ticket. So they come after all the other holes, as they do in time.
-const TICKET: Hole = 1 << 63;
+use crate::job::{Hole, TICKET};
 
 #[derive(Default)]
 pub(super) struct Tickets {

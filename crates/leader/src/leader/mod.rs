@@ -138,10 +138,14 @@ impl Leader {
         }
     }
 
-    /// Whether a hot shard's followers, or a busy shard's writes, wait for a later turn. It should come within
-    /// milliseconds.
+    /// Whether a hot shard's followers wait for a later turn. It should come within milliseconds.
     pub fn is_pausing(&self) -> bool {
-        self.streams.is_pausing() || self.store().is_gathering()
+        self.streams.is_pausing()
+    }
+
+    /// See [`Store::set_engine_is_behind`].
+    pub fn set_engine_is_behind(&mut self, is_behind: bool) {
+        self.router.store.set_engine_is_behind(is_behind);
     }
 
     /// See [`Store::sync_wanted`].

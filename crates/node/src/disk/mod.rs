@@ -4,10 +4,10 @@ mod folder;
 mod readers;
 mod rocks;
 mod scratch;
-mod scribe;
 mod synced;
+mod write_queue;
 
 pub use folder::DataFolder;
 pub use readers::reader_threads;
 pub use rocks::{Rocks, Scrub};
-pub use scribe::Scribe;
+pub use write_queue::WriteQueue;

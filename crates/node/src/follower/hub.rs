@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use crossbeam_utils::sync::ShardedLock;
-use liana_follower::{Answer, Follower, Interest, View};
+use liana_follower::{Answer, Follower, Interest, Job, View};
 use liana_graph::Now;
 use liana_graph::cluster::Role;
 use liana_health::Report;
@@ -11,6 +11,7 @@ use liana_health::admin::Inventory;
 use mio::Token;
 use mio::net::TcpListener;
 
+use super::coalescer::Coalescer;
 use super::mail::{MAIL, Mail, Mailbox};
 use super::worker::{Worker, read, worker_of};
 use crate::clock::{self, Ticker};
@@ -29,6 +30,7 @@ pub struct Hub<'a> {
     listener: TcpListener,
     accepted: usize,
     mesh: Mesh,
+    coalescer: Coalescer,
     follower: Follower,
     posting: Ticker,
     /// This turn's answers for each of the other workers.
@@ -57,6 +59,7 @@ impl<'a> Hub<'a> {
             listener,
             accepted: 0,
             mesh,
+            coalescer: Coalescer::default(),
             follower,
             posting: Ticker::new(POST_EVERY),
             outgoing,
@@ -76,7 +79,10 @@ impl<'a> Hub<'a> {
         }
         self.hear_leaders(ticking, now);
         self.worker.read();
+        let blocks_a_client = self.worker.desk.jobs.iter().any(Job::blocks_its_client);
         self.do_jobs(ticking, now);
+        let hits = self.plan.metrics.hits.get();
+        self.mesh.hold_until(self.coalescer.hold_until(hits, blocks_a_client, now.steady));
         self.mesh.send(self.follower.links(), now);
         self.worker.write();
         Ok(())

@@ -2,6 +2,7 @@
 //! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
 
 mod client;
+mod coalescer;
 mod door;
 mod hub;
 mod intake;

@@ -19,7 +19,7 @@ use super::mailbox::{Inbox, Mailbox, Wake};
 use super::network::Network;
 use super::supervisor::Supervisor;
 use super::worker::Worker;
-use crate::disk::{DataFolder, Rocks, Scribe, Scrub, reader_threads};
+use crate::disk::{DataFolder, Rocks, Scrub, WriteQueue, reader_threads};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 use crate::plan::Plan;
@@ -48,7 +48,7 @@ pub struct Node<'a> {
     /// A worker holds its lock for each turn. Only the supervisor competes for it, and the lock is fair, so a busy
     /// worker cannot keep the supervisor out.
     pub leaders: Vec<Mutex<Leader>>,
-    pub scribes: Vec<Arc<Scribe>>,
+    pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
     pub network_waker: Arc<Waker>,
     /// How the first thread to end did so.
@@ -108,13 +108,13 @@ impl<'a> Node<'a> {
         poll: &Poll,
     ) -> Result<(Self, Vec<(Inbox, Option<Parker>)>), Stop> {
         let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
-        let (mut leaders, mut scribes, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
+        let (mut leaders, mut write_queues, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
         for shards in assignment.sets() {
-            let (scribe, topology) = (Arc::new(Scribe::start(rocks.clone())), plan.topology.clone());
-            let leader = Leader::open(scribe.clone(), topology, (plan.me, shards), rand::random(), settings)?;
-            scribe.catch_up()?;
+            let (queue, topology) = (Arc::new(WriteQueue::start(rocks.clone())), plan.topology.clone());
+            let leader = Leader::open(queue.clone(), topology, (plan.me, shards), rand::random(), settings)?;
+            queue.catch_up()?;
             leaders.push(Mutex::new(leader));
-            scribes.push(scribe);
+            write_queues.push(queue);
             let parker = (assignment.workers() > 1).then(Parker::new);
             let (mailbox, inbox) = Mailbox::new(match &parker {
                 Some(parker) => Wake::Thread(parker.unparker().clone()),
@@ -124,7 +124,7 @@ impl<'a> Node<'a> {
             inboxes.push((inbox, parker));
         }
         Ok((
-            Node { plan, rocks, leaders, scribes, mailboxes, network_waker, ending: OnceLock::new() },
+            Node { plan, rocks, leaders, write_queues, mailboxes, network_waker, ending: OnceLock::new() },
             inboxes,
         ))
     }

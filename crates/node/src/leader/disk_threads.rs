@@ -88,7 +88,7 @@ fn run_syncs(node: &Node, requests: Receiver<SyncRequest>) -> Result<()> {
         let covered: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();
         for request in &covered {
             match *request {
-                SyncRequest::Worker { worker, .. } => node.scribes[worker].catch_up()?,
+                SyncRequest::Worker { worker, .. } => node.write_queues[worker].catch_up()?,
                 SyncRequest::Everything { .. } => catch_up(node)?,
             }
         }
@@ -121,5 +121,5 @@ fn run_upkeep(node: &Node, tasks: Receiver<Upkeep>) -> Result<()> {
 }
 
 fn catch_up(node: &Node) -> Result<()> {
-    node.scribes.iter().try_for_each(|scribe| scribe.catch_up())
+    node.write_queues.iter().try_for_each(|queue| queue.catch_up())
 }

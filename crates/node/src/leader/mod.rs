@@ -1,7 +1,6 @@
 //! A leader node. When its disk refuses a write it starts afresh within the process, as it would after a crash, and
 //! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
 
-mod arrears;
 mod assembly;
 mod disk_threads;
 mod mailbox;

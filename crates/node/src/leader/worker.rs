@@ -9,12 +9,18 @@ use liana_leader::{Input, Leader, Output};
 use liana_store::TICK;
 use liana_store::disk::Result;
 
-use super::arrears::Arrears;
 use super::assembly::{Node, Stop};
 use super::disk_threads::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
 use crate::clock::{self, LOOK_AGAIN};
 use crate::stall::Watch;
+
+/// One flush applies only a little of the log, so that misses need not wait. A flood of misses would then starve the
+/// log, so a backlog of entries gets this many times as long as the rest of the turn took, up to a limit.
+const BACKLOG_SHARE: u32 = 3;
+const LONGEST_BACKLOG_TIME: Duration = Duration::from_millis(100);
+/// How soon a worker looks again at a write queue that has backed up.
+const RECHECK_QUEUE: Duration = Duration::from_millis(1);
 
 pub struct Worker<'a> {
     node: &'a Node<'a>,
@@ -23,15 +29,13 @@ pub struct Worker<'a> {
     disk: DiskThreads,
     sync_requested: u64,
     synced: u64,
-    arrears: Arrears,
     /// How long the next turn may wait for something to come.
     pub timeout: Duration,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(node: &'a Node, number: usize, inbox: Inbox, disk: DiskThreads) -> Self {
-        let (arrears, timeout) = (Arrears::default(), Duration::ZERO);
-        Worker { node, number, inbox, disk, sync_requested: 0, synced: 0, arrears, timeout }
+        Worker { node, number, inbox, disk, sync_requested: 0, synced: 0, timeout: Duration::ZERO }
     }
 
     /// Runs on a thread of its own, until the node stops. The network thread never waits for anything, so `outputs`
@@ -51,7 +55,7 @@ impl<'a> Worker<'a> {
     /// `inputs` are for a worker that runs on the network thread. Any other finds them in its inbox.
     pub fn take_turn(&mut self, inputs: Vec<Input>, ticking: bool, now: Now) -> Result<Output> {
         let leader = &mut *self.node.leaders[self.number].lock();
-        let _watch = Watch::for_reads("a turn");
+        let (began, _watch) = (Instant::now(), Watch::for_reads("a turn"));
         for inputs in self.inbox.take_inputs().chain([inputs]) {
             inputs.iter().for_each(|input| leader.anticipate(input));
             inputs.into_iter().try_for_each(|input| leader.handle(input, now))?;
@@ -60,8 +64,10 @@ impl<'a> Worker<'a> {
         if ticking {
             leader.tick(now);
         }
-        self.flush(leader, now)?;
+        let is_backed_up = self.flush(leader, began, now)?;
+        self.request_disk_work(leader);
         self.timeout = match (leader.store().is_busy(), leader.is_pausing()) {
+            (true, _) if is_backed_up => RECHECK_QUEUE,
             (true, _) => Duration::ZERO,
             (false, true) => LOOK_AGAIN,
             (false, false) => Duration::from_millis(2 * TICK),
@@ -78,21 +84,24 @@ impl<'a> Worker<'a> {
         self.inbox.take_reads().for_each(|results| leader.read_done(results));
     }
 
-    fn flush(&mut self, leader: &mut Leader, now: Now) -> Result<()> {
-        let until = self.arrears.time_to_apply(Instant::now());
+    /// Returns whether the write queue has backed up.
+    fn flush(&mut self, leader: &mut Leader, began: Instant, now: Now) -> Result<bool> {
+        let until = Instant::now() + (began.elapsed() * BACKLOG_SHARE).min(LONGEST_BACKLOG_TIME);
         loop {
+            let is_backed_up = self.node.write_queues[self.number].is_backed_up();
+            leader.set_engine_is_behind(is_backed_up);
             leader.flush(now)?.into_iter().for_each(|batch| self.disk.read(self.number, batch));
-            let ended = leader.store().has_arrears().then(Instant::now);
-            self.arrears.note(ended);
-            if ended.is_none_or(|ended| ended >= until) {
-                break;
+            if is_backed_up || !leader.store().has_backlog() || Instant::now() >= until {
+                return Ok(is_backed_up);
             }
         }
+    }
+
+    fn request_disk_work(&mut self, leader: &mut Leader) {
         if leader.store().sync_wanted() > self.sync_requested {
             self.sync_requested = leader.store().sync_wanted();
             self.disk.sync(self.number, self.sync_requested);
         }
         leader.take_deleted().into_iter().for_each(|shard| self.disk.see_to(Upkeep::Sweep(shard)));
-        Ok(())
     }
 }

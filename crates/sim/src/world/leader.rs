@@ -18,6 +18,8 @@ use crate::dice::Dice;
 
 /// One time in this many, a worker or its output is late.
 const LATE_ONE_IN: u64 = 4;
+/// One turn in this many finds the engine behind with its writes.
+const STALLED_ONE_IN: u64 = 8;
 
 enum Finished {
     Sync(u64),
@@ -124,6 +126,7 @@ impl LeaderProcess {
             }
             worker.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
             if !worker.is_late {
+                worker.leader.set_engine_is_behind(has_threads && self.dice.one_in(STALLED_ONE_IN));
                 worker.turn(number, now, &mut work)?;
             }
             if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {

@@ -79,6 +79,11 @@ pub trait Engine: Read {
     /// whole ones, and never an earlier one without the later ones.
     fn write(&self, batch: Arc<Batch>) -> Result<()>;
 
+    /// Writes the batch only if that needs no waiting, and returns whether it did.
+    fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
+        self.write(batch.clone()).map(|()| true)
+    }
+
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;
 

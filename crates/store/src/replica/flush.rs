@@ -3,7 +3,7 @@
 //! it, and meanwhile later turns add to the next.
 
 use liana_graph::command::{Outcome, Refusal};
-use liana_graph::{Millis, NodeId, Now};
+use liana_graph::{NodeId, Now};
 use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, RaftMessage};
 use raft::eraftpb::{self, MessageType};
@@ -17,9 +17,6 @@ use crate::machine::{Entry, MAX_EFFORT, PrefetchQueue, Verdict, is_pin};
 use crate::reader::Reader;
 use crate::scan::Pinned;
 
-/// An entry costs every replica two rows and four messages, however little it holds. So while one is on its way,
-/// the next waits for the next slot of this length. All of a node's shards have the same slots, and share packets.
-const SLOT: Millis = 8;
 /// A replica applies no further entry in a flush once it has applied this much of its log, so that turns stay short.
 const APPLY_BYTES: usize = 8 << 10;
 
@@ -31,9 +28,7 @@ impl Replica {
         prefetches: &mut PrefetchQueue,
         context: &mut Context,
     ) -> Result<bool> {
-        if !self.is_gathering(context.now) {
-            self.log_proposals(context)?;
-        }
+        self.log_proposals(context)?;
         if self.leads() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
             self.catch_up(sync, context.draft);
@@ -106,18 +101,9 @@ impl Replica {
         is_prepared && !lookahead.is_waiting() && !self.inventory.diverged
     }
 
-    pub(crate) fn has_arrears(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         let log = &self.raft.raft.raft_log;
         !self.in_doubt && self.machine.applied().0 < log.committed.min(log.persisted)
-    }
-
-    /// Whether it holds proposals back for a later flush, which should come within milliseconds.
-    pub(crate) fn is_gathering(&self, now: Now) -> bool {
-        let last_entry_at = self.office.as_ref().and_then(|office| office.last_entry_at);
-        let log = &self.raft.raft.raft_log;
-        self.proposals.any_unlogged()
-            && log.committed < log.last_index()
-            && last_entry_at.is_some_and(|at| at / SLOT == now.steady / SLOT)
     }
 
     /// Returns whether it still waits for a later sync.

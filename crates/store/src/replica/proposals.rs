@@ -37,10 +37,6 @@ impl Proposals {
         self.bytes == 0
     }
 
-    pub fn any_unlogged(&self) -> bool {
-        !self.gathering.is_empty()
-    }
-
     pub fn push(&mut self, term: u64, ticket: Option<Ticket>, command: Command) {
         if self.gathering.back().is_none_or(|(of, bundle)| *of != term || bundle.bytes >= ENTRY_BYTES) {
             self.gathering.push_back((term, Bundle::default()));

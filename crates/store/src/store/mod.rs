@@ -50,8 +50,6 @@ pub struct Store {
     touched: BTreeSet<ShardId>,
     /// The shard that the next flush starts with, so that none is put off for ever.
     resume_at: ShardId,
-    /// The replicas that hold proposals back for a later flush.
-    gathering: BTreeSet<ShardId>,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,
     /// Chunks of snapshots that wait to be written, after their senders.
@@ -61,6 +59,7 @@ pub struct Store {
     ticks: u64,
     /// The next flush asks the engine what it has found to be unreadable.
     checks_for_damage: bool,
+    engine_is_behind: bool,
     /// How many bytes of snapshots may still be sent in this tick.
     allowance: isize,
 }
@@ -87,13 +86,13 @@ impl Store {
             events: Vec::new(),
             touched: BTreeSet::new(),
             resume_at: 0,
-            gathering: BTreeSet::new(),
             awaiting_sync: BTreeSet::new(),
             transferring: BTreeSet::new(),
             chunks: VecDeque::new(),
             sync: 0,
             ticks: 0,
             checks_for_damage: true,
+            engine_is_behind: false,
             allowance: 0,
         };
         store.restore().map(|()| store)
@@ -265,13 +264,14 @@ impl Store {
 
     /// Whether a flush has left committed entries that followers may be waiting for. A replica in doubt has
     /// just started, and they will not turn to it until it has caught up.
-    pub fn has_arrears(&self) -> bool {
-        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(Replica::has_arrears)
+    pub fn has_backlog(&self) -> bool {
+        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(Replica::has_backlog)
     }
 
-    /// Whether some proposals wait for a later flush, which should come within milliseconds.
-    pub fn is_gathering(&self) -> bool {
-        !self.gathering.is_empty()
+    /// While the engine is behind with its writes, a flush leaves the replicas' work for later, and so gives it
+    /// almost nothing more. Peers and followers then see the replicas fall behind, as they would if the node were slow.
+    pub fn set_engine_is_behind(&mut self, is_behind: bool) {
+        self.engine_is_behind = is_behind;
     }
 
     /// Ends a turn. The events describe what the engine now holds.
@@ -279,14 +279,12 @@ impl Store {
         if std::mem::take(&mut self.checks_for_damage) {
             self.confine_reported_damage()?;
         }
+        if self.engine_is_behind {
+            return self.draft.write().map(|()| std::mem::take(&mut self.events));
+        }
         self.write_chunk(links, now)?;
         let next_sync = self.sync + 1;
         let mut touched = std::mem::take(&mut self.touched);
-        self.gathering.retain(|shard| {
-            let waits = self.replicas[shard].is_gathering(now);
-            touched.extend((!waits).then_some(shard));
-            waits
-        });
         for shard in touched.split_off(&self.resume_at).into_iter().chain(touched) {
             if self.draft.len() > ROWS_PER_TURN {
                 self.touched.insert(shard);
@@ -311,7 +309,6 @@ impl Store {
             self.damage.note_intact(shard);
         }
         for (shards, belongs) in [
-            (&mut self.gathering, replica.is_gathering(now)),
             (&mut self.awaiting_sync, replica.awaits_sync()),
             (&mut self.transferring, replica.is_transferring()),
             (&mut self.touched, replica.is_busy()),

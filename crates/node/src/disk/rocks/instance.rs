@@ -14,7 +14,10 @@ use std::sync::{Mutex, OnceLock};
 
 use liana_store::disk::{Batch, RawKey, Result, Space};
 use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
-use rocksdb::{ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, WriteBatch};
+use rocksdb::{
+    ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, WriteBatch,
+    WriteOptions,
+};
 
 use super::errors::{classify, failed, tables_named};
 use super::tombstones::Reported;
@@ -30,6 +33,13 @@ pub enum Mode {
     Create,
     Write,
     ReadOnly,
+}
+
+/// What a write does when RocksDB is holding writes back, because its flushes or compactions are behind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stall {
+    Wait,
+    GiveUp,
 }
 
 /// The order of the fields matters: the database closes before its folder is released or deleted.
@@ -87,6 +97,20 @@ impl Instance {
 
     /// Writes the batch, and with it a new list of unreadable ranges if there is one.
     pub fn write(&self, batch: &Batch, list: Option<&Unreadable>) -> Result<()> {
+        self.write_unless(Stall::Wait, batch, list).map(drop)
+    }
+
+    /// Returns whether it wrote the batch.
+    pub fn write_unless(&self, stall: Stall, batch: &Batch, list: Option<&Unreadable>) -> Result<bool> {
+        let mut options = WriteOptions::default();
+        options.set_no_slowdown(stall == Stall::GiveUp);
+        match self.db.write_opt(self.encode(batch, list), &options) {
+            Err(error) if stall == Stall::GiveUp && error.kind() == ErrorKind::Incomplete => Ok(false),
+            result => result.map(|()| true).map_err(classify),
+        }
+    }
+
+    fn encode(&self, batch: &Batch, list: Option<&Unreadable>) -> WriteBatch {
         // In order, each key finds its place in the memtable from where the last one went.
         let mut values: Vec<_> =
             batch.values.iter().map(|((space, key), value)| (*space, &key[..], value.as_deref())).collect();
@@ -109,7 +133,7 @@ impl Instance {
                 None => write.delete_cf(families[space as usize], key),
             }
         }
-        self.db.write(write).map_err(classify)
+        write
     }
 
     pub fn sync(&self) -> Result<()> {

@@ -32,14 +32,14 @@ mod wal;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
+use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
 use rocksdb::ReadOptions;
 
 use self::errors::failed;
-use self::instance::{Instance, SPACES};
+use self::instance::{Instance, SPACES, Stall};
 use self::online::{MAX_REPAIRS, too_much_damage};
 use self::snapshot::RocksSnapshot;
 use self::tuning::Memory;
@@ -54,8 +54,9 @@ pub use self::scrub::Scrub;
 
 pub struct Rocks {
     view: RwLock<Arc<View>>,
-    /// Held by a write or a repair. After a repair has failed, it holds the error that every write returns.
-    writer: Mutex<Result<()>>,
+    /// Ordinary writes share it. A repair holds it alone, as does a write that changes what is unreadable. After a
+    /// repair has failed, it holds the error that every write returns.
+    writer: RwLock<Result<()>>,
     /// `None` if the store is read-only.
     synced: Option<SyncedRecord>,
     data: PathBuf,
@@ -85,7 +86,7 @@ impl Rocks {
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
         Ok(Arc::new_cyclic(|this| Rocks {
             view: RwLock::new(view.into()),
-            writer: Mutex::new(Ok(())),
+            writer: RwLock::new(Ok(())),
             synced,
             data: data.into(),
             memory,
@@ -140,9 +141,24 @@ impl Rocks {
         drop(old);
     }
 
-    fn lock_writer(&self) -> Result<MutexGuard<'_, Result<()>>> {
-        let writer = self.writer.lock().expect("a panic ends the process");
+    fn lock_writer(&self) -> Result<RwLockWriteGuard<'_, Result<()>>> {
+        let writer = self.writer.write().expect("a panic ends the process");
         writer.clone().map(|()| writer)
+    }
+
+    /// Writes side by side with other threads. Returns false, having written nothing, if damage is involved, or
+    /// if it was to give up at a stall.
+    fn write_shared(&self, writer: &Result<()>, batch: &Batch, stall: Stall) -> Result<bool> {
+        let _watch = Watch::for_reads("a write to the store");
+        writer.clone()?;
+        let view = self.view();
+        if view.unreadable.after_clearing(&batch.cleared).is_some() {
+            return Ok(false);
+        }
+        match view.instance.write_unless(stall, batch, None) {
+            Err(DiskError::Damaged(_)) => Ok(false),
+            result => result,
+        }
     }
 }
 
@@ -166,7 +182,9 @@ impl Read for Rocks {
 
 impl Engine for Rocks {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
-        let _watch = Watch::for_reads("a write to the store");
+        if self.write_shared(&self.writer.read().expect("a panic ends the process"), &batch, Stall::Wait)? {
+            return Ok(());
+        }
         let mut writer = self.lock_writer()?;
         for _ in 0..MAX_REPAIRS {
             let view = self.view();
@@ -187,6 +205,10 @@ impl Engine for Rocks {
             }
         }
         Err(too_much_damage())
+    }
+
+    fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
+        self.writer.try_read().map_or(Ok(false), |writer| self.write_shared(&writer, batch, Stall::GiveUp))
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {

@@ -62,8 +62,6 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     let mut env = liana_table_io::environment()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
-    // The turn thread and the scribe both write, but never at once.
-    options.set_allow_concurrent_memtable_write(false);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(3);
     options.set_max_open_files(crate::descriptors::open_tables());

@@ -72,10 +72,9 @@ impl Connection {
         Ok(())
     }
 
-    /// Whether its bytes should wait for more.
-    pub fn gathers(&self, links: &Links, now: Now) -> bool {
-        let is_partial = |peer| (1..FULL).contains(&links.pending(peer).len());
-        self.spacing.holds(now.steady) && self.link().is_some_and(is_partial)
+    /// Whether it has bytes to send, but too few to be worth a packet of their own.
+    pub fn has_partial_packet(&self, links: &Links) -> bool {
+        self.link().is_some_and(|peer| (1..FULL).contains(&links.pending(peer).len()))
     }
 
     pub fn write(&mut self, links: &mut Links, now: Now) -> io::Result<()> {

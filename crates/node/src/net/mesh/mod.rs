@@ -24,7 +24,7 @@ use slab::Slab;
 use self::connection::Connection;
 use super::addresses::Resolver;
 use super::socket::SCRATCH;
-use crate::clock::LOOK_AGAIN;
+use crate::clock;
 use crate::plan::Plan;
 
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
@@ -50,6 +50,9 @@ pub struct Mesh {
     stirred: BTreeSet<usize>,
     /// Links whose bytes wait for the end of a gap.
     gathering: BTreeSet<usize>,
+    /// When the first of those gaps ends.
+    gathering_until: Millis,
+    hold_until: Millis,
     scratch: Vec<u8>,
     last_refusal: String,
     /// For the logic, which must be given them all before the next [`Mesh::send`].
@@ -81,6 +84,8 @@ impl Mesh {
             dialled_at: BTreeMap::new(),
             stirred: BTreeSet::new(),
             gathering: BTreeSet::new(),
+            gathering_until: 0,
+            hold_until: 0,
             scratch: vec![0; SCRATCH],
             last_refusal: String::new(),
             events: Vec::new(),
@@ -107,7 +112,7 @@ impl Mesh {
     pub fn patience(&self) -> Duration {
         match (self.is_busy(), self.gathering.is_empty()) {
             (true, _) => Duration::ZERO,
-            (false, false) => LOOK_AGAIN,
+            (false, false) => Duration::from_millis(self.gathering_until.saturating_sub(clock::now().steady)),
             (false, true) => Duration::MAX,
         }
     }
@@ -138,19 +143,29 @@ impl Mesh {
         }
     }
 
+    /// Until then, [`Mesh::send`] sends only full packets.
+    pub fn hold_until(&mut self, time: Millis) {
+        self.hold_until = time;
+    }
+
     /// Carries the logic's bytes, and dials the peers that it wants.
     pub fn send(&mut self, links: &mut Links, now: Now) {
         let mut keys = std::mem::take(&mut self.stirred);
         keys.extend(links.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
         keys.append(&mut self.gathering);
+        self.gathering_until = Millis::MAX;
         for key in keys {
-            let connection = self.connections.get_mut(key);
-            let gathers = connection.as_ref().is_some_and(|connection| connection.gathers(links, now));
-            self.gathering.extend(gathers.then_some(key));
-            match connection.map(|connection| if gathers { Ok(()) } else { connection.write(links, now) }) {
-                Some(Err(reason)) => self.close(key, &reason.to_string()),
-                Some(Ok(())) if self.connections[key].socket.is_readable() => _ = self.stirred.insert(key),
-                _ => {}
+            let Some(connection) = self.connections.get_mut(key) else { continue };
+            let due = self.hold_until.max(now.steady + connection.spacing.wait(now.steady));
+            if due > now.steady && connection.has_partial_packet(links) {
+                self.gathering.insert(key);
+                self.gathering_until = self.gathering_until.min(due);
+            } else if let Err(reason) = connection.write(links, now) {
+                self.close(key, &reason.to_string());
+                continue;
+            }
+            if connection.socket.is_readable() {
+                self.stirred.insert(key);
             }
         }
         links.take_wanted().into_iter().for_each(|peer| self.dial(peer, now));

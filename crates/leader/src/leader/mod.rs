@@ -182,24 +182,28 @@ impl Leader {
     }
 
     pub fn stats(&self, now: Now) -> Stats {
-        let replicas = || self.store().replicas();
-        Stats {
+        let mut stats = Stats {
             fills: self.fills.asked,
             store_reads: self.fills.reads.taken,
             blocking_reads: self.store().blocking_reads(),
             cache_bytes: self.fills.cache.bytes(),
             cache_entries: self.fills.cache.entries(),
-            replicas: replicas().count(),
-            replicas_current: replicas().filter(|replica| replica.health(now) == Health::Current).count(),
-            replicas_leading: replicas().filter(|replica| replica.leads()).count(),
-            replicas_lost: replicas().filter(|replica| replica.loss(now).is_some()).count(),
-            replicas_rebuilding: replicas().filter(|replica| replica.is_rebuilding()).count(),
-            copies_set_aside: replicas().map(|replica| replica.copies_set_aside()).sum(),
             damage_found: self.store().damage().found,
             damage_repaired: self.store().damage().repaired,
             snapshots_installed: self.snapshots_installed,
-            snapshots_sending: replicas().filter(|replica| replica.is_transferring()).count(),
+            ..Stats::default()
+        };
+        for replica in self.store().replicas() {
+            let health = replica.health(now);
+            stats.replicas += 1;
+            stats.replicas_current += usize::from(health == Health::Current);
+            stats.replicas_leading += usize::from(replica.leads());
+            stats.replicas_lost += usize::from(health == Health::Lost);
+            stats.replicas_rebuilding += usize::from(replica.is_rebuilding());
+            stats.copies_set_aside += replica.copies_set_aside();
+            stats.snapshots_sending += usize::from(replica.is_transferring());
         }
+        stats
     }
 
     pub fn report(&self, now: Now) -> Vec<ReplicaReport> {

@@ -101,9 +101,8 @@ impl Replica {
         is_prepared && !lookahead.is_waiting() && !self.inventory.diverged
     }
 
-    pub(crate) fn has_backlog(&self) -> bool {
-        let log = &self.raft.raft.raft_log;
-        !self.in_doubt && self.machine.applied().0 < log.committed.min(log.persisted)
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.in_doubt
     }
 
     /// Returns whether it still waits for a later sync.

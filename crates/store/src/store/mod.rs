@@ -13,8 +13,8 @@ use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, Duty, Refusal};
 use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, ShardId};
-use liana_wire::peer::Links;
 use liana_wire::peer::raft::{Chunk, GroupMessage};
+use liana_wire::peer::{Health, Links};
 
 pub use self::damage::DamageCount;
 pub use self::operator::OrderResult;
@@ -240,7 +240,10 @@ impl Store {
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
             replica.tick(beat, &mut context);
-            self.touched.insert(shard);
+            // Between beats, a healthy replica that is idle has only counted the time.
+            if beat || replica.is_busy() || replica.health(now) != Health::Current {
+                self.touched.insert(shard);
+            }
         }
         beat
     }
@@ -262,10 +265,10 @@ impl Store {
         !self.touched.is_empty() || !self.chunks.is_empty()
     }
 
-    /// Whether a flush has left committed entries that followers may be waiting for. A replica in doubt has
+    /// Whether a flush has left work that followers may be waiting for. A replica in doubt has
     /// just started, and they will not turn to it until it has caught up.
     pub fn has_backlog(&self) -> bool {
-        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(Replica::has_backlog)
+        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(|it| !it.is_in_doubt())
     }
 
     /// While the engine is behind with its writes, a flush leaves the replicas' work for later, and so gives it
@@ -284,12 +287,11 @@ impl Store {
         }
         self.write_chunk(links, now)?;
         let next_sync = self.sync + 1;
-        let mut touched = std::mem::take(&mut self.touched);
-        for shard in touched.split_off(&self.resume_at).into_iter().chain(touched) {
-            if self.draft.len() > ROWS_PER_TURN {
-                self.touched.insert(shard);
-                continue;
-            }
+        // A replica that is still busy afterwards is touched again, and comes last.
+        for _ in 0..self.touched.len() {
+            let next = self.touched.range(self.resume_at..).next().or(self.touched.first());
+            let Some(&shard) = next.filter(|_| self.draft.len() <= ROWS_PER_TURN) else { break };
+            self.touched.remove(&shard);
             self.resume_at = shard + 1;
             let result = self.flush_replica(shard, next_sync, links, now);
             self.confine(shard, result)?;

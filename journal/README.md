@@ -28,6 +28,9 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [What a read of the store costs](store-reads.md): most of a get was finding its index.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
+- [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
+- [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.
+- [Long runs of deleted links, and of taken ids](long-runs.md): tombstones after a purge, and `OBJ.ADD` after an import.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
 - [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.

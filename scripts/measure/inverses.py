@@ -31,6 +31,7 @@ def cost_of_a_link(kind, rate, idle):
     used = leaders_cpu() - cpu - idle * (time.monotonic() - began)
     saved = len(tally.latencies)
     print(f"{kind.decode()}: {saved / tally.offered:.1%} saved, p50 {tally.quantile(0.5):.1f} ms", file=sys.stderr)
+    assert saved >= 0.99 * tally.offered, "the cluster did not keep up; try a lower RATE"
     return 1e6 * used / saved
 
 

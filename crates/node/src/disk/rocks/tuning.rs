@@ -114,7 +114,7 @@ pub fn family(space: Space, memory: &Memory) -> Options {
 }
 
 /// The memtable remembers where each table of each shard was last written. Half of all keys go just there: the next
-/// entry of a log, the next duty, or a shard's progress once more.
+/// entry of a log, the next inverse write, or a shard's progress once more.
 fn with_hints(space: Space) -> Options {
     let hints =
         format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", space.table_prefix());

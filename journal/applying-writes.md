@@ -1,0 +1,66 @@
+# Applying writes without waiting for the disk
+
+**Problem.** Applying a write reads the rows that it changes, and a leader read them one at a time on the thread that also runs Raft and answers misses.
+With 100 µs added to each disk read, random updates stopped at about 5,300 a second, in every region.
+
+We had [tried a prefetch thread before](commit-path.md#where-the-bytes-go), and dropped it. That graph sat in the page cache, and the thread raced with
+the applying instead of coming before it. It was the wrong test for this problem.
+
+All figures here are from a shared machine of 32 cores, with a load average of 100 to 300. Trust the counts first, the CPU next, and the rates least.
+
+## Two remedies
+
+**Prefetch.** Each replica reads an entry's rows on the reader threads as soon as the entry is appended, and applies it when they have arrived.
+[The module](../crates/store/src/machine/prefetch/mod.rs) explains how a late read is kept from bringing back an old row.
+
+**Replicate effects.** The primary evaluates each entry once, over an overlay of the entries in flight, and logs the rows that result. The other replicas
+write those rows without reading any. Commit ed199ed has it, far enough to measure: it has no prefetch at the primary, does not handle damage, and the
+simulator did not run it. An object's row is logged once, as its change. A list needs both its new head and its logical change, since followers patch their
+caches with the latter.
+
+`scripts/measure/effects.sh` at that commit runs one shard on three replicas, with 10,000 writes a second in TAO's mix, on skewed lists. It reads with
+the pool of threads, so that reads can be counted. That makes a read dearer than io_uring would, and so favours effects; a run with io_uring was spoilt by the machine's load. These are three alternating runs:
+
+| For each write | Commands, with prefetch | Effects |
+|---|---|---|
+| CPU of the primary, µs | 48, 51, 50 | 44, 47, 51 |
+| CPU of each other replica, µs | 44 to 49 | **23 to 30** |
+| Disk reads of the primary; of each other replica | 0.9; 0.9 | 0.9; **0** |
+| Bytes of log, which cross the WAN once for each other region | **294** | 810 to 835 |
+| Bytes written to files by a replica, with compaction | 1,900 to 3,800 | 3,000 to 4,500 |
+| Bytes kept for the log and a change feed | 294 + 341, of which the 341 stay in the region | 810 to 835, as the log is the feed |
+
+The feed's bytes are the changes as followers get them. Neither column counts the type of a deleted object.
+
+**We kept the prefetch.** Effects do save two fifths of the other replicas' CPU for a write, and all their reads, which is more than we expected. But:
+
+- The log is 2.8 times as large, because a like carries its list's whole head. That is WAN traffic in four directions, and a third as much time for
+  a returning replica in the same disk space. Even with a feed, commands keep fewer bytes.
+- The primary still has to read, so effects need a prefetch as well. It must then come *before* the entry is logged, and adds to every write's latency. With
+  commands it overlaps the sync and the round trip.
+- The overlay is more state that must be right at every change of primary.
+
+Shorter heads for long lists would move the balance, and so would a deployment with many copies in one region.
+
+## Choices within the prefetch
+
+| Choice | Why |
+|---|---|
+| The rows are handed over, not left in RocksDB's cache | Reads are direct, and few blocks are kept. A second get would also cost the worker as much CPU as it did before. |
+| Writes go through to the prefetched rows | The alternative is to discard a row that was written after its snapshot. A hot list would then never be prefetched. |
+| A link's time is read only if its list is too long for its head | Most lists are short, so this saves a get for most links. The reader does both steps, with no turn between them. |
+| When memory runs short, looking ahead stops first, then reads slow down, and values are dropped last | The first version had one limit for entries and values. A deep backlog would have filled it with entries, and made every read a blocking one just when the node was busiest. |
+| An entry waits for its reads even if they are slow | A timeout would turn a slow disk into a stalled worker. |
+
+Three cases still read on the worker's thread, and `liana_blocking_reads_total` counts them: `LINK.RETYPE` of a link beyond its list's head, an `OBJ.ADD` whose
+next id is taken, and delivering the inverse writes that an earlier primary left.
+
+The simulator runs these reads like any others: late, out of order, against damaged rows, and with a limit of memory as low as zero. The planted defect
+*stale-prefetch* fails on its first seed.
+
+## The result
+
+`make measure-updates` offers random updates of two million objects to one leader on 8 cores, beside 2,000 misses a second, open-loop, and checks each answer.
+A preloaded library adds 100 µs to each `pread`, and to each batch that goes to io_uring. That models a disk with a deep queue and no limit of its own.
+
+@RESULT@

@@ -71,15 +71,16 @@ impl Witness {
 
     fn expect<'a>(&self, report: &'a CopyReport, position: Position, model: &'a Model) -> Expected<'a> {
         let (history, applied) = ((report.shard, position.history), position.entry);
+        let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
         // If the copy has heard of no later term, the end of its log is from the primary of its last applied entry.
-        let tail = self.former[&history][applied.index as usize + 1..].iter().take(report.unapplied as usize);
+        let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);
         let known = tail.take_while(|entry| report.term == applied.term && entry.term == applied.term);
         Expected {
             report,
             items: &model.former[&history],
             applied: position.version,
             version: known.clone().last().map_or(position.version, |entry| entry.version),
-            has_unknown_entries: (known.count() as u64) < report.unapplied,
+            has_unknown_entries: known.count() < unapplied,
         }
     }
 }

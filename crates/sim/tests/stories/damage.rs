@@ -1,8 +1,9 @@
 use liana_graph::ShardId;
+use liana_graph::cluster::{Edit, Role};
 use liana_graph::recovery::CopyState;
 use liana_sim::clients::Expectations;
 use liana_sim::world::BadBlock;
-use liana_sim::{Checked, Cluster, MS, Promise, SECOND};
+use liana_sim::{Checked, Cluster, MS, Promise, SECOND, newcomer};
 use liana_store::disk::Space;
 use liana_wire::peer::Health;
 
@@ -184,6 +185,24 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
 
     recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;
     assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only in the damaged copy");
+    Ok(())
+}
+
+/// The node starts again from its cluster file, which is from before the shard moved to it.
+#[test]
+fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
+    let edits = [newcomer(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+    reshape(&mut cluster, &edits, 30 * SECOND)?;
+    let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
+
+    let shape = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
+    cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &shape, &shape)]);
+    cluster.world.start(node)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, node, CopyState::Damaged)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "the last copy");
     Ok(())
 }
 

@@ -99,6 +99,23 @@ fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Ch
 }
 
 #[test]
+fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_them() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    let old_version = cluster.model.items.latest(Key::object(id)).version;
+    let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
+
+    cluster.world.set_clock(HOME.leader, -600 * SECOND as i64);
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    assert!(cluster.model.items.latest(Key::object(id)).version > old_version);
+    Ok(())
+}
+
+#[test]
 fn damage_to_the_inventory_that_nobody_has_found_does_not_stop_a_recovery() -> Checked {
     let (mut cluster, id) = begin(voter_and_learner())?;
     wipe(&mut cluster, &[HOME.leader])?;

@@ -97,11 +97,6 @@ impl Inventory {
         &self.set_aside
     }
 
-    /// Whether a copy is kept that only an operator may delete.
-    pub fn has_superseded_copy(&self) -> bool {
-        self.set_aside.iter().any(|copy| copy.position.history < self.history)
-    }
-
     /// The spare area holds a whole snapshot, which becomes the live copy.
     pub fn switch_to_spare(&mut self) {
         std::mem::swap(&mut self.live, &mut self.spare);

@@ -26,7 +26,8 @@ pub fn promote(
 ) -> Result<()> {
     let area = inventory.live();
     let mut machine = Machine::open(rows, area, topology)?;
-    let version = order.above_version.max(machine.watermark().version).max(now.wall_us).saturating_add(1);
+    let own_version = machine.latest_version(rows, is_unverified)?;
+    let version = order.above_version.max(own_version).max(now.wall_us).saturating_add(1);
     machine.salvage(rows, is_unverified, version, topology, draft)?;
     apply_log_tail(rows, &mut machine, topology, draft)?;
 

@@ -11,12 +11,29 @@ use bytes::Bytes;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Assignment;
 use liana_graph::list::{List, Position};
+use liana_graph::object::Object;
 use liana_graph::{Id, Key, Version};
 
 use super::Machine;
 use crate::disk::{Area, Draft, Read, ReadableRows, Result, Space, keys};
 
 impl Machine {
+    /// The highest version in the copy. If the row that records it is missing or may be stale, every item is read.
+    pub fn latest_version(&self, rows: &ReadableRows, is_unverified: bool) -> Result<Version> {
+        let mut latest = self.watermark().version;
+        if is_unverified || latest == 0 {
+            let heads = self.area.items_from(Key::object(0));
+            rows.scan(Space::Graph, &heads.start[..]..&heads.end[..], &mut |row, head| {
+                latest = latest.max(match keys::key_of_row(row).is_object() {
+                    true => Object::decode(head).map_or(0, |object| object.version),
+                    false => List::decode(head).version,
+                });
+                true
+            })?;
+        }
+        Ok(latest)
+    }
+
     /// The lists that are written again get `version`.
     pub fn salvage(
         &mut self,

@@ -10,12 +10,14 @@ use liana_graph::history::{Position, Relation};
 use liana_graph::recovery::CopyReport;
 use liana_graph::{NodeId, RegionId, ShardId};
 use liana_health::{ShardState, ShardStatus};
+use liana_store::Members;
 use liana_store::disk::MemoryEngine;
 
 use super::HARMLESS_FAULTS;
 use super::injury::{Injury, draw_block_in};
 use super::repair::{scrub_all, serving};
 use crate::cluster::Cluster;
+use crate::scenario::operator::Operator;
 use crate::scenario::stage::Stage;
 use crate::scenario::storm;
 use crate::time::{Micros, SECOND};
@@ -52,7 +54,9 @@ pub fn strike(stage: &mut Stage) -> Checked<Aftermath> {
     stage.traffic.forgets_keys = true;
     stage.cluster.clients.excuse();
 
-    let shard = stage.dice.pick(&stage.cluster.world.topology().shards().collect::<Vec<_>>());
+    let shard = if stage.dice.one_in(6) { begin_moves(stage)? } else { None };
+    let shard =
+        shard.unwrap_or(stage.dice.pick(&stage.cluster.world.topology().shards().collect::<Vec<_>>()));
     let injuries = draw_injuries(shard, stage);
     let away = cut_off_some(&injuries, stage)?;
     injure(shard, &injuries, &backups, stage)?;
@@ -73,19 +77,38 @@ pub fn strike(stage: &mut Stage) -> Checked<Aftermath> {
     Ok(Aftermath { lost, away, is_undetectable })
 }
 
+/// Sets an operator to changing the cluster's shape. Returns a shard that is then on the move.
+fn begin_moves(stage: &mut Stage) -> Checked<Option<ShardId>> {
+    let mut operator = Operator::new(stage.dice.roll(..), &stage.cluster);
+    operator.whims = stage.dice.roll(1..=3);
+    stage.operator = Some(operator);
+    for _ in 0..100 {
+        let time = stage.dice.roll(..SECOND);
+        stage.run_for(time)?;
+        if let Some(shard) = stage.cluster.world.topology().moving().next() {
+            return Ok(Some(shard));
+        }
+    }
+    Ok(None)
+}
+
 /// Injures a majority of the shard's voters or more, and sometimes a learner too.
 fn draw_injuries(shard: ShardId, stage: &mut Stage) -> BTreeMap<NodeId, Injury> {
     use Injury::*;
-    let (group, dice) = (stage.cluster.world.topology().group(shard), &mut stage.dice);
+    let (world, dice) = (&stage.cluster.world, &mut stage.dice);
+    let primary = world.leader_of(shard).and_then(|node| world.store(node)?.replica(shard));
+    let group = primary.map_or(Members::first(world.topology().group(shard)), |it| it.members().clone());
     let mut victims = group.voters.clone();
-    let kinds = dice.pick::<&[_]>(&[
+    let mixes: &[&[_]] = &[
         &[OldDisk],
         &[OldDisk, OldDisk, OldDisk, BadBlock, EmptyDisk, LostWrites],
         &[BadBlock],
         &[BadBlock, LostManifest],
         &[EmptyDisk, LostWrites],
         &[BadBlock, LostWrites, LostManifest, EmptyDisk],
-    ]);
+    ];
+    // While the voters change, the scenario cannot tell which old disks would allow a fork.
+    let kinds = dice.pick(if stage.operator.is_some() { &mixes[2..] } else { mixes });
     if !kinds.contains(&OldDisk) || dice.one_in(8) {
         for _ in 0..dice.roll(..=victims.len() as u64 / 2) {
             victims.swap_remove(dice.roll(..victims.len() as u64) as usize);
@@ -125,7 +148,7 @@ fn injure(
     for (&node, &injury) in injuries {
         stage.tally.count(injury);
         if injury != Injury::BadBlock {
-            injury.strike(node, &backups[&node], world, dice)?;
+            injury.strike(node, backups.get(&node).unwrap_or(&MemoryEngine::default()), world, dice)?;
             continue;
         }
         for _ in 0..dice.pick(&[1, 1, 3]) {

@@ -1,7 +1,6 @@
 //! Damage that the cluster must repair by itself.
 
 use liana_graph::cluster::Role;
-use liana_graph::history::HistoryId;
 use liana_graph::recovery::CopyState;
 use liana_graph::{NodeId, ShardId};
 use liana_wire::peer::Health;
@@ -77,20 +76,18 @@ pub fn in_a_storm(stage: &mut Stage) -> Checked {
     }
     stage.recover()?;
     if reshapes {
-        discard_unidentified(&mut stage.cluster)?;
+        discard_left_behind(&mut stage.cluster)?;
         reshaping::check_holdings(stage)?;
     }
     check_repaired(&stage.cluster)
 }
 
-/// A node that no longer holds a shard cannot find out whether a copy of an unknown history is the last one.
-fn discard_unidentified(cluster: &mut Cluster) -> Checked {
+/// A node that no longer holds a shard cannot find out whether its damaged copy is the last one, so it keeps it.
+pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
         for (node, copy) in cluster.survey(shard, &cluster.world.tier(Role::Leader))? {
-            let is_unidentified =
-                copy.state == CopyState::Damaged && copy.position.history == HistoryId::UNKNOWN;
-            if is_unidentified && !topology.group(shard).has(node) {
+            if copy.state == CopyState::Damaged && !topology.group(shard).has(node) {
                 cluster.discard(node, &copy)?;
             }
         }

@@ -8,11 +8,11 @@ use liana_store::disk::keys_of_replica;
 
 use super::disaster::{Aftermath, heal_except};
 use super::injury::draw_block;
-use super::repair::check_repaired;
+use super::repair::{check_repaired, discard_left_behind};
 use crate::history::Losses;
 use crate::scenario::faults::Fault::{self, *};
 use crate::scenario::stage::Stage;
-use crate::scenario::storm;
+use crate::scenario::{reshaping, storm};
 use crate::time::{Micros, SECOND};
 use crate::violation::{Checked, Promise, demand};
 
@@ -58,13 +58,24 @@ pub fn restore(
             Promise::NoSilentLoss,
             "shard {again:?} is lost despite a recovery"
         );
+        if !had_faults {
+            ordered.into_iter().try_for_each(|shard| check_writable(shard, &away, stage))?;
+        }
     }
     let cluster = &mut stage.cluster;
     cluster.clients.hang_up_all(&mut cluster.world);
     cluster.model.losses = Losses::default();
     stage.traffic.forgets_keys = false;
+    let has_reshaped = stage.operator.is_some();
+    if has_reshaped {
+        reshaping::finish(stage)?;
+    }
     stage.check_convergence()?;
     discard_superseded(stage)?;
+    discard_left_behind(&mut stage.cluster)?;
+    if has_reshaped {
+        reshaping::check_holdings(stage)?;
+    }
     check_repaired(&stage.cluster).map(|()| true)
 }
 
@@ -100,6 +111,25 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, stage: &mut S
         return Ok(false);
     }
     Ok(true)
+}
+
+/// A recovered shard takes writes even while a minority of its voters is away, since they may be gone for good.
+fn check_writable(shard: ShardId, away: &[NodeId], stage: &mut Stage) -> Checked {
+    let (followers, cluster) = (stage.cluster.world.tier(Role::Follower), &mut stage.cluster);
+    let follower = followers.into_iter().find(|follower| !away.contains(follower));
+    let (shape, voters) = (cluster.world.topology(), &cluster.world.topology().group(shard).voters);
+    let has_majority = 2 * voters.iter().filter(|voter| away.contains(voter)).count() < voters.len();
+    let Some(follower) = follower.filter(|_| has_majority && shard != shape.catalog_shard()) else {
+        return Ok(());
+    };
+    let put = stage.traffic.commands.put(cluster.ids_on(shard).next().expect("ids do not run out"));
+    let reply = cluster.write(follower, put)?;
+    demand!(
+        reply.code().is_none(),
+        Promise::WritesResume,
+        "shard {shard} answers {reply:?} after its recovery"
+    );
+    Ok(())
 }
 
 fn discard_superseded(stage: &mut Stage) -> Checked {

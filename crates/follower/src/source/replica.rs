@@ -5,7 +5,7 @@ use liana_graph::history::Position;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, HeartbeatEntry};
 
-use super::timing::SILENT_AFTER;
+use super::timing::{HEARTBEAT_EVERY, SILENT_AFTER};
 
 #[derive(Clone, Copy)]
 pub struct Replica {
@@ -72,8 +72,9 @@ impl Replica {
         own: Version,
         now: Now,
     ) -> Heartbeat {
-        // Another follower may have accepted a restarted replica's disk, because it knew less than this one does.
-        status.may_answer &= status.health > Health::InDoubt || reaches(&status.position, &self.reported);
+        // A restarted replica can say that it may answer too soon for this follower: another follower may have known less,
+        // or it may have won an election and have yet to commit.
+        status.may_answer &= reaches(&status.position, &self.reported);
         if status.may_answer {
             self.note_position(status.position);
         }
@@ -102,6 +103,11 @@ impl Replica {
     /// `None` if the replica is silent.
     pub fn recent_heartbeat(&self, now: Now) -> Option<&Heartbeat> {
         self.heartbeat.as_ref().filter(|heartbeat| now.since(heartbeat.dated) < SILENT_AFTER)
+    }
+
+    /// Whether its last heartbeats came with no delay, so that misses get through too.
+    pub fn is_prompt(&self, now: Now) -> bool {
+        self.heartbeat.is_some_and(|heartbeat| now.since(heartbeat.dated) < 2 * HEARTBEAT_EVERY)
     }
 
     pub fn may_answer(&self, now: Now) -> bool {

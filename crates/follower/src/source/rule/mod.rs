@@ -2,8 +2,8 @@
 //!
 //! 1. Take the nearest current replica.
 //! 2. If none is current, take a replica that has come as far as the follower, the region's own first.
-//! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), take the region's own replica
-//!    even if it is behind the follower, and even if a far stream still trickles. Only this step moves a watermark back.
+//! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
+//!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
 
 use std::cmp::Reverse;
 
@@ -44,12 +44,14 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
         return Some(Choice { node: best.node, at_least: own.version });
     }
 
-    let falls_back = now.steady >= source.fall_back_at;
+    let has_waited = now.steady >= source.fall_back_at;
     // The watermark of a shard that has only just woken says nothing about how stale a replica is.
-    if source.is_waking && !falls_back {
+    if source.is_waking && !has_waited {
         return None;
     }
     let is_level = |replica: &Replica| reaches(&replica.reported, &own);
+    // A far stream that only trickles is worse than an older copy, because misses time out on it.
+    let falls_back = has_waited && !usable().any(|replica| is_level(replica) && replica.is_prompt(now));
     // The connections' records go down only to `stable`, so no promise could be kept below it.
     let is_fallback =
         |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;

@@ -74,10 +74,22 @@ fn a_follower_returns_only_to_a_near_replica_that_keeps_up_with_it() {
 }
 
 #[test]
-fn with_no_current_replica_it_falls_back_on_its_own_region_though_the_far_one_still_answers() {
-    let heartbeats = [(NEAR, at(100), Behind), (FAR, at(200), Behind)];
+fn with_no_current_replica_it_keeps_a_far_stream_until_that_only_trickles() {
+    let mut stage = Stage::streaming_from(FAR);
+    assert_eq!(stage.await_move(&[(NEAR, at(100), Behind), (FAR, at(200), Behind)]), None);
+    stage.hear_late(600, FAR, at(200), Behind);
+    assert_eq!(choose(&stage.source, stage.now), Some(Choice { node: NEAR, at_least: 100 }));
+}
+
+#[test]
+fn a_follower_that_is_cut_off_from_its_far_stream_falls_back_once_an_election_would_have_ended() {
     let fallback = Choice { node: NEAR, at_least: 100 };
-    assert_eq!(Stage::streaming_from(FAR).await_move(&heartbeats), Some((fallback, 2500)));
+    assert_eq!(Stage::streaming_from(FAR).await_move(&[(NEAR, at(100), Behind)]), Some((fallback, 2500)));
+}
+
+#[test]
+fn a_replica_that_is_behind_what_it_had_reported_is_no_source_whatever_it_says() {
+    assert_eq!(Stage::streaming_from(FAR).await_move(&[(NEAR, at(90), Current)]), None);
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn at(version: Version) -> Position {
 }
 
 impl Stage {
-    /// Both replicas were current at version 100, and the stream from that one has since come to 200.
+    /// Both replicas are current. That one has brought the follower to version 200, and the other is at 100.
     fn streaming_from(node: NodeId) -> Stage {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
         let now = Now { steady: 10_000, wall_us: 0 };
@@ -30,8 +30,9 @@ impl Stage {
         (stage.source.stream, stage.source.is_waking) = (Stream::Open { from: node }, false);
         stage.source.note_reported(node, at(200));
         stage.source.advanced(at(200), Current, now);
-        stage.hear(NEAR, at(100), Current);
-        stage.hear(FAR, at(100), Current);
+        for replica in [NEAR, FAR] {
+            stage.hear(replica, at(if replica == node { 200 } else { 100 }), Current);
+        }
         stage
     }
 

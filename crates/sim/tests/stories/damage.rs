@@ -168,6 +168,25 @@ fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
     Ok(())
 }
 
+/// The lost writes have higher terms and versions than the voters will reach for minutes.
+#[test]
+fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 600 * SECOND as i64));
+    for _ in 0..3 {
+        cluster.world.kill(HOME.leader);
+        cluster.run_for(5 * SECOND)?;
+        cluster.world.start(HOME.leader)?;
+        cluster.await_well()?;
+    }
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    assert_refuses(&mut cluster, id)
+}
+
 /// The two old disks are a majority that knows of no damage, and the third voter is rebuilt from them.
 #[test]
 fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {

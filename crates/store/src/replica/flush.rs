@@ -2,6 +2,7 @@
 //! the peers. Nothing here waits for the disk. Whatever needs a sync is set aside until one has covered
 //! it, and meanwhile later turns add to the next.
 
+use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Outcome, Refusal};
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::Links;
@@ -161,7 +162,9 @@ impl Replica {
         office.follows = office.nonce;
         office.first_entry_at.get_or_insert(now.steady);
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
-        self.proposals.logged((self.raft.raft.raft_log.last_index(), term), bundle);
+        let index = self.raft.raft.raft_log.last_index();
+        self.evidence.note_proposal(LogPosition { term, index });
+        self.proposals.logged((index, term), bundle);
         Ok(())
     }
 

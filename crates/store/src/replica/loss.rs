@@ -8,11 +8,10 @@
 //!   reports that. It is not latched, because the right disks may yet come back.
 //! - **Divergence.** Voters that all return with old disks notice nothing. But a learner, a follower or a damaged
 //!   copy has seen a later position, which is reported. A replica that passes that position without passing through
-//!   it has proof of a loss. That is latched on disk and spreads to the other replicas, and the group stops for good.
+//!   it has proof of a loss, and so has a primary that commits a later entry without reaching it. That is latched on
+//!   disk and spreads to the other replicas, and the group stops for good.
 //!
 //! Both end when an operator starts a new history.
-
-use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::history::{HistoryId, Position, Relation};
 use liana_graph::recovery::Loss;
@@ -23,34 +22,6 @@ use liana_wire::peer::raft::{GroupMessage, ReplicaStatus};
 use super::state::{LEASE_TICKS, Replica};
 use crate::copies::SetAside;
 use crate::disk::Draft;
-
-/// A replica that is this many primaries behind ignores further positions. Their senders will repeat them.
-const MAX_UNJUDGED: usize = 16;
-
-/// What other nodes have said that may show a loss.
-pub struct Evidence {
-    /// The peers that have said that they are rebuilding, since this replica last applied an entry.
-    rebuilding: BTreeSet<NodeId>,
-    /// The reported positions that this replica has yet to reach, and so cannot judge yet: the furthest for each
-    /// primary's nonce. One position would not do, since a fork's newer positions would displace the lost ones.
-    unjudged: BTreeMap<u32, Position>,
-}
-
-impl Evidence {
-    /// `set_aside` is the position of a damaged copy on the same node.
-    pub fn new(set_aside: Option<Position>) -> Evidence {
-        let unjudged = set_aside.into_iter().map(|position| (position.nonce, position)).collect();
-        Evidence { rebuilding: BTreeSet::new(), unjudged }
-    }
-
-    fn keep(&mut self, position: Position) {
-        if let Some(kept) = self.unjudged.get_mut(&position.nonce) {
-            *kept = std::cmp::max_by_key(*kept, position, |it| it.version);
-        } else if self.unjudged.len() < MAX_UNJUDGED {
-            self.unjudged.insert(position.nonce, position);
-        }
-    }
-}
 
 impl Replica {
     pub fn history(&self) -> HistoryId {
@@ -119,8 +90,9 @@ impl Replica {
     pub(super) fn review_evidence(&mut self) {
         // A peer that is still rebuilding says so again on its next beat.
         self.evidence.rebuilding.clear();
-        for position in std::mem::take(&mut self.evidence.unjudged).into_values() {
-            self.observe(position);
+        let (failover_log, own) = (self.machine.failover_log(), self.position());
+        if self.evidence.shows_divergence(own.entry, |other| failover_log.relation(&own, other)) {
+            self.diverge();
         }
     }
 
@@ -169,7 +141,7 @@ impl Replica {
     pub(super) fn send_status(&self, is_wanted: impl Fn(NodeId) -> bool, links: &mut Links) {
         let (rebuilding, diverged) = (self.is_rebuilding(), self.inventory.diverged);
         // Evidence is passed on, so that the primary has it before it acknowledges a write.
-        let unjudged = self.evidence.unjudged.values().copied().collect();
+        let unjudged = self.evidence.unjudged().collect();
         let status = ReplicaStatus { position: self.position(), unjudged, rebuilding, diverged };
         for peer in self.host.topology.placement(self.shard).holders() {
             if peer != self.host.me && links.is_up(peer) && is_wanted(peer) {

@@ -5,6 +5,7 @@ mod currency;
 mod doubt;
 mod elections;
 mod envelope;
+mod evidence;
 mod flush;
 mod handover;
 mod hearing;

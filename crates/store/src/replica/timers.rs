@@ -20,7 +20,8 @@ const CATCH_UP_FACTOR: usize = 8;
 impl Replica {
     /// All of a node's replicas `beat` on the same tick, so their entries share packets and one sync.
     pub(crate) fn tick(&mut self, beat: bool, context: &mut Context) {
-        if beat && self.health(context.now) != Health::Current {
+        let has_evidence = self.evidence.unjudged().next().is_some();
+        if beat && (has_evidence || self.health(context.now) != Health::Current) {
             self.send_status(|_| true, context.links);
         }
         if self.inventory.diverged {

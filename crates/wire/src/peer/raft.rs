@@ -34,7 +34,7 @@ impl GroupMessage {
 }
 
 /// What a replica knows that may show a loss. It is sent on each new connection, and on each beat while the
-/// replica is not current.
+/// replica is not current or has positions to pass on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub position: Position,

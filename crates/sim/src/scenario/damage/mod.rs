@@ -51,5 +51,9 @@ fn play(stage: &mut Stage) -> Checked {
         }
         stage.be_calm()?;
     }
+    if has_disaster && stage.dice.one_in(6) {
+        repair::in_a_storm(stage)?;
+        stage.be_calm()?;
+    }
     stage.come_to_rest()
 }

@@ -1,6 +1,7 @@
 //! Damage that the cluster must repair by itself.
 
 use liana_graph::cluster::Role;
+use liana_graph::history::HistoryId;
 use liana_graph::recovery::CopyState;
 use liana_graph::{NodeId, ShardId};
 use liana_wire::peer::Health;
@@ -75,19 +76,22 @@ pub fn in_a_storm(stage: &mut Stage) -> Checked {
         reshaping::finish(stage)?;
     }
     stage.recover()?;
+    discard_left_behind(&mut stage.cluster)?;
     if reshapes {
-        discard_left_behind(&mut stage.cluster)?;
         reshaping::check_holdings(stage)?;
     }
     check_repaired(&stage.cluster)
 }
 
-/// A node that no longer holds a shard cannot find out whether its damaged copy is the last one, so it keeps it.
+/// Discards the damaged copies that a node must keep because it cannot tell whether they are the last: those of a
+/// shard that has moved away, and those of an unknown history if the shard has had more than one.
 pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
+        let was_recovered = cluster.model.former.keys().any(|(of, _)| *of == shard);
         for (node, copy) in cluster.survey(shard, &cluster.world.tier(Role::Leader))? {
-            if copy.state == CopyState::Damaged && !topology.group(shard).has(node) {
+            let is_unidentified = was_recovered && copy.position.history == HistoryId::UNKNOWN;
+            if copy.state == CopyState::Damaged && (is_unidentified || !topology.group(shard).has(node)) {
                 cluster.discard(node, &copy)?;
             }
         }

@@ -1,7 +1,6 @@
 //! An operator recovers the lost shards, from any copy and not only the best, while faults may go on.
 
 use liana_graph::cluster::Role;
-use liana_graph::history::HistoryId;
 use liana_graph::recovery::{CopyReport, CopyState};
 use liana_graph::{NodeId, ShardId};
 use liana_store::disk::keys_of_replica;
@@ -136,7 +135,7 @@ fn discard_superseded(stage: &mut Stage) -> Checked {
     let cluster = &mut stage.cluster;
     for shard in cluster.world.topology().shards() {
         for (node, copy) in cluster.survey(shard, &cluster.world.tier(Role::Leader))? {
-            if copy.state == CopyState::Superseded || copy.position.history == HistoryId::UNKNOWN {
+            if copy.state == CopyState::Superseded {
                 cluster.discard(node, &copy)?;
             }
         }

@@ -54,8 +54,8 @@ If every node that saw the lost writes is gone too, no evidence exists, and the 
 | Let a snapshot overwrite the damaged copy | The snapshot may come from a deposed primary, and the damaged copy may be the last one. |
 | **Keep the copy, with its log, under its own key prefix, and open an empty replica** | Chosen. It changes one row, and the rebuild is the path that a new disk already takes. The same step serves a copy whose history was superseded. |
 
-The price is a whole snapshot of the shard for one bad block. A damaged copy is deleted once the replica has caught up in the same
-history. Only an operator deletes a superseded one.
+The price is a whole snapshot of the shard for one bad block. A damaged copy is deleted once the replica has caught up and
+[has passed the copy's position](simulated-damage.md). Only an operator deletes a superseded one.
 
 The model checker found that starting again inside a running process is not quite the same as a restart. The connection survives,
 so the primary still believes that the replica has its log, and a heartbeat commits entries without comparing logs. A rebuilding

@@ -3,7 +3,7 @@
 # copy of the tree, and expects the seeds or the stories that `make test` runs to catch it. The defects exist
 # only as patches, so no build of the real tree can have one.
 #
-# A patch whose description starts with "Promise 9" meets the seeds of `liana sim --damage` first.
+# A patch whose description starts with "Promise 9" is given the seeds of `liana sim --damage`.
 #
 # With --check, it only makes sure that the patches still apply.
 set -euo pipefail
@@ -27,7 +27,7 @@ export CARGO_TARGET_DIR=$scratch/target CARGO_PROFILE_RELEASE_LTO=off RUST_BACKT
 
 failed_seed() {
     "$CARGO_TARGET_DIR/release/examples/sim" "$@" --failures 1 >"$scratch/log" 2>&1 || true
-    grep '^seed ' "$scratch/log" | sort -k2n | sed -n "1s/^/$([ "$1" = --damage ] && echo 'damage ')/p"
+    grep '^seed ' "$scratch/log" | sort -k2n | sed -n 1p
 }
 
 failed_story() {
@@ -41,10 +41,10 @@ for name in ${*:-$(basename -s .patch crates/sim/defects/*.patch)}; do
     plant "$scratch/tree" "$patch"
     (cd "$scratch/tree" && cargo build --quiet --release -p liana-sim --example sim 2>"$scratch/log") ||
         { cat "$scratch/log" >&2; exit 1; }
-    first="--seeds 0..2000" second="--damage --seeds 0..500"
-    if grep -q '^Promise 9' "$patch"; then first=$second second="--seeds 0..2000"; fi
-    caught=$(failed_seed $first || failed_seed $second || failed_story) || { caught="NOT CAUGHT" && missed=1; }
-    printf '%-24s %.150s\n' "$name" "$caught"
+    seeds=(--seeds 0..2000)
+    if grep -q '^Promise 9' "$patch"; then seeds=(--damage --seeds 0..500); fi
+    caught=$(failed_seed "${seeds[@]}" || failed_story) || { caught="NOT CAUGHT" && missed=1; }
+    printf '%-26s %.150s\n' "$name" "$caught"
     plant "$scratch/tree" --reverse "$patch"
 done
 exit $missed

@@ -130,13 +130,19 @@ impl Request {
         if let Some(lost) = assessment.lost.iter().find(|lost| Some(lost.shard) == self.shard) {
             bail!("shard {} is lost, so any of its copies may be the last; recover it first", lost.shard);
         }
-        let superseded =
-            assessment.set_aside.iter().filter(|copy| copy.report.state == CopyState::Superseded);
+        // A node usually deletes a damaged copy by itself, so the operator must name the node that has kept one.
+        let is_discardable = |copy: &&Copy| copy.report.state == CopyState::Superseded || self.from.is_some();
         let step = |copy: &Copy| {
             let action = Action::Discard { shard: copy.report.shard, copy: copy.report.number };
             Step { copy: copy.clone(), action }
         };
-        Ok(superseded.filter(|copy| self.names(copy)).map(step).collect())
+        Ok(assessment
+            .set_aside
+            .iter()
+            .filter(is_discardable)
+            .filter(|copy| self.names(copy))
+            .map(step)
+            .collect())
     }
 
     /// Whether the copy matches every one of `--shard`, `--from` and `--copy` that was given.

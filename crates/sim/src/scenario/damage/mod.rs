@@ -3,7 +3,8 @@
 //! - `injury`: draws what happens to one disk.
 //! - `decay`: injures disks at random times, but leaves a majority of each shard's voters intact.
 //! - `repair`: the trials with such damage. Every check of the other seeds applies, and nothing may be lost.
-//! - `disaster`: injures a majority. The shards concerned must refuse, and the others must serve.
+//! - `disaster`: injures a majority.
+//! - `verdict`: the shards concerned must refuse, and the others must serve.
 //! - `restoration`: an operator recovers the shards that were lost.
 
 mod decay;
@@ -11,6 +12,7 @@ mod disaster;
 mod injury;
 mod repair;
 mod restoration;
+mod verdict;
 
 pub use self::decay::Decay;
 use super::faults::Fault::{self, *};

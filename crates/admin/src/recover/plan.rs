@@ -34,7 +34,8 @@ pub struct Request {
     /// Choose copies even though some leaders, which may hold better ones, do not answer
     #[arg(long, requires = "order", conflicts_with = "discard")]
     pub ignore_silent: bool,
-    /// Delete the copies that a recovery has superseded: all of them, or those that the other flags name
+    /// Delete the copies that a recovery has superseded: all of them, or those that the other flags name. With --from,
+    /// also the damaged copies that the node has kept
     #[arg(long)]
     pub discard: bool,
 }

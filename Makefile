@@ -20,6 +20,8 @@ test: build
 	cargo test $(CARGO_FLAGS)
 	target/release/liana sim --seeds 0..2000
 	target/release/liana sim --damage --seeds 0..500
+	target/release/liana-trials damage --trials 20 --jobs 6
+	target/release/liana-trials power --trials 6 --jobs 3
 	@scripts/defects.sh --check
 	@scripts/dependencies.sh
 	@scripts/conformance.sh

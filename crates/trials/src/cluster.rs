@@ -51,6 +51,14 @@ pub struct Status {
     pub is_healthy: bool,
     pub problems: Vec<String>,
     shards: Vec<ShardStatus>,
+    #[serde(default)]
+    pub damage: Damage,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Damage {
+    /// How many replicas have been found damaged since their nodes started.
+    pub found: u64,
 }
 
 #[derive(Deserialize)]

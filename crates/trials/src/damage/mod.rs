@@ -15,6 +15,8 @@ mod judge;
 mod plan;
 mod recovery;
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
@@ -81,6 +83,13 @@ fn strike(cluster: &mut Cluster, plan: &Plan, rng: &mut SmallRng) -> Verdict {
         for _ in 0..plan.blows {
             cluster.trial.note(harm::damage_a_file(folder, rng)?);
         }
+    }
+    for _ in 0..plan.interruptions {
+        cluster.start()?;
+        std::thread::sleep(
+            Duration::from_millis(1 << rng.random_range(4..10)).mul_f64(1.0 + rng.random::<f64>()),
+        );
+        cluster.stop(&plan.victims, Signal::KILL)?;
     }
     Ok(())
 }

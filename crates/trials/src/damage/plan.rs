@@ -27,6 +27,8 @@ pub struct Plan {
     pub signal: Option<Signal>,
     /// The other nodes are stopped too, so that no follower remembers what was committed.
     pub stops_all: bool,
+    /// How often the victims are killed soon after they start, which may be in the middle of a repair.
+    pub interruptions: usize,
 }
 
 impl Plan {
@@ -54,6 +56,7 @@ impl Plan {
             wiped,
             signal,
             stops_all: signal.is_some() && rng.random_bool(0.5),
+            interruptions: if signal.is_some() { pick(rng, &[0, 0, 1, 3]) } else { 0 },
         }
     }
 

@@ -1,6 +1,6 @@
 //! A trial of power cuts. All the nodes keep their data on one ext4 volume, so they all lose power at once.
 //!
-//! A power cut is no damage. After it every node must start by itself, refuse nothing, and have every write that was
+//! A power cut is no damage. After it every node must start by itself, report no damage, refuse nothing, and have every write that was
 //! acknowledged. A cut may follow another before the nodes have finished starting.
 
 mod load;
@@ -147,6 +147,10 @@ impl Rig<'_> {
             }
             let audit = self.ledger.audit(&mut cluster.client(), true).require_right()?;
             let status = cluster.status()?;
+            // Peers would rebuild such a replica, and so hide the mistake from every other check.
+            if status.damage.found > 0 {
+                return Err(FailureKind::FalseDamage.because(format!("{} replicas", status.damage.found)));
+            }
             last_seen = format!("{}; the status says {:?}", audit.describe_refusals(), status.problems);
             Ok((audit.refused.is_empty() && status.is_healthy).then_some(()))
         };

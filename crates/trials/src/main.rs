@@ -10,6 +10,7 @@
 mod client;
 mod cluster;
 mod damage;
+mod files;
 mod ledger;
 mod power;
 mod runner;

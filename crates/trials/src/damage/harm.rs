@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+
+use crate::files::files_under;
 
 /// Damages one file under the folder, and says how.
 pub fn damage_a_file(folder: &Path, rng: &mut impl Rng) -> io::Result<String> {
@@ -54,19 +56,4 @@ fn damage(path: &Path, length: u64, rng: &mut impl Rng) -> io::Result<String> {
         }
         _ => fs::remove_file(path).map(|()| "deleted".into())?,
     })
-}
-
-/// The files that are not empty, with their lengths, in order.
-fn files_under(folder: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder).into_iter().flatten() {
-        let entry = entry?;
-        match entry.metadata() {
-            Ok(found) if found.is_dir() => files.extend(files_under(&entry.path())?),
-            Ok(found) if found.len() > 0 => files.push((entry.path(), found.len())),
-            _ => {}
-        }
-    }
-    files.sort();
-    Ok(files)
 }

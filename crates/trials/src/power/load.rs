@@ -47,9 +47,9 @@ impl Load<'_> {
 
     /// Commits ext4's journal again and again, as other programs on a machine do. That saves the lengths of files
     /// whose data has not been written, and so leaves logs that end in zeros.
-    pub fn commit_the_journal(&self, root: &Path) {
-        for name in (0..8).cycle().take_while(|_| !self.is_cut.load(SeqCst)) {
-            _ = File::create(root.join(format!("neighbour-{name}"))).and_then(|file| file.sync_all());
+    pub fn commit_the_journal(&self, path: &Path) {
+        while !self.is_cut.load(SeqCst) {
+            _ = File::create(path).and_then(|file| file.sync_all());
         }
     }
 }

@@ -19,12 +19,14 @@ use rustix::process::Signal;
 use self::load::Load;
 use self::volume::Volume;
 use crate::cluster::{Cluster, Shape};
+use crate::files::has_torn_file;
 use crate::ledger::Ledger;
 use crate::trial::{FailureKind, Outcomes, Trial, Verdict};
 use crate::workload::{IDS_OF_A_WRITER, Writer, define_types};
 
 const CUTS: usize = 3;
-const WRITERS: u64 = 6;
+const WRITERS: u64 = 8;
+const MOST_NEIGHBOURS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Moment {
@@ -63,6 +65,9 @@ pub fn run(trial: &Trial) -> Verdict<Outcomes> {
             shape.describe(),
             moment.describe()
         ));
+        if has_torn_file(&rig.volume.root)? {
+            outcomes.push("(of all those cuts, the ones that left a file ending in zeros)".into());
+        }
     }
     rig.cluster.start()?;
     rig.await_service()?;
@@ -100,14 +105,16 @@ impl Rig<'_> {
             |number| Writer { rng: SmallRng::from_rng(&mut self.rng), first_id: number * IDS_OF_A_WRITER };
         let writers: Vec<_> = (0..if is_starting { 0 } else { WRITERS }).map(draw).collect();
         let load = &Load { ledger: Mutex::new(&mut self.ledger), large_bytes, is_cut: false.into() };
-        let (cluster, volume, has_neighbour) = (&mut self.cluster, &self.volume, self.rng.random_ratio(3, 4));
+        let (cluster, volume, neighbours) =
+            (&mut self.cluster, &self.volume, self.rng.random_range(0..=MOST_NEIGHBOURS));
         scope(|scope| {
             for mut writer in writers {
                 let client = cluster.client();
                 scope.spawn(move || load.write(&mut writer, client));
             }
-            if has_neighbour {
-                scope.spawn(|| load.commit_the_journal(&volume.root));
+            for number in 0..neighbours {
+                let file = volume.root.join(format!("neighbour-{number}"));
+                scope.spawn(move || load.commit_the_journal(&file));
             }
             if moment == Moment::Shutdown {
                 sleep(Duration::from_millis(200));

@@ -1,8 +1,9 @@
 use liana_graph::ShardId;
+use liana_graph::cluster::{Edit, Role};
 use liana_graph::recovery::CopyState;
 use liana_sim::clients::Expectations;
 use liana_sim::world::BadBlock;
-use liana_sim::{Checked, Cluster, MS, Promise, SECOND};
+use liana_sim::{Checked, Cluster, MS, Promise, SECOND, newcomer};
 use liana_store::disk::Space;
 use liana_wire::peer::Health;
 
@@ -167,6 +168,25 @@ fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
     Ok(())
 }
 
+/// The lost writes have higher terms and versions than the voters will reach for minutes.
+#[test]
+fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 600 * SECOND as i64));
+    for _ in 0..3 {
+        cluster.world.kill(HOME.leader);
+        cluster.run_for(5 * SECOND)?;
+        cluster.world.start(HOME.leader)?;
+        cluster.await_well()?;
+    }
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    assert_refuses(&mut cluster, id)
+}
+
 /// The two old disks are a majority that knows of no damage, and the third voter is rebuilt from them.
 #[test]
 fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
@@ -184,6 +204,24 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
 
     recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;
     assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only in the damaged copy");
+    Ok(())
+}
+
+/// The node starts again from its cluster file, which is from before the shard moved to it.
+#[test]
+fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
+    let edits = [newcomer(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+    reshape(&mut cluster, &edits, 30 * SECOND)?;
+    let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
+
+    let shape = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
+    cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &shape, &shape)]);
+    cluster.world.start(node)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, node, CopyState::Damaged)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "the last copy");
     Ok(())
 }
 

@@ -1,3 +1,4 @@
+use liana_graph::Id;
 use liana_graph::command::{LinkEdit, Operation};
 use liana_sim::clients::{FRIEND, Receipt};
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -53,7 +54,10 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
 
 /// Sends a write that [`SHARD`] orders, and that the shard homed in [`FAR`] must mirror.
 fn unfriend(cluster: &mut Cluster) -> Receipt {
-    let id1 = cluster.ids_on(SHARD).next().unwrap();
+    unfriend_from(cluster, cluster.ids_on(SHARD).next().unwrap())
+}
+
+fn unfriend_from(cluster: &mut Cluster, id1: Id) -> Receipt {
     let link = |id2| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
     let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
     let link = cluster.ids_on(2).map(link).find(is_ours).unwrap();
@@ -107,8 +111,8 @@ fn a_write_is_given_up_as_soon_as_its_relay_loses_the_leader() -> Checked {
 #[test]
 fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() -> Checked {
     let (mut cluster, _) = begin(three_regions())?;
-    for _ in 0..3 {
-        let write = unfriend(&mut cluster);
+    for id1 in cluster.ids_on(SHARD).take(3) {
+        let write = unfriend_from(&mut cluster, id1);
         assert_eq!(cluster.reply(write)?.code(), None);
         cluster.run_for(SECOND)?;
 

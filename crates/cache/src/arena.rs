@@ -99,6 +99,10 @@ impl Arena {
         self.bytes
     }
 
+    pub fn clock(&self) -> u64 {
+        self.clock
+    }
+
     #[inline]
     pub fn entry(&self, at: Location) -> Entry<'_> {
         Entry::decode(&self.segments[at.segment as usize][at.offset as usize..])

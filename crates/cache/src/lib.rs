@@ -34,9 +34,13 @@ const LOOK_AHEAD: usize = 8;
 
 pub struct Cache {
     limit: usize,
+    /// The limit that it was made with, which sets the sizes of its parts and of its largest entry.
+    first_limit: usize,
     index: Index,
     arena: Arena,
     generations: Generations,
+    /// To the arenas that came before this one.
+    appended: usize,
 }
 
 impl Cache {
@@ -44,9 +48,11 @@ impl Cache {
     pub fn new(limit: usize, shards: usize, seed: u64) -> Cache {
         Cache {
             limit,
+            first_limit: limit,
             index: Index::new(limit, seed),
             arena: Arena::new(limit),
             generations: Generations::new(shards),
+            appended: 0,
         }
     }
 
@@ -90,7 +96,7 @@ impl Cache {
 
     /// `stay` matters only if the key is new.
     pub fn insert_for(&mut self, stay: Stay, shard: ShardId, key: Key, state: &[u8]) {
-        if state.len() > self.limit / LARGEST_SHARE {
+        if state.len() > self.first_limit / LARGEST_SHARE {
             return self.remove(key);
         }
         let entry = Entry { key, generation: self.generations.of(shard, key), state };
@@ -154,6 +160,21 @@ impl Cache {
         self.index.len()
     }
 
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// Evicts down to the new limit. The index does not shrink, so a limit is not lowered beyond the index's size.
+    pub fn set_limit(&mut self, limit: usize) {
+        self.limit = limit.max(self.index.bytes().min(self.limit));
+        self.make_room();
+    }
+
+    /// How many bytes have ever been appended, counting the entries that went round again. The count wraps round.
+    pub fn appended(&self) -> usize {
+        self.appended.wrapping_add(self.arena.clock() as usize)
+    }
+
     /// All the memory in use, the index included.
     pub fn bytes(&self) -> usize {
         self.arena.bytes() + self.index.bytes()
@@ -168,7 +189,8 @@ impl Cache {
     }
 
     fn empty(&mut self) {
-        *self = Cache::new(self.limit, self.generations.shards(), self.index.hash(Key::CATALOG));
+        let empty = Cache::new(self.first_limit, self.generations.shards(), self.index.hash(Key::CATALOG));
+        *self = Cache { limit: self.limit, appended: self.appended(), ..empty };
     }
 
     fn remove(&mut self, key: Key) {

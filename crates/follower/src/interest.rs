@@ -45,7 +45,7 @@ impl Interest {
         }
     }
 
-    fn is_on_demand(self) -> bool {
+    pub(crate) fn is_on_demand(self) -> bool {
         matches!(self, Interest::OnDemand { .. })
     }
 }
@@ -66,9 +66,10 @@ struct Use {
 }
 
 impl Awake {
-    pub fn new(interest: Interest, topology: &Topology, now: Now) -> Awake {
+    pub fn new(interest: Interest, topology: &Topology, owns: impl Fn(ShardId) -> bool, now: Now) -> Awake {
         let catalog = topology.catalog_shard();
-        let standing = topology.shards().filter(|&shard| !interest.is_on_demand() || shard == catalog);
+        let standing =
+            topology.shards().filter(|&shard| owns(shard) && (!interest.is_on_demand() || shard == catalog));
         Awake {
             interest,
             catalog,

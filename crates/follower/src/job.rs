@@ -1,11 +1,13 @@
-//! What passes between sessions and the follower.
+//! What passes between sessions and partitions.
 
+use liana_graph::command::Receipt;
 use liana_graph::query::Query;
 use liana_graph::{Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 use crate::record::Seen;
+use crate::writes::Pending;
 
 /// Names a session. It is never used twice.
 pub type ClientId = u64;
@@ -37,6 +39,16 @@ pub(crate) enum Work {
     Read(Read),
     Write(Write),
     Scan(Box<ScanJob>),
+    /// The rest pass between partitions, for a write whose inverse belongs to that shard. Its stream is wanted.
+    Wake(ShardId),
+    /// The write will wait for this version.
+    Hurry(ShardId, Version),
+    /// The write is visible in its ordering shard, and is to be acknowledged once it is visible in this one.
+    Acknowledge(ShardId, Box<(Pending, Receipt)>),
+    /// Another partition's shard has a new route, which the writes that were held may have been waiting for.
+    Retry {
+        partition: usize,
+    },
 }
 
 /// All that one command asks of one item. It is answered from one version.
@@ -69,6 +81,9 @@ pub(crate) struct Write {
     pub client: ClientId,
     pub hole: Hole,
     pub request: Box<WriteRequest>,
+    /// The shard that orders it, and the shard of its inverse.
+    pub shard: ShardId,
+    pub far: Option<ShardId>,
     pub deadline: Millis,
 }
 

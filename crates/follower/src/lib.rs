@@ -1,11 +1,11 @@
 //! The follower tier, free of I/O: a cache that streams keep true, and the clients that read it.
 //!
-//! It is in three parts, so that hits can be served on many threads at once:
+//! Its shards are divided among [partitions], so that it can use many threads:
 //!
-//! - the [`View`]: the cache, the watermarks and the catalog. A hit needs only `&View`.
-//! - a [`Session`] for each connection. It answers what it can from the view, and turns the rest into
-//!   [`Job`]s.
-//! - the one [`Follower`], which does those jobs with the leaders' help, and alone changes the view.
+//! - a [`Session`] for each connection. It answers what it can from the [`NodeView`], which shows every partition's cache
+//!   and watermarks, and turns the rest into [`Job`]s.
+//! - each [`Partition`] does its shards' jobs with the leaders' help, and alone changes its part of the view.
+//! - the one [`Dispatcher`] stands between the partitions and the links to the leaders.
 
 mod activity;
 mod auditor;
@@ -13,6 +13,7 @@ mod follower;
 mod interest;
 mod job;
 mod overload;
+mod partitions;
 mod random;
 mod reads;
 mod record;
@@ -27,9 +28,10 @@ mod waste;
 mod writes;
 
 pub use activity::Activity;
-pub use follower::{Follower, TICK};
+pub use follower::TICK;
 pub use interest::Interest;
 pub use job::{Answer, ClientId, Job, Tally};
+pub use partitions::{Dispatcher, Input, Layout, NodeView, Output, Partition, Settings, Shared};
+pub use report::Status;
 pub use session::{Desk, Session, Sizes, Terms};
 pub use thrift::Thrift;
-pub use view::View;

@@ -174,8 +174,9 @@ impl MissWait {
         *self = MissWait { mean: mean + (wait - mean) / 32.0, noted_at: now.steady };
     }
 
-    pub fn get(self, now: Now) -> Millis {
-        self.current(now) as Millis
+    /// Returns `None` if no miss has been answered lately.
+    pub fn get(self, now: Now) -> Option<Millis> {
+        (now.since(self.noted_at) < MissWait::LASTS).then_some(self.mean as Millis)
     }
 
     fn current(self, now: Now) -> f32 {
@@ -273,18 +274,18 @@ mod tests {
     fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
         let (mut wait, at) = (MissWait::default(), |steady| Now { steady, wall_us: 0 });
         (0..1000).rev().for_each(|still_waiting| wait.note(4000, true, still_waiting, at(4000)));
-        assert!(wait.get(at(4000)) > WITHOUT.long);
+        assert!(wait.get(at(4000)) > Some(WITHOUT.long));
         wait.note(1, true, 0, at(4200));
-        assert_eq!(wait.get(at(4200)), 0);
+        assert_eq!(wait.get(at(4200)), Some(0));
     }
 
     #[test]
     fn a_slow_wan_is_no_overload_until_very_many_misses_wait_for_it() {
         let (mut wait, now) = (MissWait::default(), Now::default());
         (0..1000).for_each(|_| wait.note(1000, false, 1000, now));
-        assert_eq!(wait.get(now), 0);
+        assert_eq!(wait.get(now), Some(0));
         (0..1000).for_each(|_| wait.note(1000, false, 10_000, now));
-        assert!(wait.get(now) > WITHOUT.long);
+        assert!(wait.get(now) > Some(WITHOUT.long));
     }
 
     #[test]

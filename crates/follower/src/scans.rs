@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use liana_graph::catalog::Catalog;
 use liana_graph::list::List;
 use liana_graph::object::Object;
 use liana_graph::scan::{NoPage, Page};
@@ -11,8 +12,8 @@ use liana_wire::client::{Code, Error, Reply};
 use liana_wire::peer::Message;
 
 use crate::job::{Content, ScanJob, error_reply};
+use crate::partitions::usage::Use;
 use crate::uplink::Uplink;
-use crate::view::View;
 
 /// With this many pages unanswered, more are shed.
 const MAX_SCANS: usize = 64;
@@ -24,8 +25,12 @@ pub struct Scans {
 }
 
 impl Scans {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn submit(&mut self, job: ScanJob, uplink: &mut Uplink) {
-        if self.waiting.len() >= MAX_SCANS {
+        if self.waiting.len() + uplink.usage.others(Use::Scans) >= MAX_SCANS {
             return answer(&job, Err(busy()), uplink);
         }
         let request = uplink.next_request();
@@ -44,7 +49,7 @@ impl Scans {
         });
     }
 
-    pub fn scanned(&mut self, request: u64, page: Result<Page, NoPage>, view: &View, uplink: &mut Uplink) {
+    pub fn scanned(&mut self, request: u64, page: Result<Page, NoPage>, uplink: &mut Uplink) {
         let Some((job, _)) = self.waiting.remove(&request) else { return };
         let page = page.map_err(|reason| match reason {
             NoPage::Behind => Code::Unavailable.because("the replica has not yet come to the pin"),
@@ -53,7 +58,8 @@ impl Scans {
             }
             NoPage::Busy => busy(),
         });
-        answer(&job, page.and_then(|page| render(&job, page, view)), uplink);
+        let schema = uplink.shared.schema();
+        answer(&job, page.and_then(|page| render(&job, page, &schema.catalog)), uplink);
     }
 }
 
@@ -72,7 +78,7 @@ fn answer(job: &ScanJob, reply: Result<Vec<u8>, Error>, uplink: &mut Uplink) {
     uplink.answer(job.client, Content::Read(job.hole, reply.unwrap_or_else(|error| error_reply(&error))));
 }
 
-fn render(job: &ScanJob, Page { items, checksum, next }: Page, view: &View) -> Result<Vec<u8>, Error> {
+fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog) -> Result<Vec<u8>, Error> {
     let mut bytes = Vec::new();
     let mut reply = Reply::new(&mut bytes, job.protocol);
     reply
@@ -87,7 +93,7 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, view: &View) -> R
         reply.array(4).integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
     }
     reply.array(lists.len());
-    let names: Vec<_> = view.catalog.names().collect();
+    let names: Vec<_> = catalog.names().collect();
     for (key, state) in lists {
         let unknown = || Code::Unavailable.because("this follower has not yet heard of a link type");
         let (&(name, inverse), list) =

@@ -1,6 +1,7 @@
-//! What the follower's parts share: the way to the leaders, and the way back to the sessions.
+//! What a partition's parts share: the ways to the leaders, to the other partitions, and back to the sessions.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use liana_graph::command::Command;
 use liana_graph::{Key, NodeId, Now, ShardId, Version};
@@ -8,26 +9,37 @@ use liana_wire::peer::{Links, Message, Proposal};
 
 use crate::activity::Activity;
 use crate::interest::Awake;
-use crate::job::{Answer, ClientId, Content, Tally};
+use crate::job::{Answer, ClientId, Content, Job, Tally, Work};
+use crate::partitions::shared::{Shared, Standing};
+use crate::partitions::usage::Usage;
 use crate::record::{Record, Seen};
 use crate::source::{HeartbeatRequests, Source};
 use crate::view::View;
+use crate::writes::Outage;
 
-/// Once this much has been answered in a turn, further reads wait for the next tick.
+/// Once this much has been answered in a turn, further reads wait for the next tick. Up to four partitions divide it.
 const ANSWER_BYTES_PER_TURN: usize = 64 << 20;
 /// At this pace, 4,096 shards are each asked about once in 100 seconds.
 const ASLEEP_PER_TICK: usize = 2;
 
 pub struct Uplink {
     pub me: NodeId,
+    pub shared: Arc<Shared>,
+    pub partition: usize,
+    pub usage: Usage,
+    /// For other partitions.
+    pub jobs: Vec<Job>,
+    /// A shard has been given a route, and the other partitions have yet to hear of it.
+    pub has_new_route: bool,
     pub links: Links,
+    /// For every shard, though only the partition's own are used.
     pub sources: Vec<Source>,
     pub awake: Awake,
     /// The shards whose sources the next flush must look at.
     pub to_poll: BTreeSet<ShardId>,
     pub next_asleep: usize,
     pub heartbeat_requests: HeartbeatRequests,
-    /// The writes that this follower has acknowledged, which every reader over HTTP must see.
+    /// The writes to its shards that this follower has acknowledged, which every reader over HTTP must see.
     pub written: Record,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
@@ -35,8 +47,7 @@ pub struct Uplink {
     pub activity: Activity,
     /// The latest time that the follower was told, by which waits are measured.
     pub now: Now,
-    /// The numbers of the requests made so far. They start at random, so that an outcome meant for an
-    /// earlier run of this node matches none.
+    /// The numbers of the requests made so far.
     pub requests: std::ops::Range<u64>,
 }
 
@@ -45,12 +56,40 @@ impl Uplink {
         &self.sources[usize::from(shard)]
     }
 
+    #[inline]
+    pub fn owns(&self, shard: ShardId) -> bool {
+        self.shared.layout.partition_of(shard) == self.partition
+    }
+
+    /// Of any partition's shard.
+    pub fn standing(&self, shard: ShardId) -> Standing {
+        if !self.owns(shard) {
+            return self.shared.standing(shard);
+        }
+        // A shard that is asleep is given time to find a route when it wakes.
+        if !self.awake.contains(shard) {
+            return Standing::default();
+        }
+        let source = self.source(shard);
+        Standing {
+            lead: source.lead(),
+            has_route: source.route(self.now).is_some(),
+            outage: Outage::for_inverses(source, self.now),
+            is_cut_off: source.is_cut_off(self.now),
+        }
+    }
+
     /// A job needs the shard's stream.
     #[inline]
     pub fn want(&mut self, shard: ShardId) {
-        if self.awake.want(shard, self.now) {
+        if !self.shared.settings.interest.is_on_demand() {
+            return;
+        }
+        if !self.owns(shard) {
+            self.jobs.push(Job(Work::Wake(shard)));
+        } else if self.awake.want(shard, self.now) {
             // The catalog's stream is always open, so it is the first to know.
-            let cut_off = self.sources.last().is_some_and(|catalog| catalog.is_cut_off(self.now));
+            let cut_off = self.standing((self.sources.len() - 1) as ShardId).is_cut_off;
             self.sources[usize::from(shard)].wake(cut_off, self.now);
             self.to_poll.insert(shard);
         }
@@ -61,7 +100,9 @@ impl Uplink {
         self.to_poll.extend(self.awake.shards());
         for _ in 0..ASLEEP_PER_TICK {
             self.next_asleep = (self.next_asleep + 1) % self.sources.len();
-            self.to_poll.insert(self.next_asleep as ShardId);
+            if self.owns(self.next_asleep as ShardId) {
+                self.to_poll.insert(self.next_asleep as ShardId);
+            }
         }
     }
 
@@ -74,12 +115,26 @@ impl Uplink {
             } else {
                 source.ask_while_asleep(&mut self.heartbeat_requests, &mut self.links, self.now);
             }
+            self.publish_standing(shard);
         }
         self.heartbeat_requests.send(&mut self.links, self.now);
+        if std::mem::take(&mut self.has_new_route) {
+            let others = (0..self.shared.partitions()).filter(|&partition| partition != self.partition);
+            self.jobs.extend(others.map(|partition| Job(Work::Retry { partition })));
+        }
+    }
+
+    pub fn publish_standing(&mut self, shard: ShardId) {
+        let standing = self.standing(shard);
+        let before = self.shared.set_standing(shard, standing);
+        self.has_new_route |= standing.has_route && !before.has_route;
     }
 
     pub fn hurry(&mut self, shard: ShardId, version: Version) {
-        self.sources[usize::from(shard)].hurry(version, &mut self.links);
+        match self.owns(shard) {
+            true => self.sources[usize::from(shard)].hurry(version, &mut self.links),
+            false => self.jobs.push(Job(Work::Hurry(shard, version))),
+        }
     }
 
     pub fn next_request(&mut self) -> u64 {
@@ -114,15 +169,16 @@ impl Uplink {
         }
     }
 
-    /// The same for a write.
-    pub fn show_written(&mut self, client: ClientId, key: Key, seen: Seen) {
-        if seen.version > self.source(seen.shard).stable() {
+    /// The same for a write. Returns whether the client's session must record it too.
+    pub fn note_written(&mut self, key: Key, seen: Seen) -> bool {
+        let is_unstable = seen.version > self.source(seen.shard).stable();
+        if is_unstable {
             self.written.note(key, seen);
-            self.answer(client, Content::Seen(key, seen));
         }
+        is_unstable
     }
 
     pub fn has_answered_enough(&self) -> bool {
-        self.answer_bytes > ANSWER_BYTES_PER_TURN
+        self.answer_bytes > ANSWER_BYTES_PER_TURN / self.shared.partitions().min(4)
     }
 }

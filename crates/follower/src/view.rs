@@ -1,18 +1,15 @@
-//! What a follower knows of the graph.
+//! What one partition of a follower knows of the graph.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
-use liana_graph::cluster::{NodeSpec, Topology};
+use liana_graph::cluster::Topology;
 use liana_graph::holdings::{Holding, Holdings};
-use liana_graph::owners::{Owners, owners};
-use liana_graph::{Key, Millis, NodeId, Now, RegionId, ShardId, Version, Watermark};
-use liana_wire::peer::Lead;
+use liana_graph::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 
-use crate::overload::MissWait;
 use crate::source::Source;
 use crate::thrift::Thrift;
 
@@ -20,17 +17,15 @@ use crate::thrift::Thrift;
 pub struct View {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
-    /// For each region, in this shape, once a client has asked.
-    owners: Vec<OnceLock<Owners>>,
     pub(crate) cache: Cache,
-    /// Kept apart from the cache, since it must never be evicted.
+    /// Kept apart from the cache, since it must never be evicted. It is empty in all but the catalog's partition.
     pub(crate) catalog: Catalog,
+    /// The catalog or the shape has changed since they were last published.
+    pub(crate) has_new_schema: bool,
     shards: Vec<ShardView>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
     holdings: Vec<Holdings>,
     pub(crate) thrift: Thrift,
-    pub(crate) leads: Vec<Option<Lead>>,
-    pub(crate) miss_wait: MissWait,
 }
 
 /// What a hit must know of its shard.
@@ -46,53 +41,28 @@ pub(crate) struct ShardView {
 }
 
 impl View {
-    pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, seed: u64) -> View {
+    pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, thrift: Thrift, seed: u64) -> View {
         let shards = topology.shards().len();
         let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
-        let thrift = Thrift::default();
         View {
             me,
-            owners: vec![OnceLock::new(); topology.regions().len()],
             topology,
             cache,
             catalog,
+            has_new_schema: false,
             shards: vec![ShardView::default(); shards],
             holdings: vec![Holdings::new(thrift.items_per_slot); shards],
             thrift,
-            leads: vec![None; shards],
-            miss_wait: MissWait::default(),
         }
     }
 
-    /// For a view that is still empty.
-    pub fn with_thrift(self, thrift: Thrift) -> View {
-        View { holdings: vec![Holdings::new(thrift.items_per_slot); self.holdings.len()], thrift, ..self }
+    pub(crate) fn adopt(&mut self, topology: Arc<Topology>) {
+        (self.topology, self.has_new_schema) = (topology, true);
     }
 
-    pub fn topology(&self) -> &Arc<Topology> {
-        &self.topology
-    }
-
-    pub(crate) fn adopt(&mut self, topology: Topology) {
-        self.owners = vec![OnceLock::new(); topology.regions().len()];
-        self.topology = topology.into();
-    }
-
-    pub(crate) fn owners(&self, region: RegionId) -> &Owners {
-        self.owners[usize::from(region)].get_or_init(|| owners(&self.topology, region))
-    }
-
-    /// A node may come to lead a moment before this follower has the shape that names it.
-    pub(crate) fn leader_of(&self, shard: ShardId) -> Option<&NodeSpec> {
-        self.topology.nodes().get(usize::from(self.leads[usize::from(shard)]?.node))
-    }
-
-    pub fn cache(&self) -> &Cache {
-        &self.cache
-    }
-
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+    /// A new history may have other link types.
+    pub(crate) fn forget_catalog(&mut self) {
+        (self.catalog, self.has_new_schema) = (Catalog::default(), true);
     }
 
     #[inline]
@@ -111,7 +81,6 @@ impl View {
         view.stable = source.stable();
         view.has_fallen_back = view.watermark.version < source.furthest().version;
         view.reads_held = source.reads_held();
-        self.leads[usize::from(shard)] = source.lead();
     }
 
     /// `changes` are all those since the last watermark.
@@ -156,7 +125,7 @@ impl View {
         if key == Key::CATALOG {
             let catalog = Catalog::decode(state);
             if catalog.version >= self.catalog.version {
-                self.catalog = catalog;
+                (self.catalog, self.has_new_schema) = (catalog, true);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_follower::{ClientId, Desk, Follower, Interest, Session, Terms, View};
+use liana_follower::{ClientId, Desk, Layout, NodeView, Partition, Session, Shared, Terms};
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::history::HistoryId;
 use liana_graph::{NodeId, Now};
@@ -24,11 +24,16 @@ struct LeaderNode {
     disk: Arc<MemoryEngine>,
 }
 
+struct FollowerNode {
+    shared: Arc<Shared>,
+    dispatcher: liana_follower::Dispatcher,
+    partitions: Vec<Partition>,
+}
+
 pub struct Rig {
     pub topology: Arc<Topology>,
     leaders: Vec<LeaderNode>,
-    follower: Follower,
-    view: View,
+    follower: FollowerNode,
     desk: Desk,
     client: ClientId,
     pub session: Session,
@@ -47,12 +52,10 @@ impl Rig {
             ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, survive.leaders_needed(1), 1, survive) };
         let (topology, now) = (Arc::new(Topology::new(spec).unwrap()), Now { steady: 0, wall_us: 1 << 50 });
         let last = topology.nodes().len() as NodeId - 1;
-        let view = View::new(topology.clone(), last, CACHE_BYTES, 0);
         let mut rig = Rig {
             leaders: (0..last).map(|me| open(&topology, me, me.into())).collect(),
+            follower: start_follower(&topology, last, now),
             topology,
-            follower: Follower::new(&view, Interest::Everything, 0, now),
-            view,
             desk: Desk::default(),
             client: 0,
             session: Session::new(0),
@@ -65,7 +68,7 @@ impl Rig {
             operator::bootstrap(&mut Vec::from_iter(&mut leader.workers), HistoryId(2)).unwrap().unwrap();
         }
         (0..last).for_each(|leader| rig.relink(leader));
-        while !rig.follower.is_ready(&rig.view, rig.desk.now) {
+        while !rig.follower.shared.is_ready() {
             rig.tick();
         }
         rig.send(TYPES);
@@ -84,7 +87,7 @@ impl Rig {
     }
 
     pub fn send(&mut self, bytes: &[u8]) {
-        self.session.receive(bytes, &self.view, &mut self.desk);
+        self.session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.desk);
         self.settle();
     }
 
@@ -96,14 +99,14 @@ impl Rig {
             .iter_mut()
             .flat_map(|leader| &mut leader.workers)
             .for_each(|worker| worker.tick(self.desk.now));
-        self.follower.tick(&self.view, self.desk.now);
+        self.follower.partitions.iter_mut().for_each(|partition| partition.tick(self.desk.now));
         self.settle();
     }
 
     pub fn deliver(&mut self, from: NodeId, to: NodeId, event: LinkEvent) {
         match self.leaders.get_mut(usize::from(to)) {
             Some(leader) => leader.dispatcher.handle(from, event),
-            None => self.follower.handle(from, event, &mut self.view, self.desk.now),
+            None => self.follower.dispatcher.handle(from, event),
         }
     }
 
@@ -134,16 +137,26 @@ impl Rig {
     }
 
     fn serve_client(&mut self) -> bool {
-        let Rig { follower, view, desk, session, client, .. } = self;
-        desk.jobs.drain(..).for_each(|job| follower.submit(job, view, desk.now));
-        for answer in follower.flush(view, desk.now).filter(|answer| answer.client == *client) {
-            session.deliver(answer, desk);
+        let Rig { follower: FollowerNode { shared, dispatcher, partitions }, desk, session, client, .. } =
+            self;
+        let now = desk.now;
+        for (number, partition) in partitions.iter_mut().enumerate() {
+            partition.handle(dispatcher.inputs(number).drain(..), now);
+            partition.publish();
+        }
+        desk.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
+        for partition in partitions {
+            for answer in partition.flush(now).filter(|answer| answer.client == *client) {
+                session.deliver(answer, desk);
+            }
+            desk.jobs.extend(partition.take_jobs());
+            dispatcher.collect(partition.take_output());
         }
         let before = self.replies.len();
         session.sendable().for_each(|piece| self.replies.extend_from_slice(piece));
         session.consume(self.replies.len() - before);
         if session.is_paused() {
-            session.resume(view, desk);
+            session.resume(&mut NodeView::open(shared, 0), desk);
         }
         !desk.jobs.is_empty() || session.sendable().next().is_some()
     }
@@ -169,8 +182,15 @@ impl Rig {
     fn links(&mut self, node: NodeId) -> &mut Links {
         self.leaders
             .get_mut(usize::from(node))
-            .map_or(self.follower.links(), |leader| leader.dispatcher.links())
+            .map_or(self.follower.dispatcher.links(), |leader| leader.dispatcher.links())
     }
+}
+
+fn start_follower(topology: &Arc<Topology>, me: NodeId, now: Now) -> FollowerNode {
+    let settings = liana_follower::Settings::for_one_thread(CACHE_BYTES);
+    let shared = Shared::new(topology.clone(), me, Layout::from_table(&[0, 1, 0]), settings);
+    let partitions = (0..shared.partitions()).map(|number| Partition::new(&shared, number, 0, now)).collect();
+    FollowerNode { dispatcher: liana_follower::Dispatcher::new(&shared), shared, partitions }
 }
 
 fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {

@@ -11,6 +11,8 @@ use liana_keys::{Folder, Identity};
 use liana_node::{Limits, Options};
 use tracing_subscriber::EnvFilter;
 
+const CLIENT_MEMORY: usize = 512 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Be one node of the cluster in this file, which `liana init` writes. Without it, hold every tier
@@ -34,8 +36,8 @@ pub struct Args {
     /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
     #[arg(long, value_name = "SIZE", value_parser = cache_size)]
     memory: Option<ByteSize>,
-    /// A follower's serving threads, or the threads among which a leader divides its shards [default: one for a
-    /// follower, and for a leader one for each core that the process may use]
+    /// A follower's serving threads, or the threads among which a leader divides its shards [default: one for each
+    /// core that the process may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// How much a leader may read each second to check its store for damage
@@ -71,9 +73,10 @@ struct LimitArgs {
     /// Unsent replies on one connection. At a third of this its commands wait, and beyond it reads are refused
     #[arg(long, value_name = "SIZE", default_value = "96MiB")]
     max_replies: ByteSize,
-    /// Commands and replies on all the connections of one thread. Beyond it, the largest connection is closed
-    #[arg(long, value_name = "SIZE", default_value = "512MiB")]
-    client_memory: ByteSize,
+    /// Commands and replies on all connections together. Beyond it, the largest connections are closed [default: 512MiB,
+    /// or a quarter of what the process may use if that is less]
+    #[arg(long, value_name = "SIZE")]
+    client_memory: Option<ByteSize>,
     /// A connection that neither sends nor reads for this long is closed
     #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
     idle_timeout: u32,
@@ -86,7 +89,9 @@ impl LimitArgs {
             clients: self.max_clients as usize,
             request: bytes(self.max_request),
             replies: bytes(self.max_replies),
-            memory: bytes(self.client_memory),
+            memory: self
+                .client_memory
+                .map_or_else(|| CLIENT_MEMORY.min(liana_node::available_memory() / 4), bytes),
             idle: Duration::from_secs(self.idle_timeout.into()),
         }
     }
@@ -142,7 +147,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory: args
             .memory
             .map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?,
-        threads: args.threads.map_or(1, usize::from),
+        threads: args.threads.map_or_else(usable_cores, usize::from),
         workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),
         bind: args.bind,

@@ -11,6 +11,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// For the standard streams, the listeners, the event loops, and files that are open for a moment.
 const FIXED: usize = 48;
 const FOR_EACH_THREAD: usize = 4;
+/// A follower's threads take no more than one descriptor in this many.
+const THREADS_ONE_IN: usize = 16;
 /// An HTTP connection also holds a socket pair to the follower.
 const FOR_EACH_HTTP: usize = 3;
 const MOST_HTTP: usize = 2048;
@@ -26,10 +28,8 @@ pub struct Connections {
 }
 
 impl Connections {
-    /// Raises the process's file limit as far as it may, and divides it.
+    /// The file limit must have been [raised](raise_file_limit).
     pub fn fitting_the_process(roles: &[Role], threads: usize, max_clients: usize) -> Result<Connections> {
-        let limit = getrlimit(Resource::Nofile);
-        _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         Connections::fitting(file_limit(), roles, threads, max_clients)
     }
 
@@ -51,6 +51,17 @@ impl Connections {
         let peers = if roles.contains(&Role::Follower) { sockets / 8 } else { rest };
         Ok(Connections { clients: (rest - peers).min(max_clients), http, peers })
     }
+}
+
+/// As far as the process may.
+pub fn raise_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Each of a follower's threads has descriptors of its own, which must leave room for its clients.
+pub fn most_threads() -> usize {
+    (file_limit() / THREADS_ONE_IN / FOR_EACH_THREAD).max(1)
 }
 
 /// The most tables that RocksDB may keep open. The rest of its share is for its logs and its running compactions.

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! leader node                                   follower node
-//!   turn thread: links, Raft, streams             worker 0: links, the follower, and clients
-//!   sync thread: one fsync after another          workers 1..: clients; hits from the shared view
+//!   turn thread: links, Raft, streams             workers: clients, hits from every partition,
+//!   sync thread: one fsync after another            and the misses and writes of one partition
 //!   scribe thread: large batches into RocksDB
 //!   reader threads: fills from the store
 //!   upkeep thread: compactions and flushes

@@ -20,7 +20,7 @@ pub struct Options {
     pub data: PathBuf,
     /// For a follower's cache, or for a leader's caches and buffers.
     pub memory: usize,
-    /// A follower's serving threads.
+    /// A follower's threads. A very low file limit allows fewer.
     pub threads: usize,
     /// The most threads among which a leader divides its shards.
     pub workers: usize,
@@ -46,7 +46,7 @@ pub struct Limits {
     pub request: usize,
     /// Unsent, on one connection.
     pub replies: usize,
-    /// For all the connections of one serving thread.
+    /// For all connections together.
     pub memory: usize,
     pub idle: Duration,
 }

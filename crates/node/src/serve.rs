@@ -12,7 +12,7 @@ use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use tokio::task::JoinSet;
 
 use crate::admin::{self, AdminChannel};
-use crate::descriptors::Connections;
+use crate::descriptors::{self, Connections};
 use crate::disk::DataFolder;
 use crate::life::{Life, StopSignals};
 use crate::metrics::Metrics;
@@ -106,6 +106,8 @@ fn run(
     lone: Option<LoneServer>,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
+    descriptors::raise_file_limit();
+    let options = Options { threads: options.threads.min(descriptors::most_threads()), ..options };
     let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0, lone.is_some())?);
     connections.log_if_fewer_than(options.limits.clients);

@@ -65,7 +65,7 @@ impl Auditor {
             tracing::error!(
                 shard,
                 id = key.id,
-                list = view.catalog.name(key.kind),
+                list = uplink.shared.schema().catalog.name(key.kind),
                 cached_version = version(cached),
                 leaders_version = version(fill),
                 "a cached entry differed from the leader's, and was replaced"

@@ -10,7 +10,9 @@ use liana_graph::object::Object;
 use liana_graph::{Key, NodeId, Now, Watermark, history};
 use liana_wire::peer::{self, Health, HeartbeatEntry, LinkEvent, Message, StreamEvent};
 
-use crate::{Follower, View};
+use crate::follower::Follower;
+use crate::view::View;
+use crate::{Input, Layout, Settings, Shared};
 
 const LEADER: NodeId = 0;
 const POST: Key = Key::object(7);
@@ -26,9 +28,10 @@ impl Stage {
     /// With the shard's stream open, and one entry in the cache.
     fn holding(key: Key, state: &[u8]) -> Stage {
         let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
-        let (view, now) = (View::new(Arc::new(topology), 1, 1 << 20, 1), Now::default());
-        let mut stage =
-            Stage { follower: Follower::new(&view, crate::Interest::Everything, 1, now), view, now };
+        let (topology, settings) = (Arc::new(topology), Settings::for_one_thread(1 << 20));
+        let shared = Shared::new(topology.clone(), 1, Layout::from_table(&[0, 0]), settings);
+        let (view, now) = (View::new(topology, 1, settings.cache_bytes, settings.thrift, 1), Now::default());
+        let mut stage = Stage { follower: Follower::new(&view, shared, 0, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);
         let position = history::Position { version: 100, ..Default::default() };
@@ -41,7 +44,7 @@ impl Stage {
     }
 
     fn hear(&mut self, event: LinkEvent) {
-        self.follower.handle(LEADER, event, &mut self.view, self.now);
+        self.follower.handle(Input::Link(LEADER, event), &mut self.view, self.now);
     }
 
     fn stream(&mut self, event: StreamEvent) {
@@ -89,7 +92,7 @@ fn a_planted_entry_is_found_counted_and_repaired() {
         stage.wait_until_asked_for(key);
         assert_eq!(stage.fill(key, &truth), (1, 1));
         assert_eq!(stage.view.cache.get(0, key), Some(&truth[..]));
-        assert_eq!(stage.follower.report(&stage.view, stage.now).audit_mismatches, 1);
+        assert_eq!(stage.follower.status(&stage.view, stage.now).report.audit_mismatches, 1);
 
         stage.wait_until_asked_for(key);
         assert_eq!(stage.fill(key, &truth), (1, 0));

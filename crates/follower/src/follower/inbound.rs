@@ -1,20 +1,21 @@
 //! What a follower does with what its links bring.
 
-use liana_graph::catalog::Catalog;
+use std::sync::Arc;
+
 use liana_graph::change::Change;
+use liana_graph::cluster::Topology;
 use liana_graph::command::Outcome;
 use liana_graph::history::Position;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
-use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent, gossip};
+use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent};
 
 use super::Follower;
 use crate::job::shard_is_lost;
 use crate::view::View;
 
 impl Follower {
-    pub(super) fn link_up(&mut self, peer: NodeId, view: &View) {
+    pub(super) fn link_up(&mut self, peer: NodeId) {
         self.uplink.links.set_up(peer, true);
-        gossip::greet(peer, &view.topology, &mut self.uplink.links);
         self.uplink.to_poll.extend(self.uplink.awake.shards());
     }
 
@@ -29,24 +30,19 @@ impl Follower {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
-        let shards = view.topology.shards();
         match message {
-            Message::Stream { shard, event } if shards.contains(&shard) => {
-                self.hear(shard, from, event, view, now)
-            }
+            Message::Stream { shard, event } => self.hear(shard, from, event, view, now),
             Message::Heartbeat { stamp, replicas } => {
                 replicas.into_iter().for_each(|status| self.hear_status(from, status, stamp, view, now))
             }
-            Message::Outcome { shard, request, outcome, .. }
-                if shards.contains(&shard) && self.uplink.requests.contains(&request) =>
-            {
+            Message::Outcome { shard, request, outcome, .. } if self.uplink.requests.contains(&request) => {
                 self.decided(shard, request, outcome, view)
             }
             Message::Severed { leader } => {
                 self.writes.lose(|route| (route.via, route.lead.node) == (from, leader), &mut self.uplink)
             }
-            Message::Scanned { request, page } => self.scans.scanned(request, page, view, &mut self.uplink),
-            other => self.hear_gossip(from, &other, view),
+            Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.uplink),
+            _ => {}
         }
     }
 
@@ -59,16 +55,14 @@ impl Follower {
         now: Now,
     ) {
         let shard = status.shard;
-        if view.topology.shards().contains(&shard) {
-            let source = &mut self.uplink.sources[usize::from(shard)];
-            let was_lost = source.is_lost();
-            source.hear(from, status, stamp, &mut self.uplink.links, now);
-            view.follow(shard, source);
-            if source.is_lost() && !was_lost {
-                self.drop_lost_shard(shard, view);
-            }
-            self.uplink.to_poll.insert(shard);
+        let source = &mut self.uplink.sources[usize::from(shard)];
+        let was_lost = source.is_lost();
+        source.hear(from, status, stamp, &mut self.uplink.links, now);
+        view.follow(shard, source);
+        if source.is_lost() && !was_lost {
+            self.drop_lost_shard(shard, view);
         }
+        self.uplink.to_poll.insert(shard);
     }
 
     fn drop_lost_shard(&mut self, shard: ShardId, view: &mut View) {
@@ -81,7 +75,7 @@ impl Follower {
 
     fn drop_cache(&mut self, shard: ShardId, view: &mut View) {
         view.distrust(shard);
-        self.has_catalog &= shard != view.topology.catalog_shard();
+        self.lacks_catalog |= shard == view.topology.catalog_shard();
     }
 
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
@@ -113,6 +107,7 @@ impl Follower {
             StreamEvent::Lead(lead) => {
                 source.set_lead(lead, now);
                 view.follow(shard, source);
+                self.uplink.publish_standing(shard);
                 self.writes.stir();
             }
             StreamEvent::Fill { key, depth, state } => {
@@ -122,7 +117,7 @@ impl Follower {
                     self.uplink.awake.filled(shard);
                 }
                 view.fill(shard, key, &state);
-                self.has_catalog |= key == Key::CATALOG;
+                self.lacks_catalog &= key != Key::CATALOG;
                 let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
@@ -136,11 +131,11 @@ impl Follower {
     }
 
     #[inline]
-    fn note_miss_wait(&self, from: NodeId, asked_at: Option<Millis>, view: &mut View, now: Now) {
+    fn note_miss_wait(&mut self, from: NodeId, asked_at: Option<Millis>, view: &View, now: Now) {
         if let Some(asked_at) = asked_at {
             let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
             let is_near = view.topology.region_of(from) == view.topology.region_of(view.me);
-            view.miss_wait.note(wait, is_near, self.misses.len(), now);
+            self.miss_wait.note(wait, is_near, self.misses_waiting(), now);
         }
     }
 
@@ -169,7 +164,7 @@ impl Follower {
             self.drop_cache(shard, view);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {
-            view.catalog = Catalog::default();
+            view.forget_catalog();
         }
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         view.follow(shard, self.uplink.source(shard));
@@ -204,6 +199,7 @@ impl Follower {
         if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {
             source.close(&mut self.uplink.links);
             view.distrust(shard);
+            self.uplink.to_poll.insert(shard);
         }
         view.follow(shard, source);
         if self.gates[usize::from(shard)].len() > 0 {
@@ -220,10 +216,9 @@ impl Follower {
         self.writes.decided(shard, request, outcome, &mut self.uplink);
     }
 
-    fn hear_gossip(&mut self, from: NodeId, message: &Message, view: &mut View) {
-        let Some(next) = gossip::hear(from, message, &view.topology, &mut self.uplink.links) else { return };
-        view.adopt(next);
-        gossip::spread(&view.topology, &mut self.uplink.links);
+    pub(super) fn adopt(&mut self, topology: Arc<Topology>, view: &mut View) {
+        self.uplink.links.grow(topology.nodes().len());
+        view.adopt(topology);
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
     }

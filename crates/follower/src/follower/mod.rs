@@ -1,4 +1,4 @@
-//! Joins the parts, and hands each input to the one that it concerns. It runs in turns: any number of
+//! Joins one partition's parts, and hands each input to the one that it concerns. It runs in turns: any number of
 //! inputs, and then one [`Follower::flush`].
 
 mod inbound;
@@ -6,20 +6,23 @@ mod inbound;
 mod tests;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use liana_graph::{Key, Millis, NodeId, Now, ShardId};
-use liana_health::FollowerReport;
-use liana_health::admin::Seen;
+use liana_graph::list::List;
+use liana_graph::{Key, Millis, Now, ShardId};
 use liana_wire::client::Code;
 use liana_wire::peer::{LinkEvent, Links, Message};
 
 use crate::activity::Activity;
 use crate::auditor::Auditor;
-use crate::interest::{Awake, Interest};
+use crate::interest::Awake;
 use crate::job::{Answer, Job, Read, Tally, Work, shard_is_lost};
+use crate::overload::MissWait;
+use crate::partitions::usage::{Usage, Use};
+use crate::partitions::{Input, Layout, Shared};
 use crate::reads::{Gate, Misses};
 use crate::record::{self, Record};
-use crate::report;
+use crate::report::Status;
 use crate::scans::Scans;
 use crate::source::{HeartbeatRequests, Source};
 use crate::uplink::Uplink;
@@ -31,7 +34,7 @@ use crate::writes::Writes;
 pub const TICK: Millis = 50;
 /// With this many reads waiting for one shard's watermark, further ones are shed.
 const MAX_GATED: usize = 16_384;
-/// And with this many waiting for leaders.
+/// And with this many waiting for leaders, in all partitions.
 const MAX_MISSES: usize = 65_536;
 
 pub struct Follower {
@@ -41,46 +44,54 @@ pub struct Follower {
     /// The gates that the next flush must look at.
     stirred: BTreeSet<ShardId>,
     misses: Misses,
+    miss_wait: MissWait,
     writes: Writes,
     scans: Scans,
     waste: Waste,
-    /// The view's catalog has been filled, and no change to it missed since.
-    has_catalog: bool,
+    /// The catalog is this partition's, and has not been filled, or a change to it has been missed since.
+    lacks_catalog: bool,
 }
 
 impl Follower {
-    /// `nonce` must be random, and new at every start.
-    pub fn new(view: &View, interest: Interest, nonce: u64, now: Now) -> Follower {
-        let (me, topology) = (view.me, &view.topology);
+    pub fn new(view: &View, shared: Arc<Shared>, partition: usize, nonce: u64, now: Now) -> Follower {
+        let (me, topology, interest) = (view.me, &view.topology, shared.settings.interest);
+        let owns = |shard| shared.layout.partition_of(shard) == partition;
+        let lacks_catalog = owns(topology.catalog_shard());
         let source = |shard| Source::new(topology, shard, me, !interest.is_sparing(), now);
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
             sources: topology.shards().map(source).collect(),
-            awake: Awake::new(interest, topology, now),
+            awake: Awake::new(interest, topology, owns, now),
             to_poll: BTreeSet::new(),
             next_asleep: 0,
             heartbeat_requests: HeartbeatRequests::default(),
-            written: Record::new(record::FOLLOWER_ITEMS),
+            written: Record::new(record::CONNECTION_ITEMS.max(record::FOLLOWER_ITEMS / shared.partitions())),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
             activity: Activity::default(),
             now,
-            requests: nonce >> 8..nonce >> 8,
+            requests: Layout::first_requests(partition, nonce),
+            usage: Usage::default(),
+            jobs: Vec::new(),
+            has_new_route: false,
+            partition,
+            shared,
         };
         let gates = topology.shards().map(|_| Gate::default()).collect();
-        let writes = Writes::new(view, nonce);
+        let writes = Writes::new(view);
         Follower {
             uplink,
             auditor: Auditor::new(nonce, now),
             gates,
             stirred: BTreeSet::new(),
             misses: Misses::default(),
+            miss_wait: MissWait::default(),
             writes,
             scans: Scans::default(),
             waste: Waste::new(view),
-            has_catalog: false,
+            lacks_catalog,
         }
     }
 
@@ -98,49 +109,55 @@ impl Follower {
         std::mem::take(&mut self.uplink.activity)
     }
 
-    pub fn seen(&self, view: &View) -> Vec<Seen> {
-        report::seen(&self.uplink, view)
+    pub fn take_jobs(&mut self) -> std::vec::Drain<'_, Job> {
+        self.uplink.jobs.drain(..)
     }
 
-    pub fn report(&self, view: &View, now: Now) -> FollowerReport {
-        let shards = report::of_shards(&self.uplink, view, now);
-        FollowerReport { audit_mismatches: self.auditor.mismatches, ..shards }
+    pub fn usage(&mut self) -> &mut Usage {
+        &mut self.uplink.usage
     }
 
-    /// Whether every shard that is awake streams from the nearest replica, and is led from its home.
-    pub fn is_ready(&self, view: &View, now: Now) -> bool {
-        let topology = &view.topology;
-        let well = |shard| {
-            let source = self.uplink.source(shard);
-            let home = &topology.regions()[usize::from(topology.home(shard))];
-            source.is_ideal(now) && view.leader_of(shard).is_some_and(|node| node.region == *home)
-        };
-        self.has_catalog && self.uplink.awake.shards().all(well)
+    pub fn status(&self, view: &View, now: Now) -> Status {
+        let mut status = Status::of_shards(&self.uplink, view, now);
+        status.is_ready &= !self.lacks_catalog;
+        status.report.audit_mismatches = self.auditor.mismatches;
+        status
     }
 
     pub fn submit(&mut self, job: Job, view: &View, now: Now) {
         self.uplink.now = now;
-        match &job.0 {
+        match job.0 {
             Work::Read(read) => {
                 self.uplink.want(read.shard);
                 self.uplink.sources[usize::from(read.shard)].note_read(read.arrived_at());
+                self.pass_gate(read, view)
             }
-            Work::Scan(scan) => self.uplink.want(scan.request.scan.shard),
-            Work::Write(_) => {}
-        }
-        match job.0 {
-            Work::Write(write) => self.writes.submit(write, view, &mut self.uplink),
-            Work::Scan(scan) => self.scans.submit(*scan, &mut self.uplink),
-            Work::Read(read) => self.pass_gate(read, view),
+            Work::Write(write) => self.writes.submit(write, &mut self.uplink),
+            Work::Scan(scan) => {
+                self.uplink.want(scan.request.scan.shard);
+                self.scans.submit(*scan, &mut self.uplink)
+            }
+            Work::Wake(shard) => self.uplink.want(shard),
+            Work::Hurry(shard, version) if view.watermark(shard).version < version => {
+                self.uplink.hurry(shard, version)
+            }
+            Work::Hurry(..) => {}
+            Work::Acknowledge(_, committed) => self.writes.take_over(*committed),
+            Work::Retry { .. } => self.writes.stir(),
         }
     }
 
-    pub fn handle(&mut self, peer: NodeId, event: LinkEvent, view: &mut View, now: Now) {
+    #[inline]
+    pub fn handle(&mut self, input: Input, view: &mut View, now: Now) {
         self.uplink.now = now;
-        match event {
-            LinkEvent::Up => self.link_up(peer, view),
-            LinkEvent::Down => self.link_down(peer, view),
-            LinkEvent::Message(message) => self.receive(peer, message, view, now),
+        match input {
+            Input::Link(peer, LinkEvent::Up) => self.link_up(peer),
+            Input::Link(peer, LinkEvent::Down) => self.link_down(peer, view),
+            Input::Link(peer, LinkEvent::Message(message)) => self.receive(peer, message, view, now),
+            Input::Congested(peer, is_congested) => {
+                self.uplink.links.set_congested_downstream(peer, is_congested)
+            }
+            Input::Shape(topology) => self.adopt(topology, view),
         }
     }
 
@@ -171,7 +188,28 @@ impl Follower {
         }
         self.writes.flush(view, &mut self.uplink, now);
         self.uplink.answer_bytes = 0;
+        self.report_usage(view);
         self.uplink.answers.drain(..)
+    }
+
+    fn report_usage(&mut self, view: &View) {
+        let cache = [(Use::CacheBytes, view.cache.bytes()), (Use::CacheEntries, view.cache.entries())];
+        let reads = [
+            (Use::Misses, self.misses.len()),
+            (Use::Deferred, self.misses.deferred()),
+            (Use::Scans, self.scans.len()),
+        ];
+        let wait = self.miss_wait.get(self.uplink.now);
+        let waits = [(Use::MissWait, wait.unwrap_or(0) as usize), (Use::MissWaits, wait.is_some().into())];
+        for (of, own) in cache.into_iter().chain(reads).chain(waits).chain(self.writes.usage()) {
+            self.uplink.usage.report(of, own, &self.uplink.shared.totals);
+        }
+    }
+
+    /// In all partitions.
+    #[inline]
+    fn misses_waiting(&self) -> usize {
+        self.misses.len() + self.uplink.usage.others(Use::Misses)
     }
 
     #[inline]
@@ -190,7 +228,8 @@ impl Follower {
     }
 
     fn read(&mut self, read: Read, view: &View) {
-        match self.misses.len() < MAX_MISSES {
+        // A hit that came here because its view was withdrawn is not shed for the sake of the misses.
+        match self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.uplink.now) {
             true => self.misses.read(read, view, &mut self.uplink),
             false => self.shed(&read),
         }
@@ -198,7 +237,7 @@ impl Follower {
 
     /// No command that names a link type can be answered without it.
     fn fetch_catalog(&mut self, view: &View) {
-        if !self.has_catalog {
+        if self.lacks_catalog {
             self.uplink.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
         }
     }
@@ -209,4 +248,14 @@ impl Follower {
             &mut self.uplink,
         );
     }
+}
+
+#[cold]
+fn is_plain_hit(read: &Read, view: &View, now: Now) -> bool {
+    let answers = |state: &[u8]| {
+        read.key.is_object()
+            || read.parts.iter().all(|(_, query)| query.select(&List::decode(state)).is_some())
+    };
+    !view.shard(read.shard).reads_held.contains(&now.steady)
+        && view.cache.peek(read.shard, read.key).is_some_and(answers)
 }

@@ -1,33 +1,38 @@
 //! A follower of a large cluster, with the test as all of its leaders.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 use liana_graph::history::Position;
 use liana_graph::{NodeId, Now};
 use liana_wire::peer::{self, Health, HeartbeatEntry, LinkEvent, Message};
 
-use crate::{Follower, Interest, TICK, View};
+use super::Follower;
+use crate::view::View;
+use crate::{Input, Interest, Layout, Settings, Shared, TICK};
 
 const LEADERS_PER_REGION: NodeId = 20;
 
 /// The leaders that a follower among 1,000 nodes dials in ten seconds. All are current, except the `dead` one.
 fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
     let spec = ClusterSpec::uniform(5, LEADERS_PER_REGION.into(), 180, Survive::Region);
-    let topology = Topology::new(ClusterSpec { shards, ..spec }).unwrap();
-    let interest = Interest::fitting(&topology);
-    let mut view = View::new(topology.into(), LEADERS_PER_REGION, 1 << 20, 1);
-    let (mut follower, mut dialled) = (Follower::new(&view, interest, 1, Now::default()), BTreeSet::new());
+    let topology = Arc::new(Topology::new(ClusterSpec { shards, ..spec }).unwrap());
+    let settings = Settings { interest: Interest::fitting(&topology), ..Settings::for_one_thread(1 << 20) };
+    let shared =
+        Shared::new(topology.clone(), LEADERS_PER_REGION, Layout::balanced(&topology, 1, 0), settings);
+    let mut view = View::new(topology, LEADERS_PER_REGION, settings.cache_bytes, settings.thrift, 1);
+    let (mut follower, mut dialled) = (Follower::new(&view, shared, 0, 1, Now::default()), BTreeSet::new());
     for now in (0..10_000).step_by(TICK as usize).map(|steady| Now { steady, wall_us: 0 }) {
         follower.tick(&view, now);
         follower.flush(&view, now);
         dialled.extend(follower.links().take_wanted());
         for &leader in dialled.iter().filter(|&&leader| Some(leader) != dead) {
             if !follower.links().is_up(leader) {
-                follower.handle(leader, LinkEvent::Up, &mut view, now);
+                follower.handle(Input::Link(leader, LinkEvent::Up), &mut view, now);
             }
             for heartbeat in take_requests(&mut follower, leader) {
-                follower.handle(leader, LinkEvent::Message(heartbeat), &mut view, now);
+                follower.handle(Input::Link(leader, LinkEvent::Message(heartbeat)), &mut view, now);
             }
         }
     }

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::replies::Origin;
 use crate::job::Read;
+use crate::partitions::usage::Use;
 use crate::uplink::Uplink;
 use crate::view::View;
 
@@ -58,11 +59,15 @@ impl Misses {
         self.waiting + self.asks.len() + self.deferred.len()
     }
 
+    pub fn deferred(&self) -> usize {
+        self.deferred.len()
+    }
+
     /// The read must have passed its gate.
     pub fn read(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
         let shard = view.shard(read.shard);
         if shard.reads_held.contains(&uplink.now.steady) {
-            return match self.deferred.len() < MAX_HELD {
+            return match self.deferred.len() + uplink.usage.others(Use::Deferred) < MAX_HELD {
                 true => self.deferred.push(read),
                 false => read.fail(&catching_up(read.shard), uplink),
             };

@@ -2,15 +2,19 @@
 //! fetched together: each slot as its item is parsed, then the start of every entry, and then the rest of
 //! each entry while the few before it are being answered.
 
-use liana_cache::{Cache, Hint};
+use liana_cache::Hint;
 use liana_graph::ShardId;
 use liana_graph::query::Query;
 use liana_wire::client::ReadRequest;
+use smallvec::SmallVec;
+
+use crate::partitions::NodeView;
+use crate::view::{ShardView, View};
 
 /// How many items ahead the rest of an entry is fetched.
 const AHEAD: usize = 3;
 /// How much of it. The processor notices any more for itself.
-const AHEAD_BYTES: usize = 1024;
+const AHEAD_BYTES: u16 = 1024;
 
 #[derive(Default)]
 pub(super) struct Batch {
@@ -18,22 +22,26 @@ pub(super) struct Batch {
     reads: Vec<ReadRequest>,
     len: usize,
     items: usize,
-    sightings: Vec<Sighting>,
+    /// Of each item.
+    shards: Vec<ShardId>,
 }
+
+pub(super) type Sightings<'a> = SmallVec<[Sighting<'a>; 64]>;
 
 /// Where an item's entry probably is, and how much of it to fetch.
-struct Sighting {
-    hint: Option<Hint>,
-    bytes: usize,
+pub(super) struct Sighting<'a> {
+    /// There is none if the item is certainly absent, or if its partition's view is withdrawn.
+    found: Option<(&'a View, Hint)>,
+    shard: ShardId,
+    bytes: u16,
 }
 
-/// A read of the batch. The cache must not change while there is one.
+/// A read of the batch.
 #[derive(Clone, Copy)]
 pub(super) struct Sighted<'a> {
     pub request: &'a ReadRequest,
-    cache: &'a Cache,
     /// Of its items, and of those that come after.
-    sightings: &'a [Sighting],
+    sightings: &'a [Sighting<'a>],
 }
 
 impl Batch {
@@ -47,9 +55,15 @@ impl Batch {
 
     /// Keeps what was parsed into the vacancy.
     #[inline]
-    pub fn keep(&mut self, cache: &Cache) {
+    pub fn keep(&mut self, view: &NodeView) {
         let items = &self.reads[self.len].items;
-        items.iter().for_each(|item| cache.prefetch_slot(item.0));
+        for &(key, _) in items.iter() {
+            let shard = view.topology().shard_of(key.id);
+            self.shards.push(shard);
+            if let Some(view) = view.of(shard) {
+                view.cache.prefetch_slot(key);
+            }
+        }
         (self.len, self.items) = (self.len + 1, self.items + items.len());
     }
 
@@ -63,33 +77,37 @@ impl Batch {
         self.items
     }
 
-    /// Empties the batch.
+    /// Empties the batch. `sightings` must be empty.
     #[inline]
-    pub fn take<'a>(&'a mut self, cache: &'a Cache) -> impl Iterator<Item = Sighted<'a>> {
-        let reads = &self.reads[..self.len];
+    pub fn take<'a, 'v: 'a>(
+        &'a mut self,
+        view: &'v NodeView,
+        sightings: &'a mut Sightings<'v>,
+    ) -> impl Iterator<Item = Sighted<'a>> + use<'a> {
+        let (reads, mut shards) = (&self.reads[..self.len], self.shards.drain(..));
         (self.len, self.items) = (0, 0);
-        self.sightings.clear();
         for read in reads {
-            self.sightings.extend(read.items.iter().map(|(key, query)| Sighting {
-                hint: cache.prefetch_start(*key),
+            sightings.extend(read.items.iter().zip(&mut shards).map(|((key, query), shard)| Sighting {
+                found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
+                shard,
                 bytes: if matches!(query, Query::Count) { 0 } else { AHEAD_BYTES },
             }));
         }
-        let mut sightings = &self.sightings[..];
-        sightings.iter().take(AHEAD).for_each(|sighting| sighting.fetch(cache));
+        let mut sightings: &'a [Sighting<'a>] = &sightings[..];
+        sightings.iter().take(AHEAD).for_each(Sighting::fetch);
         reads.iter().map(move |request| {
-            let read = Sighted { request, cache, sightings };
+            let read = Sighted { request, sightings };
             sightings = &sightings[request.items.len()..];
             read
         })
     }
 }
 
-impl Sighting {
+impl Sighting<'_> {
     #[inline]
-    fn fetch(&self, cache: &Cache) {
-        if let Some(hint) = self.hint.filter(|_| self.bytes > 0) {
-            cache.prefetch_rest(hint, self.bytes);
+    fn fetch(&self) {
+        if let Some((view, hint)) = self.found.filter(|_| self.bytes > 0) {
+            view.cache.prefetch_rest(hint, self.bytes.into());
         }
     }
 }
@@ -100,10 +118,19 @@ impl<'a> Sighted<'a> {
         self.request.items.is_empty()
     }
 
+    /// The shard of the item at that position. Returns `None` if the item cannot be a hit.
+    #[inline]
+    pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardView)> {
+        self.sightings.get(position + AHEAD).inspect(|next| next.fetch());
+        let Sighting { found, shard, .. } = self.sightings[position];
+        Some((shard, found?.0.shard(shard)))
+    }
+
     /// The cached state of the item at that position.
     #[inline]
-    pub fn state(&self, position: usize, shard: ShardId) -> Option<&'a [u8]> {
-        self.sightings.get(position + AHEAD).inspect(|next| next.fetch(self.cache));
-        self.cache.get_by(self.sightings[position].hint?, shard, self.request.items[position].0)
+    pub fn state(&self, position: usize) -> Option<&'a [u8]> {
+        let Sighting { found, shard, .. } = self.sightings[position];
+        let (view, hint) = found?;
+        view.cache.get_by(hint, shard, self.request.items[position].0)
     }
 }

@@ -8,10 +8,10 @@ use liana_wire::client::{Code, Error};
 
 use super::state::{CatalogCheck, Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
-use crate::view::View;
+use crate::partitions::NodeView;
 
 impl Session {
-    pub(super) fn undefined_type(&mut self, name: &str, view: &View, desk: &mut Desk) -> bool {
+    pub(super) fn undefined_type(&mut self, name: &str, view: &NodeView, desk: &mut Desk) -> bool {
         let error = match self.check_catalog(view, desk) {
             None => return false,
             Some(Ok(())) => {
@@ -25,7 +25,7 @@ impl Session {
         true
     }
 
-    pub(super) fn no_link_types(&mut self, view: &View, desk: &mut Desk) -> bool {
+    pub(super) fn no_link_types(&mut self, view: &NodeView, desk: &mut Desk) -> bool {
         match self.check_catalog(view, desk) {
             None => return false,
             Some(Ok(())) => _ = self.reply().array(0),
@@ -34,7 +34,7 @@ impl Session {
         true
     }
 
-    fn check_catalog(&mut self, view: &View, desk: &mut Desk) -> Option<Result<(), Error>> {
+    fn check_catalog(&mut self, view: &NodeView, desk: &mut Desk) -> Option<Result<(), Error>> {
         match &self.catalog_check {
             CatalogCheck::Done(result) => return Some(result.clone()),
             CatalogCheck::Running | CatalogCheck::Outdated => return None,
@@ -44,7 +44,7 @@ impl Session {
         desk.jobs.push(Job(Work::Read(Read {
             client: self.client,
             protocol: self.protocol,
-            shard: view.topology.catalog_shard(),
+            shard: view.topology().catalog_shard(),
             key: Key::CATALOG,
             parts: Default::default(),
             need: Need { floor: Need::FRESH, ..Need::default() },
@@ -61,16 +61,19 @@ mod tests {
     use liana_graph::cluster::{ClusterSpec, Survive, Topology};
 
     use super::*;
+    use crate::{Layout, Settings, Shared};
 
     /// What stays in the socket has no deadline yet, so it would be answered late.
     #[test]
     fn a_pipeline_is_taken_from_its_socket_while_it_waits_for_the_catalog() {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
-        let view = View::new(topology.into(), 1, 1 << 20, 0);
+        let layout = Layout::balanced(&topology, 1, 0);
+        let shared = Shared::new(topology.into(), 1, layout, Settings::for_one_thread(0));
+        let mut view = NodeView::open(&shared, 0);
         let (mut session, mut desk) = (Session::new(0), Desk::default());
         let (command, mut taken) = (b"LINK.COUNT 1 likes\r\n".repeat(1000), 0);
         while session.wants_input() && taken < 16 << 20 {
-            session.receive(&command, &view, &mut desk);
+            session.receive(&command, &mut view, &mut desk);
             taken += command.len();
         }
         assert_eq!(taken >> 20, 8);

@@ -1,19 +1,20 @@
 //! Takes a session's commands in order, and its answers as they come.
 
+use liana_graph::ShardId;
 use liana_graph::command::Operation;
 use liana_wire::buffer::discard;
 use liana_wire::client::{
-    Access, Code, Control, Frame, Framing, ParseError, ReadRequest, Request, ScanRequest, WriteRequest,
+    Access, Code, Control, Frame, Framing, ParseError, Place, ReadRequest, Request, ScanRequest, WriteRequest,
 };
 
 use super::ahead::Ahead;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
 use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
-use crate::view::View;
+use crate::partitions::NodeView;
 
 impl Session {
-    pub fn receive(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
+    pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, desk: &mut Desk) {
         if !self.is_open() {
             return;
         }
@@ -22,11 +23,11 @@ impl Session {
         }
         self.arrived_at = desk.now.steady;
         self.catalog_check.outdate();
-        self.record.prune(|shard| view.shard(shard).stable);
+        self.record.prune(|shard| view.stable(shard));
         self.take_input(bytes, view, desk);
     }
 
-    pub fn resume(&mut self, view: &View, desk: &mut Desk) {
+    pub fn resume(&mut self, view: &mut NodeView, desk: &mut Desk) {
         self.take_kept_input(view, desk);
         while !self.paused
             && !self.ended
@@ -46,7 +47,7 @@ impl Session {
     }
 
     #[inline]
-    fn take_input(&mut self, bytes: &[u8], view: &View, desk: &mut Desk) {
+    fn take_input(&mut self, bytes: &[u8], view: &mut NodeView, desk: &mut Desk) {
         if self.input.is_empty() {
             let taken = self.take_commands(bytes, view, desk);
             self.input.extend_from_slice(&bytes[taken..]);
@@ -56,7 +57,7 @@ impl Session {
         }
     }
 
-    fn take_kept_input(&mut self, view: &View, desk: &mut Desk) {
+    fn take_kept_input(&mut self, view: &mut NodeView, desk: &mut Desk) {
         if self.input.len() >= self.needed {
             let mut input = std::mem::take(&mut self.input);
             let taken = self.take_commands(&input, view, desk);
@@ -94,7 +95,7 @@ impl Session {
     }
 
     /// Returns how many bytes it took.
-    fn take_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
+    fn take_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
         self.still_sending = input.len() + self.ahead.bytes() >= FEW_COMMANDS;
         let taken = self.parse_commands(input, view, desk);
         self.answer_batch(view, desk);
@@ -102,7 +103,7 @@ impl Session {
     }
 
     /// May leave reads in the desk's batch.
-    fn parse_commands(&mut self, input: &[u8], view: &View, desk: &mut Desk) -> usize {
+    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
         (self.paused, self.needed) = (false, 0);
         loop {
@@ -137,7 +138,7 @@ impl Session {
     }
 
     #[cold]
-    fn break_off(&mut self, reason: &str, view: &View, desk: &mut Desk) {
+    fn break_off(&mut self, reason: &str, view: &mut NodeView, desk: &mut Desk) {
         self.answer_batch(view, desk);
         self.output.begin();
         self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
@@ -146,7 +147,7 @@ impl Session {
 
     /// Returns false if the command must wait.
     #[inline]
-    fn take_command(&mut self, words: &[&[u8]], view: &View, desk: &mut Desk) -> bool {
+    fn take_command(&mut self, words: &[&[u8]], view: &mut NodeView, desk: &mut Desk) -> bool {
         if self.is_too_far_ahead() {
             // Time that the client loses by not reading is not counted against its commands.
             self.arrived_at = desk.now.steady;
@@ -173,9 +174,9 @@ impl Session {
             Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, desk) => {
                 _ = self.reply().error(&too_busy())
             }
-            Ok(Request::Write(request)) => self.write(request, desk),
+            Ok(Request::Write(request)) => self.write(request, view, desk),
             Ok(Request::Scan(request)) => self.scan(*request, desk),
-            Ok(Request::Control(Control::LinkTypes)) if view.catalog.names().len() == 0 => {
+            Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, desk);
             }
             Ok(Request::Control(control)) => self.control(control, view),
@@ -188,7 +189,7 @@ impl Session {
     /// Puts the read that has just been parsed into the batch, even if it is shed. To refuse it here would cut the
     /// batch short, and make hits dearer just when there is no time to spare.
     #[inline]
-    fn admit_read(&mut self, view: &View, desk: &mut Desk) {
+    fn admit_read(&mut self, view: &NodeView, desk: &mut Desk) {
         let Desk { now, overload, refusals, batch, .. } = desk;
         let ReadRequest { priority, ref items, .. } = *batch.vacancy();
         self.names_priorities |= priority.is_some();
@@ -196,7 +197,7 @@ impl Session {
             refusals.read(items.len(), 0, Some(Code::Overloaded));
             batch.keep_shed();
         } else {
-            batch.keep(&view.cache);
+            batch.keep(view);
         }
     }
 
@@ -209,19 +210,38 @@ impl Session {
         is_shed
     }
 
-    fn write(&mut self, request: Box<WriteRequest>, desk: &mut Desk) {
+    fn write(&mut self, request: Box<WriteRequest>, view: &NodeView, desk: &mut Desk) {
         let hole = self.output.hole_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. }) {
             self.defines.insert(hole);
         } else if request.session.is_none() {
             self.own_writes.insert(hole);
         }
+        let shards = view.topology().shards_for(&request.operation);
+        let (shard, far) = shards.unwrap_or_else(|| (self.place(&request, view, desk), None));
         desk.jobs.push(Job(Work::Write(Write {
             client: self.client,
             hole,
             request,
+            shard,
+            far,
             deadline: self.arrived_at + WRITE_TIME,
         })));
+    }
+
+    /// Picks the shard of a new object. A retry must meet its first attempt, so with `ONCE` the key picks it.
+    fn place(&self, request: &WriteRequest, view: &NodeView, desk: &mut Desk) -> ShardId {
+        let topology = view.topology();
+        let home = match request.place {
+            Some(Place::Near(id)) => return topology.shard_of(id),
+            Some(Place::Home(region)) => region,
+            None => topology.region_of(view.me()),
+        };
+        desk.added = desk.added.wrapping_add(1);
+        match request.once {
+            Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
+            None => topology.shard_in(home, desk.added),
+        }
     }
 
     fn scan(&mut self, request: ScanRequest, desk: &mut Desk) {

@@ -5,12 +5,13 @@ use liana_graph::{Id, RegionId, ShardId};
 use liana_wire::client::{Code, Control, Error, Protocol, Reply};
 
 use super::state::Session;
-use crate::view::View;
+use crate::partitions::NodeView;
+use crate::partitions::usage::Use;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 impl Session {
-    pub(super) fn control(&mut self, control: Control, view: &View) {
+    pub(super) fn control(&mut self, control: Control, view: &NodeView) {
         if let Err(error) = self.block.follow(&control).and_then(|()| self.settle_terms(&control)) {
             self.reply().error(&error);
             return;
@@ -30,7 +31,7 @@ impl Session {
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
             Control::Slots(region) => slots(reply, region, view),
-            Control::Shape => _ = reply.bulk(view.topology.encode()),
+            Control::Shape => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
@@ -58,8 +59,8 @@ fn hello(reply: &mut Reply, client: u64, protocol: Protocol) {
     reply.bulk("mode").bulk("standalone").bulk("role").bulk("master").bulk("modules").array(0);
 }
 
-fn info(view: &View) -> String {
-    let (spec, node) = (view.topology.spec(), view.topology.node(view.me));
+fn info(view: &NodeView) -> String {
+    let (spec, node) = (view.topology().spec(), view.topology().node(view.me()));
     let survive = match spec.survive {
         Survive::Region => "region",
         Survive::Node => "node",
@@ -72,37 +73,37 @@ fn info(view: &View) -> String {
         format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
-            view.cache.bytes(),
-            view.cache.entries()
+            view.total(Use::CacheBytes),
+            view.total(Use::CacheEntries)
         ),
     ];
     lines.join("\r\n")
 }
 
-fn link_types(reply: &mut Reply, view: &View) {
-    reply.array(view.catalog.names().len());
-    view.catalog.names().for_each(|(name, inverse)| _ = reply.array(2).bulk(name).bulk_or_nil(inverse));
+fn link_types(reply: &mut Reply, view: &NodeView) {
+    reply.array(view.catalog().names().len());
+    view.catalog().names().for_each(|(name, inverse)| _ = reply.array(2).bulk(name).bulk_or_nil(inverse));
 }
 
-fn topology(reply: &mut Reply, view: &View) {
-    reply.array(view.topology.present_nodes().count());
-    for node in view.topology.present_nodes() {
+fn topology(reply: &mut Reply, view: &NodeView) {
+    reply.array(view.topology().present_nodes().count());
+    for node in view.topology().present_nodes() {
         reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
         reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
     }
 }
 
-fn slots(reply: &mut Reply, region: RegionId, view: &View) {
+fn slots(reply: &mut Reply, region: RegionId, view: &NodeView) {
     let owners = view.owners(region);
     reply.array(owners.len());
     for (&follower, slots) in owners {
-        reply.array(2).bulk(&view.topology.node(follower).name).array(slots.len());
+        reply.array(2).bulk(&view.topology().node(follower).name).array(slots.len());
         slots.iter().for_each(|&slot| _ = reply.integer(slot.into()));
     }
 }
 
-fn locate(reply: &mut Reply, id: Id, view: &View) {
-    let (topology, shard) = (&view.topology, view.topology.shard_of(id));
+fn locate(reply: &mut Reply, id: Id, view: &NodeView) {
+    let (topology, shard) = (view.topology(), view.topology().shard_of(id));
     let lead = view.leader_of(shard).map(|node| node.name.as_str());
     reply
         .array(3)
@@ -111,8 +112,8 @@ fn locate(reply: &mut Reply, id: Id, view: &View) {
         .bulk_or_nil(lead);
 }
 
-fn replicas(reply: &mut Reply, shard: ShardId, view: &View) {
-    let replicas = view.topology.replicas_near(shard, view.me);
+fn replicas(reply: &mut Reply, shard: ShardId, view: &NodeView) {
+    let replicas = view.topology().replicas_near(shard, view.me());
     reply.array(replicas.len());
-    replicas.into_iter().for_each(|node| _ = reply.bulk(&view.topology.node(node).name));
+    replicas.into_iter().for_each(|node| _ = reply.bulk(&view.topology().node(node).name));
 }

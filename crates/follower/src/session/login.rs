@@ -3,7 +3,7 @@
 use liana_wire::client::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
 
 use super::state::Session;
-use crate::view::View;
+use crate::partitions::NodeView;
 
 impl Session {
     /// Whether the client has yet to log in.
@@ -16,14 +16,14 @@ impl Session {
     pub(super) fn parse<'w>(
         &mut self,
         words: &[&'w [u8]],
-        view: &View,
+        view: &NodeView,
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
         self.check_known(words[0]).map_err(ParseError::Invalid)?;
         if self.block.drops(words[0]) {
             return Ok(Request::Control(Control::Queued));
         }
-        let request = Request::parse(words, &view.catalog, &view.topology, read)?;
+        let request = Request::parse(words, view.catalog(), view.topology(), read)?;
         self.check_allowed(&request).map_err(ParseError::Invalid)?;
         Ok(request)
     }

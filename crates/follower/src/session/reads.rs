@@ -4,25 +4,28 @@ use liana_graph::{Key, Now, ShardId, Version};
 use liana_wire::client::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
-use super::batch::Sighted;
+use super::batch::{Sighted, Sightings};
 use super::state::{Desk, Session};
 use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::partitions::NodeView;
 use crate::record::Seen;
-use crate::view::{ShardView, View};
+use crate::view::ShardView;
 
 /// About as many fetches from memory as a processor can have under way.
 const BATCH_ITEMS: usize = 24;
 /// Items this large gain nothing from a batch, and a batch of them is made whether or not the client reads.
 const LARGE_ITEM: usize = 64 << 10;
 
-/// The items of one command that must go to the follower.
+/// The items of one command that must go to their partitions.
 type Deferred = SmallVec<[Read; 4]>;
 
 impl Session {
-    pub(super) fn answer_batch(&mut self, view: &View, desk: &mut Desk) {
+    pub(super) fn answer_batch(&mut self, view: &mut NodeView, desk: &mut Desk) {
+        view.renew();
         let Desk { now, jobs, tally, sampler, batch, .. } = desk;
         let (items, before) = (batch.items(), self.output.bytes());
-        for read in batch.take(&view.cache) {
+        let mut sightings = Sightings::new();
+        for read in batch.take(view, &mut sightings) {
             if read.is_shed() {
                 self.reply().error(&too_busy());
                 continue;
@@ -38,7 +41,7 @@ impl Session {
 
     /// Returns how many items hit.
     #[inline]
-    fn read(&mut self, read: Sighted, jobs: &mut Vec<Job>, view: &View, now: Now) -> usize {
+    fn read(&mut self, read: Sighted, jobs: &mut Vec<Job>, view: &NodeView, now: Now) -> usize {
         let request = read.request;
         self.output.begin();
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
@@ -69,7 +72,7 @@ impl Session {
         read: Sighted,
         parked: bool,
         deferred: &mut Deferred,
-        view: &View,
+        view: &NodeView,
         now: Now,
     ) -> bool {
         let request = read.request;
@@ -93,17 +96,17 @@ impl Session {
     }
 
     #[inline]
-    fn answer_item(&mut self, read: Sighted, position: usize, view: &View, now: Now) -> bool {
+    fn answer_item(&mut self, read: Sighted, position: usize, view: &NodeView, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
-        let shard = view.topology.shard_of(key.id);
-        let ShardView { watermark, stable, has_fallen_back, reads_held } = view.shard(shard);
+        let Some((shard, shard_view)) = read.shard(position) else { return false };
+        let ShardView { watermark, stable, has_fallen_back, reads_held } = shard_view;
         if !need(&read.request.freshness, shard, view, now).is_met(watermark)
             || reads_held.contains(&now.steady)
             || (*has_fallen_back && self.may_go_back(shard, *key, watermark.version))
         {
             return false;
         }
-        let Some(state) = read.state(position, shard) else { return false };
+        let Some(state) = read.state(position) else { return false };
         let hit = self.reply().answer(query, state);
         if hit && watermark.version > *stable {
             let seen = Seen::in_state(shard, *key, state, watermark.version);
@@ -114,7 +117,7 @@ impl Session {
         hit
     }
 
-    /// If so, the follower must judge the read.
+    /// If so, its partition must judge the read.
     #[cold]
     fn may_go_back(&self, shard: ShardId, key: Key, watermark: Version) -> bool {
         self.terms.sees_all_writes || self.record.get(shard, key).version > watermark
@@ -125,8 +128,8 @@ impl Session {
         Job(Work::Read(Read { seen: self.record.get(read.shard, read.key), ..read }))
     }
 
-    fn defer(&self, key: Key, freshness: &Freshness, view: &View, now: Now) -> Read {
-        let shard = view.topology.shard_of(key.id);
+    fn defer(&self, key: Key, freshness: &Freshness, view: &NodeView, now: Now) -> Read {
+        let shard = view.topology().shard_of(key.id);
         let (need, deadline) = (need(freshness, shard, view, now), self.arrived_at + READ_TIME);
         Read {
             client: self.client,
@@ -150,10 +153,10 @@ fn repeated_lists(request: &ReadRequest) -> impl Iterator<Item = Key> {
 }
 
 #[inline]
-fn need(freshness: &Freshness, shard: ShardId, view: &View, now: Now) -> Need {
+fn need(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> Need {
     let mut need = Need::default();
     if let Some(token) = &freshness.session {
-        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology.first_home(shard)));
+        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology().first_home(shard)));
     }
     if let Some(age) = freshness.max_age {
         need.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));

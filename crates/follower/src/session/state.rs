@@ -15,8 +15,8 @@ use super::terms::{Sizes, Terms};
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 use crate::overload::{Overload, Waits};
+use crate::partitions::Shared;
 use crate::record::{self, Record};
-use crate::view::View;
 
 /// With this many holes, a session takes no more commands.
 pub(super) const PAUSE_HOLES: usize = 32_768;
@@ -32,12 +32,14 @@ const KEPT_READY: usize = 1 << 20;
 #[derive(Default)]
 pub struct Desk {
     pub now: Now,
-    /// For the follower, in this order.
+    /// For the partitions, in this order.
     pub jobs: Vec<Job>,
     pub tally: Tally,
     pub sampler: Sampler,
     /// The commands that were shed before they became jobs.
     pub refusals: Activity,
+    /// Spreads new objects over their home's shards. It should start at random.
+    pub added: u64,
     pub(super) batch: Batch,
     pub(super) overload: Overload,
     /// The longest of this turn's.
@@ -55,9 +57,9 @@ impl Desk {
     }
 
     /// To be called after each turn, with its length. What came just after it began has waited for all of it.
-    pub fn note_turn(&mut self, length: Millis, view: &View) {
+    pub fn note_turn(&mut self, length: Millis, shared: &Shared) {
         let Waits { with_priority, any } = std::mem::take(&mut self.backlogs);
-        let shared = length + view.miss_wait.get(self.now);
+        let shared = length + shared.miss_wait();
         self.overload
             .note_waits(Waits { with_priority: with_priority + shared, any: any + shared }, self.now);
     }

@@ -10,9 +10,10 @@ use liana_graph::{Millis, Now, ShardId};
 use liana_wire::client::{Code, Error};
 
 use super::order::Order;
+use super::outage::Outage;
 use super::pending::Pending;
-use crate::job::shard_is_lost;
-use crate::source::{Route, Source};
+use crate::partitions::shared::Standing;
+use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
@@ -21,8 +22,6 @@ const MAX_BYTES_IN_FLIGHT: usize = 2 << 20;
 const TIME_TO_COMMIT: Millis = 1400;
 /// A shard that has had no leader for this long is not about to get one, so its writes do not wait.
 const LONG_OUTAGE: Millis = 4000;
-/// How long a write may wait while the shard of its mirror has no leader.
-const FAR_OUTAGE: Millis = 1000;
 
 pub struct Lane {
     shard: ShardId,
@@ -80,9 +79,10 @@ impl Lane {
         {
             let Some(mut write) = self.queue.pop_front() else { break };
             // Half a write could only end in `UNKNOWN`, so it is not begun.
-            match write.far.filter(|&far| uplink.source(far).route(now).is_none()) {
-                Some(far) if is_leaderless(uplink.source(far), now) => {
-                    write.fail(&no_leader(far, view, uplink), uplink)
+            let far = write.far.map(|far| (far, uplink.standing(far)));
+            match far.filter(|(_, standing)| !standing.has_route) {
+                Some((far, Standing { outage: Some(outage), .. })) => {
+                    write.fail(&outage.error(far, view), uplink)
                 }
                 None if self.order.depart(&write, route) => {
                     let command = write.command(view.watermark(self.shard));
@@ -169,11 +169,6 @@ impl Lane {
     }
 }
 
-/// A change of source alone can take longer than a write may wait for a mirror's shard, where regions are far apart.
-fn is_leaderless(far: &Source, now: Now) -> bool {
-    far.is_lost() || (far.outage(now) > FAR_OUTAGE && !far.is_changing(now))
-}
-
 fn overtaken() -> Error {
     Code::Unavailable.because("the write was refused, and a later write to the same item has gone ahead")
 }
@@ -183,13 +178,5 @@ fn too_busy(shard: ShardId) -> Error {
 }
 
 fn no_leader(shard: ShardId, view: &View, uplink: &Uplink) -> Error {
-    if uplink.source(shard).is_lost() {
-        return shard_is_lost(shard);
-    }
-    let why = match uplink.source(shard).read_only_replica(uplink.now) {
-        Some(node) => format!("{} cannot write to its disk", view.topology.node(node).name),
-        None => "no leader can be reached".into(),
-    };
-    Code::Unavailable
-        .because(format!("shard {shard} takes no writes now: {why}; nothing was written, so try again"))
+    Outage::of(uplink.source(shard), uplink.now).error(shard, view)
 }

@@ -7,24 +7,27 @@
 
 mod lane;
 mod order;
+mod outage;
 mod pending;
 mod window;
 
 use std::collections::BTreeSet;
 
 use liana_graph::command::{Outcome, Receipt};
-use liana_graph::{Millis, Now, ShardId};
-use liana_wire::client::{Code, Place};
+use liana_graph::{Millis, Now, ShardId, Version};
+use liana_wire::client::Code;
 
 use self::lane::Lane;
-use self::pending::Pending;
-use self::window::Window;
+pub use self::outage::Outage;
+pub use self::pending::Pending;
+pub use self::window::Window;
 use crate::job::Write;
+use crate::partitions::usage::Use;
 use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-/// With this much unanswered, further writes are shed.
+/// With this much unanswered in all partitions, further writes are shed.
 const MAX_BYTES: usize = 256 << 20;
 const MAX_WRITES: usize = 200_000;
 
@@ -35,34 +38,41 @@ pub struct Writes {
     /// The lanes that may have something to send.
     due: BTreeSet<ShardId>,
     committed: Vec<(Pending, Receipt)>,
-    window: Window,
-    /// Spreads new objects over their home's shards.
-    added: u64,
+    /// As of the last flush.
+    in_flight: usize,
     /// How many writes are unanswered, and their size: as of the last tick, plus what has come since.
     count: usize,
     bytes: usize,
 }
 
 impl Writes {
-    pub fn new(view: &View, seed: u64) -> Writes {
+    pub fn new(view: &View) -> Writes {
         let lanes = view.topology.shards().map(Lane::new).collect();
         Writes {
             lanes,
             busy: BTreeSet::new(),
             due: BTreeSet::new(),
             committed: Vec::new(),
-            window: Window::default(),
-            added: seed,
+            in_flight: 0,
             count: 0,
             bytes: 0,
         }
     }
 
-    pub fn submit(&mut self, write: Write, view: &View, uplink: &mut Uplink) {
-        let shards = view.topology.shards_for(&write.request.operation);
-        let (shard, far) = shards.unwrap_or_else(|| (self.place(&write, view), None));
-        let write = Pending::new(write, shard, far);
-        if self.count >= MAX_WRITES || self.bytes >= MAX_BYTES {
+    pub fn usage(&self) -> [(Use, usize); 4] {
+        [
+            (Use::Writes, self.count),
+            (Use::WriteBytes, self.bytes),
+            (Use::WritesInFlight, self.in_flight),
+            (Use::BusyLanes, self.busy.len()),
+        ]
+    }
+
+    pub fn submit(&mut self, write: Write, uplink: &mut Uplink) {
+        let (shard, far, write) = (write.shard, write.far, Pending::new(write));
+        if self.count + uplink.usage.others(Use::Writes) >= MAX_WRITES
+            || self.bytes + uplink.usage.others(Use::WriteBytes) >= MAX_BYTES
+        {
             return write.fail(
                 &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
                 uplink,
@@ -77,8 +87,19 @@ impl Writes {
     }
 
     pub fn decided(&mut self, shard: ShardId, request: u64, outcome: Outcome, uplink: &mut Uplink) {
-        self.committed.extend(self.lanes[usize::from(shard)].decided(request, outcome, uplink));
+        if let Some((write, receipt)) = self.lanes[usize::from(shard)].decided(request, outcome, uplink) {
+            // Another partition is told now, so that the two waits for a watermark overlap.
+            if let Some((far, version)) = write.marks(&receipt).find(|&(shard, _)| !uplink.owns(shard)) {
+                uplink.hurry(far, version);
+            }
+            self.committed.push((write, receipt));
+        }
         self.due.insert(shard);
+    }
+
+    /// Another partition has committed the write, and its inverse is in this one.
+    pub fn take_over(&mut self, committed: (Pending, Receipt)) {
+        self.committed.push(committed);
     }
 
     /// Some shard has a new route.
@@ -94,10 +115,11 @@ impl Writes {
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         (self.count, self.bytes) = (self.committed.len(), 0);
+        self.in_flight = 0;
         self.busy.retain(|&shard| !self.lanes[usize::from(shard)].is_empty());
         for &shard in &self.busy {
             let lane = &mut self.lanes[usize::from(shard)];
-            (0..lane.overdue(now)).for_each(|_| self.window.note(Millis::MAX, self.count));
+            (0..lane.overdue(now)).for_each(|_| note_wait(Millis::MAX, self.count, uplink));
             lane.tick(view, uplink, now);
             for write in lane.writes() {
                 self.count += 1;
@@ -106,7 +128,7 @@ impl Writes {
             self.due.insert(shard);
         }
         for (write, _) in self.committed.extract_if(.., |(write, _)| write.deadline() <= now.steady) {
-            self.window.note(now.since(write.sent_at), self.count);
+            note_wait(now.since(write.sent_at), self.count, uplink);
             write.give_up(uplink);
         }
     }
@@ -115,42 +137,43 @@ impl Writes {
         if !self.due.is_empty() {
             self.send(view, uplink, now);
         }
-        let is_visible = |(write, receipt): &mut (Pending, Receipt)| {
-            write.marks(receipt).all(|(shard, version)| view.watermark(shard).version >= version)
+        let (shared, partition) = (&uplink.shared, uplink.partition);
+        let is_awaited = |&(shard, version): &(ShardId, Version)| {
+            shared.layout.partition_of(shard) == partition && view.watermark(shard).version < version
         };
-        for (write, receipt) in self.committed.extract_if(.., is_visible) {
-            self.window.note(now.since(write.sent_at), self.count);
-            write.acknowledge(&receipt, &view.topology, uplink);
+        let is_visible =
+            |(write, receipt): &mut (Pending, Receipt)| !write.marks(receipt).any(|mark| is_awaited(&mark));
+        let visible: Vec<_> = self.committed.extract_if(.., is_visible).collect();
+        for (write, receipt) in visible {
+            if write.marks(&receipt).last().is_some_and(|(shard, _)| uplink.owns(shard)) {
+                note_wait(now.since(write.sent_at), self.count, uplink);
+            }
+            write.note_visible(receipt, &view.topology, uplink);
         }
         // Newest first, so that one message for each shard covers the rest.
-        let marks = self.committed.iter().rev().flat_map(|(write, receipt)| write.marks(receipt));
-        for (shard, version) in marks.filter(|&(shard, version)| view.watermark(shard).version < version) {
-            uplink.hurry(shard, version);
+        for (shard, version) in self.committed.iter().rev().flat_map(|(write, receipt)| write.marks(receipt))
+        {
+            if uplink.owns(shard) && view.watermark(shard).version < version {
+                uplink.hurry(shard, version);
+            }
         }
     }
 
     fn send(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        let mut in_flight: usize =
-            self.busy.iter().map(|&shard| self.lanes[usize::from(shard)].in_flight()).sum();
+        self.in_flight = self.busy.iter().map(|&shard| self.lanes[usize::from(shard)].in_flight()).sum();
+        let lanes = self.busy.len() + uplink.usage.others(Use::BusyLanes);
         for shard in std::mem::take(&mut self.due) {
             let lane = &mut self.lanes[usize::from(shard)];
-            let others = in_flight - lane.in_flight();
-            lane.send(self.window.room(self.busy.len(), others), view, uplink, now);
-            in_flight = others + lane.in_flight();
+            let others = self.in_flight - lane.in_flight();
+            let room =
+                uplink.shared.write_window.room(lanes, others + uplink.usage.others(Use::WritesInFlight));
+            lane.send(room, view, uplink, now);
+            self.in_flight = others + lane.in_flight();
         }
     }
+}
 
-    /// A retry must meet its first attempt, so with `ONCE` the key picks the shard.
-    fn place(&mut self, write: &Write, view: &View) -> ShardId {
-        let home = match write.request.place {
-            Some(Place::Near(id)) => return view.topology.shard_of(id),
-            Some(Place::Home(region)) => region,
-            None => view.topology.region_of(view.me),
-        };
-        self.added = self.added.wrapping_add(1);
-        match write.request.once {
-            Some(digest) => view.topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
-            None => view.topology.shard_in(home, self.added),
-        }
-    }
+/// A write has ended after that wait, with `unanswered` writes in this partition.
+fn note_wait(wait: Millis, unanswered: usize, uplink: &Uplink) {
+    uplink.shared.write_window.note(wait, unanswered + uplink.usage.others(Use::Writes));
 }

@@ -6,7 +6,7 @@ use liana_graph::{Id, Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use crate::job::{ClientId, Content, Hole, WRITE_TIME, Write, error_reply};
+use crate::job::{ClientId, Content, Hole, Job, WRITE_TIME, Work, Write, error_reply};
 use crate::record::Seen;
 use crate::uplink::Uplink;
 
@@ -19,6 +19,8 @@ pub struct Pending {
     /// The shard that must mirror it.
     pub far: Option<ShardId>,
     pub sent_at: Millis,
+    /// What its session must record before the client is told.
+    unstable: Vec<(Key, Seen)>,
 }
 
 /// Writes of one client that may name the same object or link.
@@ -32,8 +34,8 @@ pub enum Subject {
 }
 
 impl Pending {
-    pub fn new(write: Write, shard: ShardId, far: Option<ShardId>) -> Pending {
-        Pending { write, shard, far, sent_at: 0 }
+    pub fn new(write: Write) -> Pending {
+        Pending { shard: write.shard, far: write.far, write, sent_at: 0, unstable: Vec::new() }
     }
 
     pub fn deadline(&self) -> Millis {
@@ -91,12 +93,26 @@ impl Pending {
         }
     }
 
-    pub fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
-        for key in self.items(receipt) {
-            let mark = self.marks(receipt).find(|mark| mark.0 == topology.shard_of(key.id));
-            if let Some((shard, version)) = mark {
-                uplink.show_written(self.write.client, key, Seen::written(shard, version));
+    /// To be called once the watermarks of this partition cover the write. The partition of its inverse, if that is another,
+    /// goes on from there.
+    pub fn note_visible(mut self, receipt: Receipt, topology: &Topology, uplink: &mut Uplink) {
+        for key in self.items(&receipt) {
+            let mark = self.marks(&receipt).find(|mark| mark.0 == topology.shard_of(key.id));
+            if let Some((shard, version)) = mark.filter(|&(shard, _)| uplink.owns(shard))
+                && uplink.note_written(key, Seen::written(shard, version))
+            {
+                self.unstable.push((key, Seen::written(shard, version)));
             }
+        }
+        match self.marks(&receipt).last().filter(|&(shard, _)| !uplink.owns(shard)) {
+            Some((far, _)) => uplink.jobs.push(Job(Work::Acknowledge(far, Box::new((self, receipt))))),
+            None => self.acknowledge(&receipt, topology, uplink),
+        }
+    }
+
+    fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
+        for (key, seen) in self.unstable.drain(..) {
+            uplink.answer(self.write.client, Content::Seen(key, seen));
         }
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);

@@ -4,39 +4,40 @@
 //! One that waits here can be refused, which is a clear answer and costs nothing. So when writes grow slow, fewer
 //! are sent.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use liana_graph::Millis;
 
 /// Slower than any write on an idle cluster, however far its two shards are.
 const SLOW: Millis = 1800;
-const LEAST: f32 = 2048.0;
-const MOST: f32 = 65_536.0;
+const LEAST: usize = 2048;
+const MOST: usize = 65_536;
+/// The size is counted in this fraction of a write.
+const QUARTERS: usize = 4;
 
-pub struct Window(f32);
+/// All partitions share one.
+pub struct Window(AtomicUsize);
 
 impl Default for Window {
     /// Wide enough from the start for a deep pipeline to cross the world in one trip.
     fn default() -> Window {
-        Window(MOST / 4.0)
+        Window(AtomicUsize::new(MOST / 4 * QUARTERS))
     }
 }
 
 impl Window {
     /// A whole window of slow writes halves it, and one of quick writes adds a quarter, if it was in use.
-    pub fn note(&mut self, took: Millis, waiting: usize) {
-        let step = if took > SLOW {
-            -0.5
-        } else if waiting as f32 >= self.0 {
-            0.25
-        } else {
-            0.0
-        };
-        self.0 = (self.0 + step).clamp(LEAST, MOST);
+    pub fn note(&self, took: Millis, waiting: usize) {
+        _ = self.0.fetch_update(Relaxed, Relaxed, |size| match took > SLOW {
+            true => Some((size - 2).max(LEAST * QUARTERS)),
+            false => (waiting * QUARTERS >= size).then_some((size + 1).min(MOST * QUARTERS)),
+        });
     }
 
     /// How many writes a lane may have in flight, beside `others`: its equal share, or all that they leave.
     /// Traffic is uneven, and one hot list can put half of it on one lane.
     pub fn room(&self, lanes: usize, others: usize) -> usize {
-        let size = self.0 as usize;
+        let size = self.0.load(Relaxed) / QUARTERS;
         size.div_ceil(lanes.max(1)).max(size.saturating_sub(others))
     }
 }

@@ -1,10 +1,9 @@
-//! One client of a worker, and what all of a worker's clients may hold between them.
+//! One client of a worker.
 
 use std::time::Duration;
 
 use liana_follower::{ClientId, Session};
 use liana_graph::{Millis, Now};
-use slab::Slab;
 
 use super::intake::Intake;
 use crate::net::Socket;
@@ -25,8 +24,8 @@ pub struct Client {
     opened_at: Millis,
     /// When its socket was last ready for anything.
     pub active_at: Millis,
-    /// Its part of [`Budget::held`].
-    held: usize,
+    /// What the [budget](super::budget) counts for it.
+    pub held: usize,
 }
 
 impl Client {
@@ -67,48 +66,5 @@ impl Client {
         (self.id, self.session, self.intake) = (NOBODY, Session::new(NOBODY), Intake::default());
         self.session.end_input();
         self.socket.shut();
-    }
-}
-
-/// Each session limits itself, but a thousand at their limits would still exhaust the machine.
-pub struct Budget {
-    limit: usize,
-    held: usize,
-}
-
-impl Budget {
-    pub fn new(limit: usize) -> Budget {
-        Budget { limit, held: 0 }
-    }
-
-    /// To be called after anything that can make that client grow. Past the limit, the largest give up their
-    /// records, and are closed if that is not enough.
-    #[inline]
-    pub fn weigh(&mut self, clients: &mut Slab<Client>, place: usize) {
-        self.count(&mut clients[place]);
-        while self.held > self.limit {
-            let (_, largest) = clients.iter_mut().max_by_key(|(_, client)| client.held).expect("one is held");
-            if largest.session.collapse_record() {
-                self.count(largest);
-                continue;
-            }
-            tracing::warn!(
-                bytes = largest.held,
-                "clients hold more than --client-memory; closed the largest"
-            );
-            self.release(largest);
-            largest.expel();
-        }
-    }
-
-    #[inline]
-    fn count(&mut self, client: &mut Client) {
-        self.release(client);
-        client.held = client.session.bytes() + client.intake.bytes();
-        self.held += client.held;
-    }
-
-    pub fn release(&mut self, client: &mut Client) {
-        self.held -= std::mem::take(&mut client.held);
     }
 }

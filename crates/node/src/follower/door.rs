@@ -7,15 +7,15 @@ use std::sync::{Arc, OnceLock};
 use mio::net::TcpStream;
 use tokio::net::UnixStream;
 
-use super::mail::{Mail, Mailbox};
+use super::mail::{Mailbox, NewClient};
 use crate::metrics::Metrics;
 
 /// It is shut until the workers have started.
 #[derive(Default)]
-pub struct Door(OnceLock<(Mailbox, Arc<Metrics>)>);
+pub struct Door(OnceLock<(Arc<Mailbox>, Arc<Metrics>)>);
 
 impl Door {
-    pub(super) fn open(&self, worker: Mailbox, metrics: Arc<Metrics>) {
+    pub(super) fn open(&self, worker: Arc<Mailbox>, metrics: Arc<Metrics>) {
         _ = self.0.set((worker, metrics));
     }
 
@@ -25,7 +25,7 @@ impl Door {
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.connections.inc();
-        worker.send(Mail::Insider(theirs));
+        worker.send_client(NewClient { stream: theirs, is_from_outside: false });
         Ok(ours)
     }
 }

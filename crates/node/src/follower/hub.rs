@@ -1,9 +1,9 @@
-//! The worker that also accepts clients, keeps the links, and does every session's jobs.
+//! The worker that also accepts clients and keeps the links.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
-use crossbeam_utils::sync::ShardedLock;
-use liana_follower::{Answer, Follower, Interest, Job, View};
+use liana_follower::Dispatcher;
 use liana_graph::Now;
 use liana_graph::cluster::Role;
 use liana_health::Report;
@@ -12,63 +12,61 @@ use mio::Token;
 use mio::net::TcpListener;
 
 use super::coalescer::Coalescer;
-use super::mail::{MAIL, Mail, Mailbox};
-use super::worker::{Worker, read, worker_of};
-use crate::clock::{self, Ticker};
+use super::mail::{MAIL, NewClient, TurnOutput};
+use super::partitions::Runnable;
+use super::worker::Worker;
+use super::{HUB, Node};
+use crate::clock::Ticker;
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::plan::Plan;
 use crate::stall::Watch;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
+/// While a partition has too much input waiting, the hub looks this often whether it may read the links again.
+const WHILE_FULL: Duration = Duration::from_millis(1);
 
 pub struct Hub<'a> {
     plan: &'a Plan,
+    node: &'a Node<'a>,
     worker: Worker<'a>,
-    view: &'a ShardedLock<View>,
-    mailboxes: &'a [Mailbox],
     listener: TcpListener,
     accepted: usize,
     mesh: Mesh,
     coalescer: Coalescer,
-    follower: Follower,
+    dispatcher: Dispatcher,
     posting: Ticker,
-    /// This turn's answers for each of the other workers.
-    outgoing: Vec<Vec<Answer>>,
+    /// An empty buffer.
+    outputs: Vec<TurnOutput>,
 }
 
 impl<'a> Hub<'a> {
-    pub fn new(
-        plan: &'a Plan,
-        worker: Worker<'a>,
-        view: &'a ShardedLock<View>,
-        mailboxes: &'a [Mailbox],
-        listener: std::net::TcpListener,
-    ) -> io::Result<Self> {
+    pub fn new(node: &'a Node<'a>, worker: Worker<'a>, listener: std::net::TcpListener) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
         worker.registry().register(&mut listener, CLIENTS, mio::Interest::READABLE)?;
-        let mesh = Mesh::new(plan, worker.registry(), None)?;
-        let follower =
-            Follower::new(&read(view), Interest::fitting(&plan.topology), rand::random(), clock::now());
-        let outgoing = mailboxes.iter().map(|_| Vec::new()).collect();
         Ok(Hub {
-            plan,
+            plan: node.plan,
+            node,
+            mesh: Mesh::new(node.plan, worker.registry(), None)?,
             worker,
-            view,
-            mailboxes,
             listener,
             accepted: 0,
-            mesh,
             coalescer: Coalescer::default(),
-            follower,
+            dispatcher: Dispatcher::new(&node.shared),
             posting: Ticker::new(POST_EVERY),
-            outgoing,
+            outputs: Vec::new(),
         })
     }
 
     pub fn take_turn(&mut self) -> io::Result<()> {
+        let is_full = self.node.partitions.iter().any(Runnable::is_full);
+        let patience = match (self.dispatcher.has_inputs(), is_full) {
+            (true, _) => Duration::ZERO,
+            (false, true) => WHILE_FULL,
+            (false, false) => self.mesh.patience(),
+        };
         let mut knocking = false;
-        let ticking = self.worker.wait(self.mesh.patience(), |event, now| {
+        let ticking = self.worker.wait(patience, |event, now| {
             knocking |= event.token() == CLIENTS;
             self.mesh.note(event, now)
         })?;
@@ -77,13 +75,18 @@ impl<'a> Hub<'a> {
         if knocking || ticking {
             self.accept();
         }
-        self.hear_leaders(ticking, now);
-        self.worker.read();
-        let blocks_a_client = self.worker.desk.jobs.iter().any(Job::blocks_its_client);
-        self.do_jobs(ticking, now);
-        let hits = self.plan.metrics.hits.get();
-        self.mesh.hold_until(self.coalescer.hold_until(hits, blocks_a_client, now.steady));
-        self.mesh.send(self.follower.links(), now);
+        if !is_full {
+            self.mesh.receive(now);
+        }
+        if ticking {
+            self.mesh.tick(self.dispatcher.links(), now);
+        }
+        self.dispatch();
+        self.worker.work(ticking);
+        self.send(now);
+        if ticking {
+            self.report(now);
+        }
         self.worker.write();
         Ok(())
     }
@@ -99,72 +102,54 @@ impl<'a> Hub<'a> {
                 continue;
             }
             connections.inc();
+            let serving = &self.node.serving;
+            let worker = &self.node.mailboxes[serving.start + self.accepted % serving.len()];
+            worker.send_client(NewClient { stream, is_from_outside: true });
             self.accepted += 1;
-            match self.accepted % self.mailboxes.len() {
-                0 => self.worker.admit(stream, true),
-                other => self.mailboxes[other].send(Mail::Client(stream)),
-            }
         }
     }
 
-    /// The only place where the view changes. All that came in this turn goes in under one lock.
-    fn hear_leaders(&mut self, ticking: bool, now: Now) {
-        self.mesh.receive(now);
-        if ticking {
-            self.mesh.tick(self.follower.links(), now);
-        }
-        if !self.mesh.events.is_empty() {
-            let mut view = self.view.write().expect("a panic ends the process");
-            self.mesh
-                .events
-                .drain(..)
-                .for_each(|(peer, event)| self.follower.handle(peer, event, &mut view, now));
-            self.mesh.follow(view.topology());
+    fn dispatch(&mut self) {
+        self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        self.mesh.follow(self.dispatcher.topology());
+        for partition in 0..self.node.partitions.len() {
+            self.worker.runner.send_inputs(partition, self.dispatcher.inputs(partition));
         }
     }
 
-    fn do_jobs(&mut self, ticking: bool, now: Now) {
-        let view = read(self.view);
-        self.worker.desk.jobs.drain(..).for_each(|job| self.follower.submit(job, &view, now));
-        if ticking {
-            self.follower.tick(&view, now);
-            self.report(&view, now);
+    fn send(&mut self, now: Now) {
+        let mut is_urgent = false;
+        for TurnOutput { output, blocks_a_client } in self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs) {
+            self.dispatcher.collect(output);
+            is_urgent |= blocks_a_client;
         }
-        for answer in self.follower.flush(&view, now) {
-            match worker_of(answer.client) {
-                0 => self.worker.deliver(answer),
-                other => self.outgoing[other].push(answer),
-            }
-        }
-        self.worker.count(self.follower.take_tally());
-        for (mailbox, answers) in
-            self.mailboxes.iter().zip(&mut self.outgoing).filter(|(_, answers)| !answers.is_empty())
-        {
-            mailbox.send(Mail::Answers(std::mem::take(answers)));
-        }
+        let hits = self.plan.metrics.hits.get();
+        self.mesh.hold_until(self.coalescer.hold_until(hits, is_urgent, now.steady));
+        self.mesh.send(self.dispatcher.links(), now);
+        self.dispatcher.note_sent();
     }
 
-    fn report(&mut self, view: &View, now: Now) {
-        let tier = self.plan.metrics.tier(Role::Follower);
-        tier.cache_bytes.set(view.cache().bytes() as i64);
-        tier.cache_entries.set(view.cache().entries() as i64);
+    fn report(&mut self, now: Now) {
+        let (tier, shared) = (self.plan.metrics.tier(Role::Follower), &self.node.shared);
+        tier.cache_bytes.set(shared.cache_bytes() as i64);
+        tier.cache_entries.set(shared.cache_entries() as i64);
         tier.links.set(self.mesh.links() as i64);
         let was_ready = tier.ready.get();
-        tier.ready.set(self.follower.is_ready(view, now).into());
+        tier.ready.set(shared.is_ready().into());
         if self.posting.fires(now) || tier.ready.get() != was_ready {
-            self.post(view, now);
+            self.post();
         }
     }
 
-    fn post(&mut self, view: &View, now: Now) {
-        let metrics = &self.plan.metrics;
-        metrics.requests.add(&self.follower.take_activity());
-        metrics.requests.learn_types(view.catalog());
-        let (follower, cache_bytes) = (Some(self.follower.report(view, now)), view.cache().bytes() as u64);
-        let (node, seen) = (view.topology().node(self.plan.me).name.clone(), self.follower.seen(view));
+    fn post(&mut self) {
+        let (metrics, shared) = (&self.plan.metrics, &self.node.shared);
+        metrics.requests.learn_types(&shared.schema().catalog);
+        let (topology, status) = (self.dispatcher.topology().clone(), shared.status());
+        let (follower, cache_bytes) = (Some(status.report(&topology)), shared.cache_bytes() as u64);
+        let (node, seen) = (topology.node(self.plan.me).name.clone(), status.seen);
         let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
         self.plan.admin.post_follower_inventory(Inventory { node, seen, ..Inventory::default() });
-        self.plan.life.note_shape(view.topology());
-        metrics.board.post(view.topology(), self.plan.me, report, self.follower.links());
+        self.plan.life.note_shape(&topology);
+        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.links());
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use liana_follower::{Desk, Session, View};
+use liana_follower::{Desk, NodeView, Session};
 use liana_graph::{Millis, Now};
 
 use crate::net::Socket;
@@ -63,7 +63,7 @@ impl Intake {
     }
 
     /// Gives the session a turn's share. Returns how long the first of it had waited.
-    pub fn feed(&mut self, session: &mut Session, view: &View, desk: &mut Desk) -> Millis {
+    pub fn feed(&mut self, session: &mut Session, view: &mut NodeView, desk: &mut Desk) -> Millis {
         let waited =
             self.backlog.front().map_or(0, |(read_at, _)| desk.now.since(self.held_at.max(*read_at)));
         let mut fed = 0;

@@ -1,47 +1,88 @@
-//! A follower node: several workers that serve clients from one view. The first is the *hub*, which also
-//! runs the follower's logic and its links. With one worker, nothing ever crosses a thread.
+//! A follower node: several workers, each with its clients and with one partition of the shards. The first is the *hub*, which
+//! also accepts clients and keeps the links. With one worker, nothing ever crosses a thread.
 
+mod budget;
 mod client;
 mod coalescer;
 mod door;
 mod hub;
 mod intake;
 mod mail;
+mod partitions;
 mod worker;
 
+use std::io;
 use std::net::TcpListener;
-use std::sync::atomic::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use crossbeam_utils::sync::ShardedLock;
-use liana_follower::View;
+use liana_follower::{Interest, Layout, Settings, Shared, Tally, Thrift};
 use mio::Poll;
 
 use self::hub::Hub;
-use self::mail::{Mail, Mailbox};
+use self::mail::Mailbox;
+use self::partitions::Runnable;
 use self::worker::Worker;
 use crate::plan::Plan;
+use crate::stall::Watch;
 
 pub use self::door::Door;
 
-pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
-    // Each reader locks a line of memory of its own, so hits on different threads do not contend.
-    let view =
-        &ShardedLock::new(View::new(plan.topology.clone(), plan.me, plan.options.memory, rand::random()));
-    let (mut workers, mut mailboxes) = (Vec::new(), Vec::new());
-    for number in 0..plan.options.threads {
-        let poll = Poll::new()?;
-        let (mailbox, inbox) = Mailbox::new(poll.registry())?;
-        workers.push(Worker::new(plan, number, view, poll, inbox));
-        mailboxes.push(mailbox);
+const HUB: usize = 0;
+/// With more threads than this, the links are work enough for the hub, and it has no clients and no partition.
+const HUB_SERVES_UP_TO: usize = 8;
+
+/// What the workers share.
+struct Node<'a> {
+    plan: &'a Plan,
+    shared: Arc<Shared>,
+    /// The workers that have clients.
+    serving: Range<usize>,
+    partitions: Vec<Runnable>,
+    mailboxes: Vec<Arc<Mailbox>>,
+    /// What the clients of all workers hold.
+    client_bytes: AtomicUsize,
+}
+
+impl<'a> Node<'a> {
+    fn new(plan: &'a Plan, polls: &[Poll]) -> io::Result<Node<'a>> {
+        let (topology, cache_bytes, threads) = (&plan.topology, plan.options.memory, polls.len());
+        let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
+        let layout = Layout::balanced(topology, serving.len(), cache_bytes);
+        let (interest, thrift) = (Interest::fitting(topology), Thrift::default());
+        let settings = Settings { cache_bytes, readers: threads, interest, thrift };
+        let shared = Shared::new(topology.clone(), plan.me, layout, settings);
+        let owners = (0..shared.partitions()).zip(serving.clone());
+        let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();
+        let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
+        Ok(Node { plan, shared, serving, partitions, mailboxes, client_bytes: AtomicUsize::new(0) })
     }
-    let mailboxes = &mailboxes;
-    door.open(mailboxes[mailboxes.len() - 1].clone(), plan.metrics.clone());
+
+    fn count(&self, Tally { hits, misses }: Tally) {
+        // All threads share the counters, so they are touched only when they must be.
+        if hits > 0 {
+            self.plan.metrics.hits.inc_by(hits);
+        }
+        if misses > 0 {
+            self.plan.metrics.misses.inc_by(misses);
+        }
+    }
+}
+
+pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
+    let polls = (0..plan.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+    let node = &Node::new(plan, &polls)?;
+    tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
+    door.open(node.mailboxes[polls.len() - 1].clone(), plan.metrics.clone());
+    let mut workers: Vec<_> =
+        (0..).zip(polls).map(|(number, poll)| Worker::new(node, number, poll)).collect();
     std::thread::scope(|scope| {
         let spokes: Vec<_> =
-            workers.drain(1..).map(|worker| scope.spawn(|| run_spoke(plan, worker, &mailboxes[0]))).collect();
-        let result = Hub::new(plan, workers.remove(0), view, mailboxes, listener).and_then(|mut hub| {
+            workers.drain(1..).map(|worker| scope.spawn(|| run_spoke(plan, worker))).collect();
+        let result = Hub::new(node, workers.remove(HUB), listener).and_then(|mut hub| {
             while !plan.is_stopping() && !spokes.iter().any(|spoke| spoke.is_finished()) {
                 hub.take_turn()?;
             }
@@ -55,14 +96,12 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     })
 }
 
-fn run_spoke(plan: &Plan, mut worker: Worker, hub: &Mailbox) -> std::io::Result<()> {
+fn run_spoke(plan: &Plan, mut worker: Worker) -> io::Result<()> {
     while !plan.is_stopping() {
-        worker.wait(Duration::MAX, |_, _| false)?;
-        worker.read();
+        let ticking = worker.wait(Duration::MAX, |_, _| false)?;
+        let _watch = Watch::for_reads("a turn");
+        worker.work(ticking);
         worker.write();
-        if !worker.desk.jobs.is_empty() {
-            hub.send(Mail::Jobs(std::mem::take(&mut worker.desk.jobs)));
-        }
     }
     Ok(())
 }

@@ -1,23 +1,23 @@
-//! One thread's clients.
+//! One thread's clients, and its turn.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossbeam_channel::Receiver;
-use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard};
-use liana_follower::{Answer, ClientId, Desk, Session, Sizes, TICK, Tally, Terms, View};
+use liana_follower::{Answer, ClientId, Desk, NodeView, Session, Sizes, TICK, Terms};
 use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
-use mio::net::TcpStream;
 use mio::{Events, Poll, Registry, Token};
 use slab::Slab;
 use smallvec::SmallVec;
 
-use super::client::{Budget, Client};
-use super::mail::Mail;
+use super::Node;
+use super::budget::Budget;
+use super::client::Client;
+use super::mail::{Mailbox, NewClient};
+use super::partitions::Runner;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
 use crate::plan::Plan;
@@ -33,16 +33,19 @@ const TOGETHER: usize = 32;
 
 pub struct Worker<'a> {
     plan: &'a Plan,
+    node: &'a Node<'a>,
     number: usize,
-    view: &'a ShardedLock<View>,
+    pub runner: Runner<'a>,
     poll: Poll,
     events: Events,
-    inbox: Receiver<Mail>,
+    mailbox: &'a Mailbox,
+    /// An empty buffer.
+    answers: Vec<Answer>,
     ticker: Ticker,
     clients: Slab<Client>,
     admitted: u64,
     terms: Arc<Terms>,
-    budget: Budget,
+    budget: Budget<'a>,
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
@@ -57,35 +60,29 @@ pub fn worker_of(client: ClientId) -> usize {
     (client >> PLACE_BITS) as usize % (1 << WORKER_BITS)
 }
 
-pub fn read(view: &ShardedLock<View>) -> ShardedLockReadGuard<'_, View> {
-    view.read().expect("a panic ends the process")
-}
-
 impl<'a> Worker<'a> {
-    pub fn new(
-        plan: &'a Plan,
-        number: usize,
-        view: &'a ShardedLock<View>,
-        poll: Poll,
-        inbox: Receiver<Mail>,
-    ) -> Self {
+    pub fn new(node: &'a Node<'a>, number: usize, poll: Poll) -> Self {
+        let plan = node.plan;
         let (events, ticker, scratch) = (Events::with_capacity(1024), Ticker::new(TICK), vec![0; SCRATCH]);
-        let (clients, stirred, desk) = Default::default();
+        let (clients, stirred, mut desk): (_, _, Desk) = Default::default();
+        desk.added = rand::random();
         let (limits, users) =
             (plan.options.limits, plan.options.identity.as_ref().map(|it| it.users.clone()));
         let sizes = Sizes { request: limits.request, replies: limits.replies };
         Worker {
             plan,
             number,
-            view,
+            node,
+            runner: Runner::new(node, number),
             poll,
             events,
-            inbox,
+            mailbox: &node.mailboxes[number],
+            answers: Vec::new(),
             ticker,
             clients,
             admitted: 0,
             terms: Arc::new(Terms { users, sizes, sees_all_writes: false }),
-            budget: Budget::new(limits.memory),
+            budget: Budget::new(limits.memory, node.serving.len(), &node.client_bytes),
             stirred,
             scratch,
             gathered: Vec::new(),
@@ -100,7 +97,7 @@ impl<'a> Worker<'a> {
 
     /// Whether the next turn has work already.
     pub fn is_busy(&self) -> bool {
-        !self.stirred.is_empty() || !self.desk.jobs.is_empty()
+        !self.stirred.is_empty() || !self.desk.jobs.is_empty() || self.runner.is_busy()
     }
 
     /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
@@ -109,9 +106,11 @@ impl<'a> Worker<'a> {
         at_most: Duration,
         mut claims: impl FnMut(&Event, Now) -> bool,
     ) -> io::Result<bool> {
-        let timeout = self.ticker.timeout(self.is_busy()).min(at_most);
-        match self.poll.poll(&mut self.events, Some(timeout)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(false),
+        let sleeps = !self.is_busy() && !at_most.is_zero() && self.mailbox.fall_asleep();
+        let polled = self.poll.poll(&mut self.events, Some(self.ticker.timeout(!sleeps).min(at_most)));
+        self.mailbox.wake_up();
+        match polled {
+            Err(error) if error.kind() == ErrorKind::Interrupted => self.events.clear(),
             other => other?,
         }
         self.desk.now = clock::now();
@@ -122,10 +121,11 @@ impl<'a> Worker<'a> {
                 client.stir(event.token().0, &mut self.stirred);
             }
         }
-        self.open_mail();
+        self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client));
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
             self.report();
+            self.budget.enforce(&mut self.clients);
             let leaving = self.plan.life.is_leaving();
             for (place, client) in &mut self.clients {
                 if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
@@ -142,34 +142,50 @@ impl<'a> Worker<'a> {
         Ok(ticking)
     }
 
-    pub fn admit(&mut self, stream: TcpStream, from_outside: bool) {
+    fn admit(&mut self, NewClient { stream, is_from_outside }: NewClient) {
         let place = self.clients.vacant_entry();
-        let tls = self.plan.options.identity.as_deref().filter(|_| from_outside).map(Tls::accept_client);
+        let tls = self.plan.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
             return self.plan.metrics.connections.dec();
         };
         self.admitted += 1;
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
-        let terms = match from_outside {
+        let terms = match is_from_outside {
             true => self.terms.clone(),
             false => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
         };
         place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now)).is_inside =
-            !from_outside;
+            !is_from_outside;
+    }
+
+    /// The middle of a turn: takes commands, passes their jobs on, runs the thread's own partition, and takes answers.
+    pub fn work(&mut self, ticking: bool) {
+        self.runner.update_own(self.desk.now);
+        self.read();
+        self.runner.send_jobs(&mut self.desk.jobs);
+        self.runner.run_own(ticking);
+        let mut answers = std::mem::take(&mut self.answers);
+        self.mailbox.answers.take_all(&mut answers).for_each(|answer| self.deliver(answer));
+        self.answers = answers;
+    }
+
+    fn open_view(&self) -> NodeView<'a> {
+        NodeView::open(&self.node.shared, self.number)
     }
 
     /// Takes commands from the clients that have sent any, a share from each.
-    pub fn read(&mut self) {
+    fn read(&mut self) {
         for first in (0..self.stirred.len()).step_by(TOGETHER) {
             let group = first..self.stirred.len().min(first + TOGETHER);
             let ends = self.gather(group.clone());
+            let mut view = self.open_view();
             for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
-                let (Client { session, intake, .. }, view) = (&mut self.clients[place], read(self.view));
+                let Client { session, intake, .. } = &mut self.clients[place];
                 if ends[0] < ends[1] {
-                    session.receive(&self.gathered[ends[0]..ends[1]], &view, &mut self.desk);
+                    session.receive(&self.gathered[ends[0]..ends[1]], &mut view, &mut self.desk);
                 }
-                let waited = intake.feed(session, &view, &mut self.desk);
+                let waited = intake.feed(session, &mut view, &mut self.desk);
                 self.desk.note_backlog(session, waited);
                 self.budget.weigh(&mut self.clients, place);
             }
@@ -192,7 +208,7 @@ impl<'a> Worker<'a> {
     }
 
     /// An answer for a client that has gone is dropped.
-    pub fn deliver(&mut self, answer: Answer) {
+    fn deliver(&mut self, answer: Answer) {
         let place = answer.client as usize % (1 << PLACE_BITS);
         if let Some(client) = self.clients.get_mut(place).filter(|client| client.id == answer.client) {
             client.session.deliver(answer, &mut self.desk);
@@ -204,10 +220,10 @@ impl<'a> Worker<'a> {
     pub fn write(&mut self) {
         // Counted first, so that a client that has its reply finds the read in the metrics.
         let tally = std::mem::take(&mut self.desk.tally);
-        self.count(tally);
+        self.node.count(tally);
         self.stirred.retain(|&place| {
             let client = &mut self.clients[place];
-            match client.write(self.view, &mut self.desk) {
+            match client.write(|| NodeView::open(&self.node.shared, self.number), &mut self.desk) {
                 Ok(more) if !client.is_finished() => {
                     client.stirred = more;
                     self.budget.weigh(&mut self.clients, place);
@@ -221,7 +237,7 @@ impl<'a> Worker<'a> {
             }
         });
         let ended = clock::now();
-        self.desk.note_turn(ended.since(self.desk.now.steady), &read(self.view));
+        self.desk.note_turn(ended.since(self.desk.now.steady), &self.node.shared);
         if tally.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
             self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
@@ -237,30 +253,14 @@ impl<'a> Worker<'a> {
             self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
         }
     }
-
-    pub fn count(&self, Tally { hits, misses }: Tally) {
-        self.plan.metrics.hits.inc_by(hits);
-        self.plan.metrics.misses.inc_by(misses);
-    }
-
-    fn open_mail(&mut self) {
-        while let Ok(mail) = self.inbox.try_recv() {
-            match mail {
-                Mail::Client(stream) => self.admit(stream, true),
-                Mail::Insider(stream) => self.admit(stream, false),
-                Mail::Jobs(jobs) => self.desk.jobs.extend(jobs),
-                Mail::Answers(answers) => answers.into_iter().for_each(|answer| self.deliver(answer)),
-            }
-        }
-    }
 }
 
 impl Client {
     /// Returns whether there is more to do without waiting for an event.
-    fn write(&mut self, view: &ShardedLock<View>, desk: &mut Desk) -> io::Result<bool> {
+    fn write<'a>(&mut self, open_view: impl Fn() -> NodeView<'a>, desk: &mut Desk) -> io::Result<bool> {
         let sent_all = self.send()?;
         if self.session.is_paused() {
-            self.session.resume(&read(view), desk);
+            self.session.resume(&mut open_view(), desk);
         }
         let more_to_send = sent_all && self.session.sendable().next().is_some();
         let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;

@@ -29,12 +29,8 @@ impl World {
     /// The furthest position that a running follower has been shown.
     pub fn seen(&self, node: NodeId, shard: ShardId) -> Option<Position> {
         let Some(Process::Follower(process)) = &self.machine(node).process else { return None };
-        process
-            .follower
-            .seen(&process.view)
-            .into_iter()
-            .find(|seen| seen.shard == shard)
-            .map(|it| it.position)
+        let seen = process.status(self.clocks(node)).seen;
+        seen.into_iter().find(|seen| seen.shard == shard).map(|it| it.position)
     }
 
     pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
@@ -83,7 +79,7 @@ impl World {
                 ..report
             }),
             Process::Follower(it) => {
-                Ok(Report { follower: Some(it.follower.report(&it.view, now)), ..report })
+                Ok(Report { follower: Some(it.status(now).report(it.dispatcher.topology())), ..report })
             }
         }
     }

@@ -171,7 +171,7 @@ impl World {
                     .into_iter()
                     .for_each(|leader| leader.links().set_congestion_limit(bytes));
             }
-            Some(Process::Follower(process)) => process.follower.links().set_congestion_limit(bytes),
+            Some(Process::Follower(process)) => process.dispatcher.links().set_congestion_limit(bytes),
             None => {}
         }
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use liana_follower::View;
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::{NodeId, Now};
 use liana_leader::Leader;
@@ -77,7 +76,7 @@ impl Machine {
     pub fn shape(&self) -> Option<&Arc<Topology>> {
         Some(match self.process.as_ref()? {
             Process::Leader(process) => process.dispatcher.topology(),
-            Process::Follower(process) => process.view.topology(),
+            Process::Follower(process) => process.dispatcher.topology(),
         })
     }
 
@@ -94,14 +93,8 @@ impl Machine {
         outside.reports.note_start(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
-                let view =
-                    View::new(topology, self.me, plan.follower_cache_bytes, nonce).with_thrift(plan.thrift);
-                Process::Follower(Box::new(FollowerProcess::new(
-                    view,
-                    plan.interest,
-                    nonce,
-                    self.clocks(outside.now()),
-                )))
+                let now = self.clocks(outside.now());
+                Process::Follower(Box::new(FollowerProcess::new(topology, self.me, plan, nonce, now)))
             }
             Role::Leader => {
                 let mut settings = plan.leader;
@@ -168,7 +161,7 @@ impl Machine {
         let (ticking, node, life) = (std::mem::take(&mut self.tick_due), self.me, self.life);
         let (period, busy) = match process {
             Process::Follower(process) => {
-                self.file = process.view.topology().clone();
+                self.file = process.dispatcher.topology().clone();
                 (liana_follower::TICK, process.turn(ticking, now, &mut self.mesh, outside))
             }
             Process::Leader(process) => match process.turn(ticking, now, &mut self.mesh, &self.disk, outside)

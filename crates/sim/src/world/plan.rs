@@ -9,7 +9,7 @@ use crate::time::{MS, Micros};
 pub struct Plan {
     pub spec: ClusterSpec,
     pub leader: liana_leader::Settings,
-    /// The most workers that a leader may have.
+    /// The most workers that a leader may have, and the most partitions of a follower.
     pub workers: u64,
     pub follower_cache_bytes: usize,
     pub interest: Interest,

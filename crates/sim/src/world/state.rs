@@ -178,12 +178,12 @@ impl World {
     /// Whether the follower streams every shard from the nearest replica, and knows it to be led from home.
     pub fn is_ready(&self, node: NodeId) -> bool {
         let Some(Process::Follower(process)) = &self.machine(node).process else { return false };
-        process.follower.is_ready(&process.view, self.clocks(node))
+        process.status(self.clocks(node)).is_ready
     }
 
     /// Whether the follower has yet to learn any link type.
     pub fn lacks_catalog(&self, node: NodeId) -> bool {
-        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.view.catalog().names().len() == 0)
+        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.names().len() == 0)
     }
 
     /// A client's bytes reach a follower.

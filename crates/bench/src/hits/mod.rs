@@ -2,14 +2,17 @@
 //!
 //! A render here is one round of four objects, three ranges and three counts, with ids drawn by
 //! Zipf 0.99, and every read hits. The loop is closed, so the latencies are those of saturation.
+//! With `--misses`, the cache may be too small for the items, and writes may go with the renders.
 
 mod layout;
 mod objects;
 mod pump;
+mod writes;
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -29,6 +32,9 @@ pub use objects::Objects;
 use pump::Pump;
 
 const WARM_UP: Duration = Duration::from_secs(1);
+const ITEMS: usize = 10;
+/// A thread adds to the shared count of renders after this many.
+const COUNTED_TOGETHER: u64 = 64;
 
 #[derive(Args)]
 struct Server {
@@ -77,6 +83,18 @@ pub struct Hits {
     /// The server's process, to report its CPU
     #[arg(long)]
     pid: Option<u32>,
+    /// How many lists, if they are fewer than the objects
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    lists: Option<u32>,
+    /// The exponent of the Zipf distribution
+    #[arg(long, default_value_t = 0.99)]
+    skew: f64,
+    /// Let reads miss, and report how many did
+    #[arg(long)]
+    misses: bool,
+    /// Writes for each thousand renders
+    #[arg(long, default_value_t = 0, requires = "misses")]
+    writes: u64,
 }
 
 impl Fill {
@@ -138,36 +156,56 @@ impl Hits {
             (misses(liana.as_ref())?, Instant::now() + WARM_UP, f64::from(self.seconds));
         let window = &(start..start + Duration::from_secs_f64(seconds));
         let (mut latencies, lanes) = (Latencies::default(), self.threads.min(self.connections));
-        let cpu = thread::scope(|scope| {
-            let spawn = |lane| scope.spawn(move || self.render((self.connections + lane) / lanes, window));
+        let renders = &AtomicU64::new(0);
+        let (cpu, written) = thread::scope(|scope| {
+            let write = || writes::keep_pace(address, self.server.ids, self.writes, renders, window.end);
+            let writer = (self.writes > 0).then(|| scope.spawn(write));
+            let spawn =
+                |lane| scope.spawn(move || self.render((self.connections + lane) / lanes, window, renders));
             let threads: Vec<_> = (0..lanes).map(spawn).collect();
             let cpu = cpu_at(window.start).zip(cpu_at(window.end));
             for thread in threads {
                 latencies.add(&thread.join().ok().context("a thread panicked")??);
             }
-            anyhow::Ok(cpu)
+            let written =
+                writer.map_or(Ok(Ok(0)), |writer| writer.join()).ok().context("a thread panicked")??;
+            anyhow::Ok((cpu, written))
         })?;
+        let missed = misses(liana.as_ref())? - misses_before;
         ensure!(
-            misses(liana.as_ref())? <= misses_before,
+            self.misses || missed <= 0.0,
             "some reads missed: run `fill` first, with a cache that holds it all"
         );
         let millis = |quantile| latencies.quantile(quantile).as_secs_f64() * 1e3;
         let cores = cpu.map(|(before, after)| format!(", {:.2} server cores", (after - before) / seconds));
+        let items = (ITEMS as u64 * renders.load(Relaxed)) as f64;
+        let mix = self.misses.then(|| {
+            format!(", {:.1}% misses, {:.2}% writes", 100.0 * missed / items, 100.0 * written as f64 / items)
+        });
         let rate = latencies.count() as f64 / seconds;
         println!(
-            "{rate:.0} renders/s, p50 {:.2} ms, p99 {:.2} ms{}",
+            "{rate:.0} renders/s, p50 {:.2} ms, p99 {:.2} ms{}{}",
             millis(0.5),
             millis(0.99),
+            mix.unwrap_or_default(),
             cores.unwrap_or_default()
         );
         Ok(())
     }
 
     /// One thread's work. Returns the latencies of the renders that ended in the window.
-    fn render(&self, connections: u16, window: &Range<Instant>) -> anyhow::Result<Latencies> {
+    fn render(
+        &self,
+        connections: u16,
+        window: &Range<Instant>,
+        renders: &AtomicU64,
+    ) -> anyhow::Result<Latencies> {
         let Server { address, layout, ids } = self.server;
-        let (popularity, mut rng) = (Zipf::new(f64::from(ids), 0.99)?, SmallRng::from_os_rng());
-        let mut draw = |place| match (place, post(rng.sample(popularity) as u64)) {
+        let popularity = |count: u32| Zipf::new(f64::from(count), self.skew);
+        let (objects, lists) = (popularity(ids)?, popularity(self.lists.unwrap_or(ids))?);
+        let (mut rng, mut answered) = (SmallRng::from_os_rng(), 0);
+        let mut draw = |place| match (place, post(rng.sample(if place < 4 { objects } else { lists }) as u64))
+        {
             (0..4, id) => Read::Object(id),
             (4..7, id) => Read::List(FULL.of(id), Query::Range { offset: 0, limit: SHOWN }),
             (_, id) => Read::List(FULL.of(id), Query::Count),
@@ -176,12 +214,16 @@ impl Hits {
         Pump { address, connections: connections.into(), in_flight: self.in_flight.into() }.run(
             |out| {
                 let sent = Some(Instant::now()).filter(|&now| now < window.end)?;
-                let reads: [Read; 10] = std::array::from_fn(&mut draw);
+                let reads: [Read; ITEMS] = std::array::from_fn(&mut draw);
                 layout.ask(out, &reads);
                 Some((reads, sent))
             },
             |(reads, sent), reply| {
                 layout.check(reply, reads, &mut answers)?;
+                answered += 1;
+                if answered % COUNTED_TOGETHER == 0 {
+                    renders.fetch_add(COUNTED_TOGETHER, Relaxed);
+                }
                 if let Some(now) = Some(Instant::now()).filter(|now| window.contains(now)) {
                     latencies.record(now - *sent);
                 }

@@ -122,3 +122,43 @@ fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Ch
     assert!(matches!(list_types(&mut cluster)?, Reply::Array(types) if !types.is_empty()));
     Ok(())
 }
+
+/// A leader's replay buffer is divided equally among its replicas, and a change takes its data and about 110 bytes.
+#[test]
+fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_replay_buffer_covers_them()
+-> Checked {
+    const WRITES_A_SECOND: usize = 200;
+    const CHANGE_BYTES: usize = 110 + 200;
+    for (seconds_covered, keeps_cache) in [(12, true), (6, false)] {
+        let mut plan = three_regions();
+        let replicas = usize::from(plan.spec.shards) + 1;
+        plan.leader.replay_bytes = replicas * seconds_covered * WRITES_A_SECOND * CHANGE_BYTES;
+        let (mut cluster, _) = begin(plan)?;
+        let mut ids = cluster.ids_on(SHARD);
+        let [unchanged, changed] = [(); 2].map(|()| ids.next().expect("ids do not run out"));
+        for id in [unchanged, changed] {
+            save(&mut cluster, FAR.follower, put(id, "before"))?;
+            cluster.read(FAR.follower, get(id))?;
+        }
+
+        cluster.world.isolate(&[FAR.follower]);
+        save(&mut cluster, HOME.follower, put(changed, "during"))?;
+        let writer = cluster.connect(HOME.follower);
+        for id in ids.take(10 * WRITES_A_SECOND) {
+            let write = cluster.model.ledger.enter(put(id, "x".repeat(200)), false).expect("it is new");
+            cluster.send_write(writer, write, None);
+            cluster.run_for(SECOND / WRITES_A_SECOND as u64)?;
+        }
+        cluster.world.kill(FAR.leader);
+        cluster.world.heal_apart_from(&[FAR.leader])?;
+        cluster.run_for(3 * SECOND)?;
+
+        cluster.world.wiretap();
+        assert_eq!(gist(cluster.read(FAR.follower, get(unchanged))?), "before");
+        assert_eq!(gist(cluster.read(FAR.follower, get(changed))?), "during");
+        let is_fetch =
+            |heard: &(_, _, _)| heard.0 == FAR.follower && matches!(heard.2, Message::Fetch { .. });
+        assert_eq!(cluster.world.wiretap().iter().any(is_fetch), !keeps_cache);
+    }
+    Ok(())
+}

@@ -30,6 +30,8 @@ impl Job {
             Work::Read(read) => read.parts.first().map(|part| part.0),
             Work::Write(write) => Some(write.hole),
             Work::Scan(scan) => Some(scan.hole),
+            Work::Acknowledge(_, committed) => Some(committed.0.turn()),
+            Work::Wake(_) | Work::Hurry(..) | Work::Retry { .. } => return false,
         };
         hole.is_none_or(|hole| hole & TICKET == 0)
     }

@@ -119,7 +119,9 @@ impl<'a> Hub<'a> {
 
     fn send(&mut self, now: Now) {
         let mut is_urgent = false;
-        for TurnOutput { output, blocks_a_client } in self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs) {
+        for TurnOutput { output, blocks_a_client } in
+            self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs)
+        {
             self.dispatcher.collect(output);
             is_urgent |= blocks_a_client;
         }

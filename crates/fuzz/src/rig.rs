@@ -195,7 +195,13 @@ fn start_follower(topology: &Arc<Topology>, me: NodeId, now: Now) -> FollowerNod
 
 fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
     let store = liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, ..Default::default() };
-    let settings = Settings { cache_bytes: CACHE_BYTES, replay_bytes: 16 << 10, heat: 2, store };
+    let settings = Settings {
+        cache_bytes: CACHE_BYTES,
+        replay_bytes: 16 << 10,
+        largest_replay_bytes: 8 << 10,
+        heat: 2,
+        store,
+    };
     let disk = Arc::new(MemoryEngine::default());
     let (assignment, mut workers) = (Assignment::from_table(&[0, 1, 0]), Vec::new());
     for shards in assignment.sets() {

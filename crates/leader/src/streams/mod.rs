@@ -7,6 +7,7 @@
 
 mod audience;
 mod past;
+mod replays;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use liana_graph::{Key, NodeId, Now, ShardId, Version};
 use liana_store::{Replica, Store};
 use liana_wire::peer::{Lead, Links, StreamEvent};
 
+use self::replays::Replays;
 pub use self::stream::Applicant;
 use self::stream::Stream;
 use crate::settings::Settings;
@@ -33,11 +35,14 @@ pub struct Streams {
     streams: BTreeMap<ShardId, Stream>,
     /// Those with something to tell as soon as their pause is over.
     pausing: BTreeSet<ShardId>,
+    replays: Replays,
 }
 
 impl Streams {
     pub fn new(store: &Store, settings: &Settings) -> Streams {
-        let mut streams = Streams { settings: *settings, streams: BTreeMap::new(), pausing: BTreeSet::new() };
+        let replays = Replays::new(settings.largest_replay_bytes);
+        let mut streams =
+            Streams { settings: *settings, replays, streams: BTreeMap::new(), pausing: BTreeSet::new() };
         streams.open_all(store);
         streams
     }
@@ -75,7 +80,9 @@ impl Streams {
 
     /// Opens the stream to each applicant that the replica has caught up with.
     pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
-        self.with(replica.shard(), |stream| stream.admit(replica, lead, out, now));
+        if let Some(stream) = self.streams.get_mut(&replica.shard()) {
+            stream.admit(replica, lead, &mut self.replays, out, now);
+        }
     }
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
@@ -118,6 +125,7 @@ impl Streams {
 
     /// Returns the items that were hot in the last tick, and that some follower holds.
     pub fn tick(&mut self, beat: bool, out: &mut Outlet) -> Vec<Key> {
+        self.replays.tick(out.links);
         self.streams.values_mut().flat_map(|stream| stream.tick(beat, out)).collect()
     }
 

@@ -12,6 +12,7 @@ use liana_wire::peer::{Lead, Links, Message, StreamEvent};
 use super::Outlet;
 use super::audience::Audience;
 use super::past::{Past, page};
+use super::replays::Replays;
 
 /// Between tellings, while an item is hot.
 const PAUSE: Millis = 20;
@@ -81,7 +82,14 @@ impl Stream {
         self.applicants.remove(&follower);
     }
 
-    pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
+    pub fn admit(
+        &mut self,
+        replica: &Replica,
+        lead: Option<Lead>,
+        replays: &mut Replays,
+        out: &mut Outlet,
+        now: Now,
+    ) {
         let (past, watermark, health) = (&self.past, self.past.watermark, replica.health(now));
         // A replica that has just been replaced has a stream of the old copy until the next flush.
         if !replica.may_answer(now) || past.applied.history != replica.history() {
@@ -89,13 +97,16 @@ impl Stream {
         }
         for (follower, applicant) in std::mem::take(&mut self.applicants) {
             // A later history supersedes whatever the follower has seen.
-            if (replica.history(), watermark.version) < (applicant.from.history, applicant.at_least.max(1)) {
+            let is_behind =
+                (replica.history(), watermark.version) < (applicant.from.history, applicant.at_least.max(1));
+            if is_behind || replays.must_wait(follower) {
                 self.applicants.insert(follower, applicant);
                 continue;
             }
             let Applicant { number, from, mut holdings, .. } = applicant;
             let resumes = past.reaches(from.version) && replica.relation(&from) == Relation::Reached;
             let missed = resumes.then(|| past.merged(from.version, &holdings, 0, out.cache));
+            let missed = missed.filter(|changes| replays.admit(follower, changes));
             if missed.is_none() {
                 holdings.clear();
             }

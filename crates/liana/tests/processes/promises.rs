@@ -57,3 +57,15 @@ fn a_cluster_whose_fills_race_with_its_writes_gives_no_wrong_answer() {
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     println!("{}", verify.output());
 }
+
+/// A follower has one partition for each 16 MiB of cache at most, so the small caches above have only one.
+#[test]
+fn followers_with_several_partitions_keep_every_promise() {
+    let site = Site::new();
+    let _dev =
+        Dev::start(&site, &["a", "b", "c"], 40, "--threads 4 --leader-threads 1 --follower-memory 64MiB");
+    let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
+    let mut verify = site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all"));
+    assert!(verify.wait_up_to(Duration::from_secs(240)).success());
+    println!("{}", verify.output());
+}

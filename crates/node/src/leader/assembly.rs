@@ -64,6 +64,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
     let settings = Settings {
         cache_bytes: budget.items,
         replay_bytes: budget.replay,
+        largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         heat: Settings::HEAT,
         store: liana_store::Settings { start, ..Default::default() },
     };

@@ -35,6 +35,7 @@ impl Plan {
             leader: liana_leader::Settings {
                 cache_bytes: 1 << 20,
                 replay_bytes: 1 << 20,
+                largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
                 heat: liana_leader::Settings::HEAT,
                 store: Default::default(),
             },

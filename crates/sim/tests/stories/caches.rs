@@ -1,8 +1,10 @@
+use std::collections::BTreeMap;
+
 use liana_graph::Key;
 use liana_sim::clients::{Read, Reply, TAG};
 use liana_sim::world::Pace;
 use liana_sim::{Checked, Cluster, MS, SECOND};
-use liana_wire::peer::Message;
+use liana_wire::peer::{Message, StreamEvent};
 
 use crate::cast::*;
 
@@ -159,6 +161,42 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
         let is_fetch =
             |heard: &(_, _, _)| heard.0 == FAR.follower && matches!(heard.2, Message::Fetch { .. });
         assert_eq!(cluster.world.wiretap().iter().any(is_fetch), !keeps_cache);
+    }
+    Ok(())
+}
+
+#[test]
+fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_sent() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.largest_replay_bytes = 12_000;
+    let (mut cluster, _) = begin(plan)?;
+    let shards = [(0, 5000), (1, 5000), (2, 15_000)];
+    let items = shards.map(|(shard, size)| (cluster.ids_on(shard).next().expect("ids do not run out"), size));
+    items.iter().try_for_each(|&(id, _)| cluster.read(FAR.follower, get(id)).map(drop))?;
+
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.sever_connections(FAR.follower);
+    items.iter().try_for_each(|&(id, size)| save(&mut cluster, HOME.follower, put(id, "x".repeat(size))))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+
+    // For each shard, when its stream first opened, and whether with a replay.
+    let mut opened = BTreeMap::new();
+    for time in 0..3000 {
+        cluster.run_for(MS)?;
+        for (_, to, message) in cluster.world.wiretap() {
+            if let Message::Stream { shard, event: StreamEvent::Opened { missed, .. } } = message
+                && to == FAR.follower
+            {
+                opened.entry(shard).or_insert((time, missed.is_some()));
+            }
+        }
+    }
+    assert_eq!([0, 1, 2].map(|shard| opened[&shard].1), [true, true, false]);
+    assert!(u32::abs_diff(opened[&0].0, opened[&1].0) > 10);
+    for (id, size) in items {
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?).len(), size);
     }
     Ok(())
 }

@@ -25,6 +25,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 - [One encoding for the store, the wire and both caches](one-state-everywhere.md): most fills are one lookup.
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
+- [A follower on many cores](follower-partitions.md): partitions whose readers never wait, and replays that fit a link.
 - [What a read of the store costs](store-reads.md): most of a get was finding its index.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.

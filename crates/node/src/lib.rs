@@ -1,14 +1,18 @@
 //! Runs the tiers' logic on real sockets, threads and disks. It decides nothing about the graph.
 //!
 //! ```text
-//! leader node                                   follower node
-//!   turn thread: links, Raft, streams             workers: clients, hits from every partition,
-//!   sync thread: one fsync after another            and the misses and writes of one partition
-//!   scribe thread: large batches into RocksDB
-//!   reader threads: fills from the store
+//! leader node                                         follower node
+//!   network thread: sockets, TLS, gossip, ticks         workers: clients, hits from all partitions,
+//!   workers: Raft, cache and streams of their shards      and one partition's streams, misses and writes
+//!   write threads: each worker's large batches          worker 0, the hub: also the links and gossip
+//!   sync thread: one fsync for all workers
+//!   reader threads: fills and prefetches
 //!   upkeep thread: compactions and flushes
-//! main thread: HTTP and signals                 main thread: HTTP and signals
+//!   supervisor: reports, orders and stopping
+//! main thread: HTTP and signals                       main thread: HTTP and signals
 //! ```
+//!
+//! A leader that has only one worker runs it on the network thread.
 
 mod admin;
 mod clock;

@@ -1,0 +1,55 @@
+# A follower on many cores
+
+**Problem.** One thread did all of a follower's misses and writes, and it took a write lock on the whole cache to apply fills and
+changes. Hits alone scaled (6.6 times on 8 cores), but at 5% misses that thread is full at about four cores' worth of traffic, and
+every hit waits while it holds the lock. The lock also had only eight reader slots. The aim is 11 times on 16 cores, with misses and
+writes, and no loss on one core.
+
+## How hits reach a partitioned cache
+
+Dividing the miss path by shard was never in question, because every promise about order concerns one shard. The question was how a
+session, whose one command names items of ten shards, reads ten partitions. Only the last option was built. The figures for the others
+are estimates, from a hit at about 200 ns and a fill at about 1 µs.
+
+| Option | Why not |
+|---|---|
+| Send every item to its partition's thread, as Dragonfly and Seastar do | Every hit would pay for a job, a hole and a copy, which is more than the hit. One hot post would be bound to one core. |
+| A reader-writer lock for each partition, held for a batch | A reader needs all partitions. If each is locked for a tenth of the time, one of sixteen is locked for four fifths of it. |
+| The same, taken for each item | A reader still runs into a locked partition within ten items, and then waits for half of a batch of fills. Shorter batches pay in cache-line transfers instead. |
+| A lock-free cache, with epochs | It needs `unsafe`, and a protocol that keeps an entry and its shard's watermark in step, which the simulator could not test. |
+| **A lock for each partition, whose readers never wait** | Chosen. |
+
+A session that finds a partition's view withdrawn treats the item as a miss, and the partition's owner answers it from the cache. That
+path already existed, with all its checks. Its cost is the share of time for which a view is withdrawn, times the cost of a job. A
+thread that is descheduled in the middle of a change holds up only its own shards.
+
+The lock is hand-written, in safe Rust: one mutex for each reader and partition, each holding an `Arc` of the view. No library that we
+know lets a reader hold many locks across batches and learn cheaply that one is wanted.
+
+## Who runs a partition
+
+With an owner thread alone, a lone miss would cross threads four times, and each crossing wakes a thread. With "whoever holds the
+lock", a busy session thread would run sixteen partitions' turns for two jobs each, and every partition's state would move between
+cores all the time. So each partition has an owner, but a sender that finds the owner asleep runs a turn of up to eight items itself.
+An owner that is awake is not signalled at all.
+
+## What crosses partitions
+
+- **A link with an inverse** must be visible in two shards before it is acknowledged. It is handed from the first partition to the
+  second, with the versions that its connection must record. The planted defect `early-acknowledgment` skips that step.
+- **Limits** were first going to be divided by the number of partitions. That would have refused one client's pipeline to one shard at
+  12,500 writes, so they are shared counters instead.
+- **The cache's memory** was also going to be divided equally. But a region reads its own shards most, and routing clients send a
+  follower only some shards, so most of the memory could lie idle. It now follows what each partition appends, as one queue would.
+- **The links** stay on one thread, so a follower still has one connection to each leader.
+
+The simulator deals the shards among up to four partitions at random, lets each miss turns, and runs sessions while views are withdrawn.
+
+## Keeping the cache through a change of source
+
+A leader's replay buffer is a sixteenth of its memory, divided equally among its replicas, and a change takes about 110 bytes and its
+data. A story checks that arithmetic from both sides. Working it out for a large leader showed a new defect: a buffer of gigabytes can
+replay more than the 128 MiB that a link may hold, so the link would break before the replay arrived, again and again. Replays are now
+paced, and one that is too large is left out, at the cost of that shard's cache.
+
+## Measured

@@ -86,8 +86,10 @@ impl Dispatcher {
 
     /// To be called after the links have been written to.
     pub fn note_sent(&mut self) {
-        let drained: Vec<_> = self.congested.extract_if(.., |&peer| !self.links.is_backed_up(peer)).collect();
+        let drained: Vec<_> =
+            self.congested.iter().copied().filter(|&peer| !self.links.is_backed_up(peer)).collect();
         for peer in drained {
+            self.congested.remove(&peer);
             self.tell_all(|| Input::Congested(peer, false));
         }
     }

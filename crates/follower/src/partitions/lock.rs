@@ -19,6 +19,8 @@ const SPINS: usize = 500;
 #[repr(align(64))]
 struct Slot<T>(Mutex<Option<Arc<T>>>);
 
+type Guard<'a, T> = MutexGuard<'a, Option<Arc<T>>>;
+
 pub struct Locks<T> {
     /// For each value. The flags only say when to let go: the mutexes alone make the access exclusive.
     is_withdrawn: Box<[AtomicBool]>,
@@ -30,7 +32,7 @@ pub struct Locks<T> {
 pub struct Held<'a, T> {
     is_withdrawn: &'a [AtomicBool],
     slots: &'a [Slot<T>],
-    guards: SmallVec<[Option<MutexGuard<'a, Option<Arc<T>>>>; 16]>,
+    guards: SmallVec<[Option<Guard<'a, T>>; 16]>,
 }
 
 impl<T> Locks<T> {
@@ -68,7 +70,7 @@ impl<T> Locks<T> {
 }
 
 impl<T> Slot<T> {
-    fn lock(&self) -> MutexGuard<'_, Option<Arc<T>>> {
+    fn lock(&self) -> Guard<'_, T> {
         for _ in 0..SPINS {
             if let Ok(guard) = self.0.try_lock() {
                 return guard;

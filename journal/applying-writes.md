@@ -63,4 +63,3 @@ The simulator runs these reads like any others: late, out of order, against dama
 `make measure-updates` offers random updates of two million objects to one leader on 8 cores, beside 2,000 misses a second, open-loop, and checks each answer.
 A preloaded library adds 100 µs to each `pread`, and to each batch that goes to io_uring. That models a disk with a deep queue and no limit of its own.
 
-@RESULT@

@@ -37,4 +37,3 @@ write back from the store while its client is waiting. In return, each delivery 
 The simulator's model numbers inverse writes in the same way, and still refuses a cursor that jumps over one that is owed. The planted defect
 *reused-sequence* covers the new rule.
 
-@RESULT@

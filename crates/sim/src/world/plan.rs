@@ -9,7 +9,7 @@ use crate::time::{MS, Micros};
 pub struct Plan {
     pub spec: ClusterSpec,
     pub leader: liana_leader::Settings,
-    /// The most workers that a leader may have.
+    /// The most workers that a leader may have, and the most partitions of a follower.
     pub workers: u64,
     pub follower_cache_bytes: usize,
     pub interest: Interest,
@@ -35,6 +35,7 @@ impl Plan {
             leader: liana_leader::Settings {
                 cache_bytes: 1 << 20,
                 replay_bytes: 1 << 20,
+                largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
                 heat: liana_leader::Settings::HEAT,
                 store: Default::default(),
             },

@@ -1,8 +1,10 @@
+use std::collections::BTreeMap;
+
 use liana_graph::Key;
 use liana_sim::clients::{Read, Reply, TAG};
 use liana_sim::world::Pace;
 use liana_sim::{Checked, Cluster, MS, SECOND};
-use liana_wire::peer::Message;
+use liana_wire::peer::{Message, StreamEvent};
 
 use crate::cast::*;
 
@@ -120,5 +122,81 @@ fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Ch
     assert_eq!(gist(list_types(&mut cluster)?), "UNAVAILABLE");
     cluster.world.heal()?;
     assert!(matches!(list_types(&mut cluster)?, Reply::Array(types) if !types.is_empty()));
+    Ok(())
+}
+
+/// A leader's replay buffer is divided equally among its replicas, and a change takes its data and about 110 bytes.
+#[test]
+fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_replay_buffer_covers_them()
+-> Checked {
+    const WRITES_A_SECOND: usize = 200;
+    const CHANGE_BYTES: usize = 110 + 200;
+    for (seconds_covered, keeps_cache) in [(12, true), (6, false)] {
+        let mut plan = three_regions();
+        let replicas = usize::from(plan.spec.shards) + 1;
+        plan.leader.replay_bytes = replicas * seconds_covered * WRITES_A_SECOND * CHANGE_BYTES;
+        let (mut cluster, _) = begin(plan)?;
+        let mut ids = cluster.ids_on(SHARD);
+        let [unchanged, changed] = [(); 2].map(|()| ids.next().expect("ids do not run out"));
+        for id in [unchanged, changed] {
+            save(&mut cluster, FAR.follower, put(id, "before"))?;
+            cluster.read(FAR.follower, get(id))?;
+        }
+
+        cluster.world.isolate(&[FAR.follower]);
+        save(&mut cluster, HOME.follower, put(changed, "during"))?;
+        let writer = cluster.connect(HOME.follower);
+        for id in ids.take(10 * WRITES_A_SECOND) {
+            let write = cluster.model.ledger.enter(put(id, "x".repeat(200)), false).expect("it is new");
+            cluster.send_write(writer, write, None);
+            cluster.run_for(SECOND / WRITES_A_SECOND as u64)?;
+        }
+        cluster.world.kill(FAR.leader);
+        cluster.world.heal_apart_from(&[FAR.leader])?;
+        cluster.run_for(3 * SECOND)?;
+
+        cluster.world.wiretap();
+        assert_eq!(gist(cluster.read(FAR.follower, get(unchanged))?), "before");
+        assert_eq!(gist(cluster.read(FAR.follower, get(changed))?), "during");
+        let is_fetch =
+            |heard: &(_, _, _)| heard.0 == FAR.follower && matches!(heard.2, Message::Fetch { .. });
+        assert_eq!(cluster.world.wiretap().iter().any(is_fetch), !keeps_cache);
+    }
+    Ok(())
+}
+
+#[test]
+fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_sent() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.largest_replay_bytes = 12_000;
+    let (mut cluster, _) = begin(plan)?;
+    let shards = [(0, 5000), (1, 5000), (2, 15_000)];
+    let items = shards.map(|(shard, size)| (cluster.ids_on(shard).next().expect("ids do not run out"), size));
+    items.iter().try_for_each(|&(id, _)| cluster.read(FAR.follower, get(id)).map(drop))?;
+
+    cluster.world.isolate(&[FAR.follower]);
+    cluster.world.sever_connections(FAR.follower);
+    items.iter().try_for_each(|&(id, size)| save(&mut cluster, HOME.follower, put(id, "x".repeat(size))))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+
+    // For each shard, when its stream first opened, and whether with a replay.
+    let mut opened = BTreeMap::new();
+    for time in 0..3000 {
+        cluster.run_for(MS)?;
+        for (_, to, message) in cluster.world.wiretap() {
+            if let Message::Stream { shard, event: StreamEvent::Opened { missed, .. } } = message
+                && to == FAR.follower
+            {
+                opened.entry(shard).or_insert((time, missed.is_some()));
+            }
+        }
+    }
+    assert_eq!([0, 1, 2].map(|shard| opened[&shard].1), [true, true, false]);
+    assert!(u32::abs_diff(opened[&0].0, opened[&1].0) > 10);
+    for (id, size) in items {
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?).len(), size);
+    }
     Ok(())
 }

@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test defects fuzz trials model-check bench
+.PHONY: build demo test defects fuzz trials model-check bench bench-disk
 
 build:
 	@scripts/install.sh build
@@ -43,10 +43,13 @@ model-check: build
 bench: build
 	@scripts/bench.sh
 
+bench-disk: build
+	@scripts/bench-disk.sh
+
 # measure-writes, measure-faults and the others in scripts/measure
 measure-%: build
 	@scripts/measure/$*.sh
 
-# compare-hits, compare-cores, compare-job, compare-memory and compare-tls
+# compare-hits, compare-cores, compare-job, compare-disk, compare-memory and compare-tls
 compare-%: build
 	@scripts/compare/$*.sh

@@ -11,4 +11,4 @@ graph=(--workload "${WORKLOAD:-feed}" --users "${USERS:-$users}")
 
 bytes=$("$liana" bench size "${graph[@]}")
 cache_kib=$((bytes / ${CACHE_SHARE:-4} / 1024))
-echo "The graph (${graph[*]}) has $((bytes / 1024)) KiB, and each cache has $cache_kib KiB."
+echo "The graph (${graph[*]}) has $((bytes / 1024)) KiB, and each cache has $cache_kib KiB by default."

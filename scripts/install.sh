@@ -66,12 +66,15 @@ go)
 browser)
     [ -n "${CHROMIUM:-}" ] || has chromium || has chromium-browser || install Chromium chromium chromium chromium
     ;;
+disk)
+    has fio || install "fio (to measure the disk)" fio fio fio
+    ;;
 compare)
     has redis-server || install Redis redis-server redis redis
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|node|go|browser|compare"
+    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|compare"
     ;;
 esac

@@ -10,7 +10,7 @@ load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
 
 start_cluster() {
     start_server dev --dir "$scratch/dev" --port "$port" \
-        --follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB" ${DEV_FLAGS:-}
+        --follower-memory "${follower_kib:-$cache_kib}KiB" --leader-memory "${leader_kib:-$cache_kib}KiB" ${DEV_FLAGS:-}
 }
 
 start_and_load() {

@@ -13,7 +13,8 @@ const MAX_SLOW_READS: usize = 256;
 /// Slow answers are begun this many at a time, and dropped once their follower must have given up on them.
 const SLOW_AT_ONCE: usize = 4;
 const STILL_WANTED: Millis = 4600;
-const BATCH: usize = 128;
+/// A batch's reads of the disk go out together. Past about this many, a larger batch saves no more CPU.
+const BATCH: usize = 32;
 
 #[derive(Default)]
 pub struct ReadQueue {
@@ -42,17 +43,19 @@ impl ReadQueue {
     /// Must come straight after the store's flush: the reads see the store as it is then.
     pub fn start(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
         self.ration_slow_answers(now);
+        self.queued.sort_by_key(|job| !job.is_slow());
+        let ready = self.queued.len() - self.quick_reads_to_hold();
         let mut batches: Vec<ItemReads> = Vec::new();
-        let Some(reader) = (!self.queued.is_empty()).then(|| store.reader()) else { return batches };
-        self.queued.sort_by_key(Job::is_slow);
-        for job in self.queued.drain(..) {
+        let Some(reader) = (ready > 0).then(|| store.reader()) else { return batches };
+        for job in self.queued.drain(..ready) {
             let Some(replica) = store.replica(job.shard) else {
                 // It has moved away since, and its stream has closed.
                 self.reading[usize::from(job.is_slow())] -= 1;
                 continue;
             };
             let area = replica.area();
-            match batches.last_mut().filter(|batch| batch.jobs.len() < BATCH && !job.is_slow()) {
+            let has_room = |batch: &&mut ItemReads| batch.jobs.len() < BATCH && !batch.jobs[0].1.is_slow();
+            match batches.last_mut().filter(has_room).filter(|_| !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),
                 None => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(area, job)] }),
             }
@@ -63,6 +66,14 @@ impl ReadQueue {
     /// To be called once for each job that was begun.
     pub fn finish(&mut self, job: &Job) {
         self.reading[usize::from(job.is_slow())] -= 1;
+    }
+
+    /// The misses that arrive while a batch is being read form the next batch, which starts when that one ends or
+    /// when it is full. So batches grow with the load, and a miss on an idle leader waits for nothing.
+    fn quick_reads_to_hold(&self) -> usize {
+        let waiting = self.queued.iter().filter(|job| !job.is_slow()).count();
+        let [unfinished, _] = self.reading;
+        if unfinished > waiting { waiting % BATCH } else { 0 }
     }
 
     fn ration_slow_answers(&mut self, now: Now) {

@@ -12,8 +12,6 @@ use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
-/// Heads are read this many at a time, so that their reads of the disk overlap.
-const TOGETHER: usize = 32;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
 
@@ -101,21 +99,11 @@ impl ReadBatch {
 impl ItemReads {
     fn run(self) -> Result<ItemsFound> {
         let (mut found, mut bytes) = (Vec::with_capacity(self.jobs.len()), 0);
-        for jobs in self.jobs.chunks(TOGETHER) {
-            if bytes > BATCH_BYTES {
-                break;
-            }
-            let Some(items) =
-                unless_damaged(self.reader.items(jobs.iter().map(|(area, job)| (*area, job.key))))?
-            else {
-                found.resize(found.len() + jobs.len(), None);
-                continue;
-            };
-            for ((_, job), item) in jobs.iter().zip(items) {
-                let states = if bytes <= BATCH_BYTES { unless_damaged(job.run(item))? } else { None };
-                bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
-                found.push(states);
-            }
+        let items = unless_damaged(self.reader.items(self.jobs.iter().map(|(area, job)| (*area, job.key))))?;
+        for ((_, job), item) in self.jobs.iter().zip(items.into_iter().flatten()) {
+            let states = if bytes <= BATCH_BYTES { unless_damaged(job.run(item))? } else { None };
+            bytes += states.iter().flatten().map(Bytes::len).sum::<usize>();
+            found.push(states);
         }
         found.resize(self.jobs.len(), None);
         Ok(ItemsFound { jobs: self.jobs, found })

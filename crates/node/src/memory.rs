@@ -54,7 +54,7 @@ impl LeaderBudget {
     /// Every part has a least size, so a very small setting is exceeded.
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
         // A miss needs a second read of the disk if the indexes do not fit, so a small node serves them first.
-        let blocks = (setting / 3).clamp(16 * MIB, 64 * MIB).max(setting / 8);
+        let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
         let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);
         let items = setting.saturating_sub(blocks + 3 * write_buffer + replay).max(setting / 16);

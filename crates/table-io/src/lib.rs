@@ -11,7 +11,7 @@
 //!    goes round once more.
 //!
 //! Any other read, such as a scan's or a compaction's, simply blocks. So does every read where io_uring is not
-//! permitted, and the caller then needs more threads. This is the only crate with `unsafe` code.
+//! permitted, and the caller then needs more threads.
 
 #[cfg(target_os = "linux")]
 mod linux;

@@ -18,10 +18,6 @@ use crate::relay::Target;
 /// How long nodes get to stop by themselves.
 const GRACE: Duration = Duration::from_secs(3);
 
-/// With more nodes than this, followers get no huge pages. Clearing one can take a virtual machine some milliseconds,
-/// and when a burst reaches hundreds of followers at once, that stalls them all.
-const CROWD: usize = 50;
-
 /// Leads the nodes' process group, and kills it all when its input closes, which the kernel sees to however
 /// `liana dev` ends. It must outlast the SIGHUP that an orphaned group gets if a member is paused.
 const WATCHDOG: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
@@ -64,9 +60,6 @@ impl Processes {
             let mut command = Command::new(std::env::current_exe()?);
             command.arg("serve").arg("--cluster").arg(file).args(["--node", name]);
             command.arg("--data").arg(own.join("data")).args(flags(*role));
-            if *role == Role::Follower && cluster.nodes.len() > CROWD {
-                command.env("MIMALLOC_ALLOW_THP", "0");
-            }
             command.stdin(folder.share_lock()?).process_group(self.watchdog.id() as i32);
             self.nodes.push(Node { name: name.clone(), folder: own, command, child: None });
         }

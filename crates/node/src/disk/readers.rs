@@ -2,8 +2,9 @@
 
 use super::DataFolder;
 
-/// A reader that waits for the disk must not hold up every other miss. Idle readers cost nothing.
-const FEWEST_WITH_BATCHES: usize = 3;
+/// A reader does nothing while its batch is at the disk, so three readers were the limit before the disk was. Idle
+/// readers cost nothing.
+const FEWEST_WITH_BATCHES: usize = 6;
 /// A disk needs about this many reads in flight to reach its full rate.
 const FEWEST_WITHOUT_BATCHES: usize = 32;
 

@@ -35,7 +35,8 @@ pub enum Indexes {
 impl Indexes {
     /// Whole, while all of them would leave a quarter of the cache free.
     pub fn fitting(cache_bytes: u64, keys: u64, file_bytes: u64) -> Indexes {
-        if 2 * keys + file_bytes / 100 < cache_bytes / 4 * 3 { Indexes::Whole } else { Indexes::InPieces }
+        // A filter has ten bits for each key, and an index up to about 14 bytes for each block.
+        if keys / 4 * 5 + file_bytes / 150 < cache_bytes / 4 * 3 { Indexes::Whole } else { Indexes::InPieces }
     }
 
     /// To change a store that is open.

@@ -80,8 +80,11 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     let mut workers: Vec<_> =
         (0..).zip(polls).map(|(number, poll)| Worker::new(node, number, poll)).collect();
     std::thread::scope(|scope| {
-        let spokes: Vec<_> =
-            workers.drain(1..).map(|worker| scope.spawn(|| run_spoke(plan, worker))).collect();
+        let spawn = |worker| {
+            let thread = std::thread::Builder::new().name("follower".into());
+            thread.spawn_scoped(scope, || run_spoke(plan, worker)).expect("a thread can be started")
+        };
+        let spokes: Vec<_> = workers.drain(1..).map(spawn).collect();
         let result = Hub::new(node, workers.remove(HUB), listener).and_then(|mut hub| {
             while !plan.is_stopping() && !spokes.iter().any(|spoke| spoke.is_finished()) {
                 hub.take_turn()?;

@@ -4,6 +4,7 @@
 #
 #   CORES     16
 #   OBJECTS   1500000; the cache has room for about half
+liana_only=yes
 . "$(dirname "$0")/../compare/common.sh"
 
 many=${CORES:-16}

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Outcome;
@@ -13,7 +14,25 @@ use super::Follower;
 use crate::job::shard_is_lost;
 use crate::view::View;
 
+pub(super) struct Fill {
+    from: NodeId,
+    key: Key,
+    depth: u64,
+    state: Bytes,
+}
+
 impl Follower {
+    /// Replies are written once the view has been given back to the sessions, since that takes longer than to change it.
+    /// A stream may advance meanwhile: the readers were all waiting when the fill came, so it is new enough for them.
+    pub fn answer_fills(&mut self, view: &View) {
+        let mut fills = std::mem::take(&mut self.fills);
+        for Fill { from, key, depth, state } in fills.drain(..) {
+            let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
+            self.note_miss_wait(from, asked_at, view, self.uplink.now);
+        }
+        self.fills = fills;
+    }
+
     pub(super) fn link_up(&mut self, peer: NodeId) {
         self.uplink.links.set_up(peer, true);
         self.uplink.to_poll.extend(self.uplink.awake.shards());
@@ -118,8 +137,11 @@ impl Follower {
                 }
                 view.fill(shard, key, &state);
                 self.lacks_catalog &= key != Key::CATALOG;
-                let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
-                self.note_miss_wait(from, asked_at, view, now);
+                self.fills.push(Fill { from, key, depth, state });
+                // After a fallback, a reader's record must be judged against the watermark of the fill itself.
+                if view.shard(shard).has_fallen_back {
+                    self.answer_fills(view);
+                }
             }
             StreamEvent::Answer { request, states } => {
                 let asked_at = self.misses.answered(request, &states, &mut self.uplink);

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use liana_graph::list::List;
 use liana_graph::{Key, Millis, Now, ShardId};
 use liana_wire::client::Code;
-use liana_wire::peer::{LinkEvent, Links, Message};
+use liana_wire::peer::{LinkEvent, Links, Message, StreamEvent};
 
+use self::inbound::Fill;
 use crate::activity::Activity;
 use crate::auditor::Auditor;
 use crate::interest::Awake;
@@ -45,6 +46,8 @@ pub struct Follower {
     stirred: BTreeSet<ShardId>,
     misses: Misses,
     miss_wait: MissWait,
+    /// The fills whose readers have yet to be answered.
+    fills: Vec<Fill>,
     writes: Writes,
     scans: Scans,
     waste: Waste,
@@ -88,6 +91,7 @@ impl Follower {
             stirred: BTreeSet::new(),
             misses: Misses::default(),
             miss_wait: MissWait::default(),
+            fills: Vec::new(),
             writes,
             scans: Scans::default(),
             waste: Waste::new(view),
@@ -147,9 +151,22 @@ impl Follower {
         }
     }
 
+    /// [`Follower::answer_fills`] must follow the last input of a turn.
     #[inline]
     pub fn handle(&mut self, input: Input, view: &mut View, now: Now) {
         self.uplink.now = now;
+        if !matches!(
+            input,
+            Input::Link(
+                _,
+                LinkEvent::Message(Message::Stream {
+                    event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. },
+                    ..
+                }) | LinkEvent::Message(Message::Outcome { .. })
+            )
+        ) {
+            self.answer_fills(view);
+        }
         match input {
             Input::Link(peer, LinkEvent::Up) => self.link_up(peer),
             Input::Link(peer, LinkEvent::Down) => self.link_down(peer, view),

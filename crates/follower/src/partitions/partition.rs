@@ -61,6 +61,7 @@ impl Partition {
         }
         self.shared.views.publish(self.number, &self.view);
         self.is_published = true;
+        self.follower.answer_fills(&self.view);
     }
 
     #[inline]

@@ -50,8 +50,24 @@ evidence stopped the shard before the copy was deleted. Now a third of the disas
 replica's furthest evidence in place of its own position, and kept only one position. A fork's newer positions then hid a learner's
 lost ones, which 1 seed of 3,000 showed. Replicas now send both, and keep one position for each primary.
 
+## Results
+
+`liana sim --damage --seeds 0..10000` took 871 s on 6 threads of a shared, overloaded machine, and 9,998 seeds passed. They ran 113 virtual
+hours, with 87,470 bad blocks and 15,831 recoveries. Of the shards with old disks on a majority, 1,656 lost nothing, 3,317 refused before
+anyone saw a fork, 158 forked until the evidence arrived, and 1,035 left no evidence, mostly because every follower had restarted.
+
+- Seed 8114 recovered a shard on a node that the recovered catalog then removed from the cluster, and the node deleted the chosen copy.
+  The only voter of a recovery now keeps its replica, and the seed passes.
+- **Seed 8282 still fails**; see below.
+
+Each of the 14 planted defects for promise 9 is caught by `make defects`.
+
 ## What is left
 
+- **A bad block over the engine's report of a salvage or a rollback hides the report** (seed 8282). That needs a power cut in the moment
+  before the store acts on the report, and then damage to that row. In the seed the node stops with an error; a hidden rollback would look like an
+  old disk. We tried taking an unreadable report for a present one, and withdrew that. An unreadable range can reach beyond the last
+  row, so one ordinary bad block could then have cost a node all of its shards. A second copy of the report in the other space would be better.
 - The two limits in [the promises](../docs/promises.md#known-limits): evidence that cannot be reached yet, and evidence that does not exist.
 - While the other voters rejoin a recovered shard, the chosen node is the only old voter of a joint group. If it loses its disk in
   that fraction of a second, the shard is lost again, and needs a second recovery.

@@ -112,12 +112,14 @@ impl Replica {
 
     /// A shape that is older than the log cannot let the replica go: a later one may have made it a voter. No shape
     /// can let a copy go that is set aside, because the same damage may have taken the node back to an old shape.
+    /// Nor can one let go of the only voter of a recovery, whose copy may be the last.
     pub(crate) fn is_unwanted(&self) -> bool {
         let topology = &self.host.topology;
         let logged =
             self.raft.store().regroupings().filter_map(|entry| decode::<Entry>(&entry.data).ok()?.members);
         !topology.placement(self.shard).holders().any(|node| node == self.host.me)
             && self.inventory.set_aside().is_empty()
+            && !self.members().awaits_voters
             && logged.map(|members| members.epoch).fold(self.members().epoch, u64::max) <= topology.epoch()
     }
 }

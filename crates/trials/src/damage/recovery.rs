@@ -94,7 +94,14 @@ pub fn unless_lost(writes: Verdict) -> Verdict<bool> {
 /// Recovers every lost shard, and lets the ledger allow the losses that were announced.
 pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
     cluster.trial.note(cluster.ask("recover")?.stdout);
-    let output = cluster.ask("recover --all --empty --accept-loss --json")?;
+    // The command changes nothing while a leader is too busy with a repair to list its copies.
+    let order = || {
+        let output = cluster.ask("recover --all --empty --accept-loss --json")?;
+        Ok(Some(output).filter(|output| !output.stderr.contains("--ignore-silent")))
+    };
+    let output = cluster.trial.wait_for(order)?;
+    let output =
+        output.ok_or_else(|| FailureKind::NotRecovered.because("a leader never listed its copies"))?;
     cluster.trial.note(&output.stdout);
     // More damage may come to light meanwhile. The next verdict then finds the shard lost, and this runs again.
     let must_repeat = output.stderr.contains("run `liana recover` again");

@@ -41,6 +41,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 - [The simulator](simulator.md): the real logic in virtual time, against one true history.
 - [Damage in the simulator](simulated-damage.md): judging a cluster that has lost data, and the flaws that it found.
+- [Damage and power cuts on real processes](damage-trials.md): a judge that knows no file format, what it found, and why the earlier checks missed so much.
 - [Checking our changes to Raft in every state](model-checking.md): a model of one shard, the flaws that it found, and what fails without each rule.
 - [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
 - [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.

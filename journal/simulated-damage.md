@@ -60,7 +60,8 @@ anyone saw a fork, 158 forked until the evidence arrived, and 1,035 left no evid
   The only voter of a recovery now keeps its replica, and the seed passes.
 - **Seed 8282 still fails**; see below.
 
-Each of the 14 planted defects for promise 9 is caught by `make defects`.
+Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One, *unheard-copy*, was
+missed at first, because the damaged replica in its story reported its position just before it was set aside.
 
 ## What is left
 

@@ -197,9 +197,13 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
     save(&mut cluster, HOME.follower, put(other, "unreadable"))?;
     cluster.run_for(SECOND)?;
 
+    // The copy is set aside before the old disks start, so the replica has no other position to tell them of.
+    cluster.world.isolate(&[FAR.leader]);
     flip_bit_in_object(&mut cluster, FAR.leader, other);
+    cluster.run_for(5 * SECOND)?;
     go_back_unnoticed(&mut cluster, old_disks)?;
     restart_followers(&mut cluster)?;
+    cluster.world.mend_all();
     assert_refuses(&mut cluster, id)?;
 
     recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;

@@ -259,3 +259,24 @@ one seed may strike other nodes, probably because the files that it finds there 
 **Tests that changed.** The simulator's new trial had been weakened while it was being written, and is whole again; no other was. All 39 planted defects were caught at 53c1cd9.
 
 **Not tried:** real power cuts, wrong clocks, two copies, TLS, reshaping, and writes over HTTP.
+
+## Tests that changed since 6fd6d29
+
+A reviewer who wrote none of the changes read every difference in the tests that existed before promise 9 and [the follower's one rule](one-rule.md).
+
+| Change | Verdict |
+|---|---|
+| The simulator, one story and `liana verify` demand a refusal after a restart in a partition | The old demand was wrong. But the simulator took as proof what a replica had told *any* follower, even after the restart. **Tightened:** a follower of its own region must have known it before. *unproven-replica* and *blind-proof* fail the stories. |
+| The witness follows histories | **Weakened, now restored.** It skipped a replica with no history or an earlier one, and believed any later one. A replica with no history must now be empty, and only an operator's recovery may change the history. |
+| A story of `regrouping.rs` waited 3 s before its writes | **Reverted.** The story passes without the wait. Both forms catch *hasty-candidate* and *forgotten-commit*. |
+| `detours.rs` became `fallback.rs` | No assertion changed, but **the story of a shed read could no longer fail** for that cause: the new path sheds none of its 600 reads. A new story sends 20,000, asserts that some were shed, and catches *dropped-refill*. The old one stays under a true name. |
+| *unnoted-detour*, *unnoted-fill* and *dropped-consult* are gone | Their counterparts left out the path of a miss. *ignored-record-on-miss* is new, and three stories catch it. |
+| The unit tests of probes, offers, lag and held reads went with their code | Obsolete, but three behaviors had no counterpart, and now have one. One differs: the old follower left a replica that falsely said it was current after 1.6 s, and the new one waits until the replica stops saying so, which takes up to 1.9 s. |
+| `suspense.rs` became `restarts.rs` | One story is unchanged. The other is the replaced case, and a new one keeps its 12,000 answers for a follower that restarts alone. |
+| A storm does not wipe a second voter while the first has an empty, full disk | The scenario was wrong: it wiped a majority, which promise 1 does not cover. `--damage` now does that on purpose. |
+| The model's links, the clients' excuses, and the scenarios' plumbing | As strict. Only the damage scenarios set the excuses, and the ordinary seeds draw the same dice. |
+| `liana verify`: `OVERLOADED` after a heal, and partitions after other faults | Stricter. A partition of a whole cluster is judged as before, and the two new scenarios come last in the deck. |
+| A lone server with damage refuses shards, instead of refusing to start | Promise 9 asks for that. Each object must now be right or refused, through a restart too. |
+| `a_new_disk_that_takes_no_writes`, and the monitoring tests | They follow new messages and alerts, and demand more. |
+| `lose_unsynced` matches a sync by the file's name | The old form was wrong: it emptied synced files whose folder had been renamed. Two files of one name still share their syncs, as they did before. |
+| `limits.rs`, the fuzzers, the clients' tests and the other process tests | They gained cases, or a call of `liana bootstrap`. |

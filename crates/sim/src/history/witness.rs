@@ -63,7 +63,9 @@ impl Witness {
     pub fn watch(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {
             let (shard, history) = (replica.shard(), replica.history());
-            if history < self.histories[usize::from(shard)] || self.has_forked(replica, model) {
+            let present = self.histories[usize::from(shard)];
+            self.check_history(node, replica)?;
+            if history < present || self.has_forked(replica, model) {
                 continue;
             }
             self.histories[usize::from(shard)] = history;
@@ -77,6 +79,23 @@ impl Witness {
                 );
             }
         }
+        Ok(())
+    }
+
+    /// A replica of another history is not held to the log, so each such history must be one that an operator began.
+    fn check_history(&self, node: NodeId, replica: &Replica) -> Checked {
+        let (shard, history) = (replica.shard(), replica.history());
+        let present = self.histories[usize::from(shard)];
+        let is_accounted_for = if history == HistoryId::NONE {
+            replica.watermark().version == 0 && !replica.leads()
+        } else {
+            present == HistoryId::NONE || history == present || self.former.contains_key(&(shard, history))
+        };
+        demand!(
+            is_accounted_for,
+            Promise::Saved,
+            "{node} has {history:?} of shard {shard}, and not {present:?}"
+        );
         Ok(())
     }
 

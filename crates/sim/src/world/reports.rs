@@ -1,7 +1,7 @@
 //! What replicas have reported to followers, taken from the wire. Promise 7 lets a restarted replica answer once it has
 //! caught up, or has shown a follower that knew it before the restart that it still holds all that it had reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::{NodeId, ShardId, Version};
 use liana_wire::peer::{Health, Message, StreamEvent};
@@ -17,6 +17,9 @@ pub struct Reports {
     told: BTreeMap<Pair, Version>,
     /// What followers knew when they were restarted. They may have used it, if the replica had restarted before them.
     forgotten: Vec<(Pair, Version)>,
+    /// The followers that knew each replica when its node last started, or when it last said that it may not answer.
+    /// A replica that is rebuilt starts again without its node.
+    knew_before_restart: BTreeSet<Pair>,
 }
 
 impl Reports {
@@ -26,6 +29,11 @@ impl Reports {
                 for status in replicas.iter().filter(|status| status.may_answer) {
                     let told = self.told.entry((from, status.shard, to)).or_default();
                     *told = status.position.version.max(*told);
+                }
+                for status in replicas.iter().filter(|status| !status.may_answer) {
+                    if self.told.contains_key(&(from, status.shard, to)) {
+                        self.knew_before_restart.insert((from, status.shard, to));
+                    }
                 }
             }
             Message::Stream {
@@ -43,6 +51,8 @@ impl Reports {
 
     pub fn note_start(&mut self, node: NodeId) {
         self.forgotten.retain(|((replica, ..), _)| *replica != node);
+        self.knew_before_restart.retain(|(replica, ..)| *replica != node);
+        self.knew_before_restart.extend(self.told.keys().filter(|(replica, ..)| *replica == node));
         let is_own = |pair: &Pair| pair.2 == node;
         self.forgotten
             .extend(self.told.iter().filter(|(pair, _)| is_own(pair)).map(|(&pair, &told)| (pair, told)));
@@ -63,7 +73,9 @@ impl World {
         let is_unproven = |shard: ShardId, version: Version| {
             let forgotten = reports.forgotten.iter().filter(|(pair, _)| (pair.0, pair.1) == (node, shard));
             let mut told = reports.told_by(node, shard).map(|it| it.1).chain(forgotten.map(|it| it.1));
-            !told.any(|told| told <= version)
+            let mut knew = reports.knew_before_restart.range((node, shard, 0)..=(node, shard, NodeId::MAX));
+            let was_known_nearby = knew.any(|&(.., follower)| self.topology().distance(follower, node) == 0);
+            !was_known_nearby || !told.any(|told| told <= version)
         };
         let mut restarted =
             self.store(node)?.replicas().filter(|it| it.health(self.clocks(node)) <= Health::InDoubt);

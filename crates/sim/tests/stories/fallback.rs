@@ -83,9 +83,33 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     Ok(())
 }
 
-/// A leader takes on only so many long reads at a time.
+/// A leader takes on only so many reads of its store at a time.
 #[test]
 fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
+    let (mut cluster, _) = on_a_far_stream(three_regions())?;
+    fall_back(&mut cluster)?;
+    cluster.world.wiretap();
+    let ids: Vec<_> = cluster.ids_on(SHARD).take(20_000).collect();
+    let mut reads = Vec::new();
+    for ids in ids.chunks(1000) {
+        let items = ids.iter().flat_map(|&id| get(id).items).collect();
+        let client = cluster.connect(FAR.follower);
+        let read = cluster.send_read(client, Read { items, options: Options::default() });
+        cluster.keep(read);
+        reads.push(read);
+    }
+    for read in reads {
+        assert_eq!(cluster.reply(read)?.parts().iter().filter(|item| item.code().is_none()).count(), 1000);
+    }
+    let is_shed = |(.., message): &(NodeId, NodeId, Message)| {
+        matches!(message, Message::Stream { event: StreamEvent::Busy { .. }, .. })
+    };
+    assert!(cluster.world.wiretap().iter().any(is_shed), "the leader shed nothing");
+    Ok(())
+}
+
+#[test]
+fn many_long_reads_that_wait_for_a_fallback_are_all_answered() -> Checked {
     let (mut cluster, _) = on_a_far_stream(three_regions())?;
     cluster.world.isolate(&FAR.nodes());
     let lists: Vec<_> = cluster.ids_on(SHARD).take(600).map(|id| Key::list(id, LIKES.id)).collect();

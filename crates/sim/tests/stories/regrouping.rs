@@ -56,8 +56,6 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in
         let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
         let (laggard, comrades) = (1, [0, 2]);
         cluster.world.isolate(&[laggard]);
-        // The follower may be streaming from the laggard, and a write sent that way would rightly end UNKNOWN.
-        cluster.run_for(3 * SECOND)?;
         for number in 0..200 {
             save(&mut cluster, OLD_FOLLOWER, put(id, format!("{number:03}").repeat(20_000)))?;
         }

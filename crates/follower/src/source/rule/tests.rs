@@ -6,7 +6,7 @@ use liana_graph::history::{HistoryId, Position};
 use liana_wire::peer::Health::{Behind, Current};
 use liana_wire::peer::{Health, HeartbeatEntry, Links};
 
-use super::super::Stream;
+use super::super::{HeartbeatRequests, Stream};
 use super::*;
 
 const NEAR: NodeId = 0;
@@ -114,4 +114,48 @@ fn a_late_heartbeat_attracts_no_stream_but_still_keeps_an_old_copy_from_being_se
     }
     assert!(stage.source.reads_held().contains(&stage.now.steady));
     assert!(!stage.source.reads_held().contains(&(stage.now.steady + 500)), "unless the region is cut off");
+}
+
+#[test]
+fn a_follower_that_catches_up_only_in_steps_holds_its_reads_after_three_seconds_until_it_is_current() {
+    let mut stage = Stage::streaming_from(NEAR);
+    for step in 1..=20 {
+        stage.now.steady += 250;
+        stage.hear(NEAR, at(200 + step), Behind);
+        stage.hear(FAR, at(300 + step), Current);
+        stage.source.advanced(at(200 + step), Behind, stage.now);
+        assert_eq!(stage.source.reads_held().contains(&stage.now.steady), 250 * step >= 3000);
+    }
+    stage.hear(NEAR, at(320), Current);
+    stage.source.advanced(at(320), Current, stage.now);
+    assert!(!stage.source.reads_held().contains(&stage.now.steady));
+}
+
+#[test]
+fn every_far_replica_is_asked_as_soon_as_the_near_one_is_not_current_though_its_stream_advances() {
+    for health in [Current, Behind, Health::InDoubt] {
+        let mut stage = Stage::streaming_from(NEAR);
+        stage.now.steady += 1500;
+        stage.hear(NEAR, at(210), health);
+        stage.source.advanced(at(210), health, stage.now);
+
+        let (mut requests, mut links) = (HeartbeatRequests::default(), Links::new(6));
+        let far = [FAR, 4];
+        far.iter().for_each(|&node| links.set_up(node, true));
+        stage.source.ask(&mut requests, &mut links, stage.now);
+        requests.send(&mut links, stage.now);
+        assert_eq!(far.map(|node| links.pending(node).is_empty()), [health == Current; 2]);
+    }
+}
+
+/// A deposed primary that has just woken takes itself for current, and will never catch up.
+#[test]
+fn a_replica_that_did_not_catch_up_with_the_follower_is_passed_over_once_it_knows_that_it_is_behind() {
+    let mut stage = Stage::streaming_from(FAR);
+    stage.source.stream = Stream::Absent;
+    stage.hear(FAR, at(200), Behind);
+    for (health, node) in [(Current, NEAR), (Behind, FAR)] {
+        stage.hear(NEAR, at(150), health);
+        assert_eq!(choose(&stage.source, stage.now), Some(Choice { node, at_least: 200 }));
+    }
 }

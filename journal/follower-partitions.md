@@ -53,3 +53,19 @@ replay more than the 128 MiB that a link may hold, so the link would break befor
 paced, and one that is too large is left out, at the cost of that shard's cache.
 
 ## Measured
+
+**The aim of 11 times has not been measured.** `make measure-follower-cores` is the command, and it needs an idle machine of 32 cores. Ours was
+shared, with a load average of about 300, and gave the follower between half a core and five. So only costs and shares follow, from single runs
+without LTO. The load was `liana bench hits --ids 1000000 --lists 20000 --skew 0.85 --misses --writes 20`, on 64 shards.
+
+| µs of the follower's CPU for a render, on one thread | Before (4c90aa0) | After |
+|---|---|---|
+| All hits, on 20,000 ids | 6.4 | 5.1, 6.0 |
+| With misses and writes | 16.7 at 12% misses | 15.6 at 11%, 12.3 at 9% |
+
+That shows no loss, and is too noisy to show a gain. Sixteen threads that had 1.2 cores between them took 41 µs for a render, at 8% misses. So
+**a follower should not have more threads than it really has cores**: its batches shrink, and it pays for the switches.
+
+At first the replies to misses were written while the view was withdrawn. In a profile of one thread, the view was withdrawn for 9.4% of the
+time at 8.4% misses. With the replies written afterwards, it was 8.1% at 12% misses, which is two fifths less for each miss. Reading and decoding
+the links took 3% in the first profile, so at 5% misses one thread should keep the links for several dozen others.

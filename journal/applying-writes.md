@@ -63,3 +63,16 @@ The simulator runs these reads like any others: late, out of order, against dama
 `make measure-updates` offers random updates of two million objects to one leader on 8 cores, beside 2,000 misses a second, open-loop, and checks each answer.
 A preloaded library adds 100 µs to each `pread`, and to each batch that goes to io_uring. That models a disk with a deep queue and no limit of its own.
 
+| Build, and load average | Offered | Updates saved, and their p50 | Misses within 100 ms | The leader's CPU for an update |
+|---|---|---|---|---|
+| 6fd6d29; 280 | 4,000/s | all, 1,239 ms | 3% | 170 µs |
+| | 8,000/s | 70% | 2% | |
+| Prefetch with one worker and 8 blocking readers; 180 | 30,000/s | all, 18 ms | 100% | 67 µs |
+| | 60,000/s | all, 2,295 ms | 84% | 35 µs |
+| With 8 workers and io_uring; over 120 | 30,000/s | all, 55 ms | 98.5% | 47 µs |
+| | 60,000/s | all, 267 ms | 37% | 35 µs |
+| The same; 300 | 30,000/s | all, 1,236 and 1,770 ms in two runs | 58% and 56% | 44 and 53 µs |
+| | 60,000/s | 96% | 37% | 44 µs |
+
+Each row is one run, and the leader never had its 8 cores to itself. So **the aim of 60,000 a second with misses on time has not been shown**. At 35 µs an update,
+that rate needs about two cores.

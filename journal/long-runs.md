@@ -37,4 +37,6 @@ first one read them all, and the leader answered nothing meanwhile.
 
 After `liana import` of 3,000,000 ids from 2^50 on, the first `OBJ.ADD` took 1.6 ms and the second 1.4 ms. The jumps skipped 422,000 free ids.
 
-With 4,096 shards, finding the shard's next id takes about 4,096 hashes. The prefetch and the write share that search, so it is done once.
+With 4,096 shards, finding the shard's next id takes about 4,096 hashes. The prefetch and the write share that search, so it is done once. It still shows:
+60,000 pipelined `OBJ.ADD`s on one shard cost the leader 6.5 µs each with 20 shards, and 33 µs with 4,096, of which about 13 were the idle shards' ticks.
+Removing the search needs ids that carry their shard, which is a change of format.

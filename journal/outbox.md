@@ -37,3 +37,9 @@ write back from the store while its client is waiting. In return, each delivery 
 The simulator's model numbers inverse writes in the same way, and still refuses a cursor that jumps over one that is owed. The planted defect
 *reused-sequence* covers the new rule.
 
+## The result
+
+The change removes the cost that grew with the cluster's age. That follows from the design, and a story checks that no backlog is left; it was not measured on an old cluster.
+Two runs side by side at 4,096 shards gave 83 µs for a link with an inverse after the change, and 119 µs before. But the load average was 300 and both
+clusters fell behind, so that is weak evidence. At 20 shards, one run gave 48 µs. A third run at 4,096 shards, on that starved machine, saved only 1% of its links in time.
+Expect the ratio to stay near that of plain links, about 1.9.

@@ -139,3 +139,20 @@ fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs
     save(&mut cluster, NEW_FOLLOWER, put(id, "saved by the two"))?;
     finish_and_find(&mut cluster, id, "saved by the two")
 }
+
+/// The primary promotes them on what it last heard. The old voters still hold every entry, so nothing is lost.
+#[test]
+fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_promoted() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (primary, wiped) = (0, [4, 5]);
+    // Otherwise they would be a majority of the other shard's voters.
+    reshape(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
+    save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
+    begin_move(&mut cluster)?;
+    let is_joint =
+        |cluster: &Cluster| replica(cluster, primary).is_some_and(|it| !it.members().outgoing.is_empty());
+    wait_until(&mut cluster, is_joint)?;
+    wiped.into_iter().for_each(|node| cluster.world.swap_disk(node, Default::default()));
+    cluster.run_for(5 * SECOND)?;
+    finish_and_find(&mut cluster, id, "saved")
+}

@@ -37,7 +37,7 @@ impl Ballot {
     pub fn cast(
         &mut self,
         (from, grant): (NodeId, RaftMessage),
-        members: &Members,
+        (members, must_be_intact): (&Members, &Members),
         rebuilding: bool,
         in_doubt: bool,
     ) -> Vec<(NodeId, RaftMessage)> {
@@ -47,7 +47,7 @@ impl Ballot {
         self.grants.insert(from, grant.clone());
         let is_unanimous = self.grants.len() + 1 == members.electorate().count();
         let is_intact = |voter| !self.grants.get(&voter).map_or(rebuilding, |grant| grant.rebuilding);
-        if is_unanimous && members.is_quorum(is_intact) {
+        if is_unanimous && must_be_intact.is_quorum(is_intact) {
             return self.grants.clone().into_iter().collect();
         }
         // Raft always counts the candidate's own vote, so one in doubt may be shown no other.
@@ -109,12 +109,12 @@ impl Doubted {
     pub fn credits(
         &self,
         committed: u64,
-        members: &Members,
+        (members, must_be_intact): (&Members, &Members),
         matched: impl Fn(NodeId) -> u64,
     ) -> Vec<(NodeId, u64)> {
         let has = |voter| self.peers.get(&voter).map_or(0, |claim| claim.acknowledged).max(matched(voter));
         let is_intact = |voter| self.peers.get(&voter).is_none_or(|claim| !claim.rebuilding);
-        let unanimous = members.electorate().map(has).min().filter(|_| members.is_quorum(is_intact));
+        let unanimous = members.electorate().map(has).min().filter(|_| must_be_intact.is_quorum(is_intact));
         let ceiling = committed.max(unanimous.unwrap_or(0));
         self.peers.iter().map(|(&peer, claim)| (peer, claim.acknowledged.min(ceiling))).collect()
     }

@@ -190,7 +190,8 @@ impl Replica {
     fn count_grant(&mut self, from: NodeId, grant: RaftMessage) {
         let term = self.raft.raft.term + u64::from(grant.kind == Kind::PreVoteResponse);
         if grant.term == term && self.members().votes(from) {
-            let (members, rebuilding) = (self.machine.members(), self.is_rebuilding());
+            let (must_be_intact, rebuilding) = (self.must_be_intact(), self.is_rebuilding());
+            let members = (self.machine.members(), &must_be_intact);
             for (from, grant) in self.ballot.cast((from, grant), members, rebuilding, self.in_doubt) {
                 self.step(envelope::unwrap(grant, from, self.host.me));
             }
@@ -215,7 +216,11 @@ impl Replica {
         let Some(office) = self.office.as_ref().filter(|office| !office.doubted.is_empty()) else { return };
         let raft = &self.raft.raft;
         let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        let mut credits = office.doubted.credits(raft.raft_log.committed, self.members(), matched);
+        let mut credits = office.doubted.credits(
+            raft.raft_log.committed,
+            (self.members(), &self.must_be_intact()),
+            matched,
+        );
         credits.retain(|&(peer, index)| index > matched(peer));
         let (msg_type, term, to) = (MessageType::MsgAppendResponse, raft.term, raft.id);
         for (peer, index) in credits {

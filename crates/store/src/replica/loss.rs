@@ -22,6 +22,7 @@ use liana_wire::peer::raft::{GroupMessage, ReplicaStatus};
 use super::state::{LEASE_TICKS, Replica};
 use crate::copies::SetAside;
 use crate::disk::Draft;
+use crate::machine::Members;
 
 impl Replica {
     pub fn history(&self) -> HistoryId {
@@ -48,6 +49,20 @@ impl Replica {
         (self.lacks_intact_majority() && !self.currency.is_current(now)).then_some(Loss::Majority)
     }
 
+    /// The voters of which a majority must be intact, because they hold every committed entry between them.
+    ///
+    /// While the voters are being changed, the outgoing ones hold everything until an entry ends the change. So the
+    /// incoming ones may lose their disks just as they are promoted, and still be rebuilt.
+    pub(super) fn must_be_intact(&self) -> Members {
+        let members = self.members();
+        let is_ending = self.raft.store().regroupings().next().is_some()
+            || self.office.as_ref().is_some_and(|office| office.regrouped_at > self.machine.applied().0);
+        if members.outgoing.is_empty() || is_ending {
+            return members.clone();
+        }
+        Members { voters: members.outgoing.clone(), ..Members::default() }
+    }
+
     fn lacks_intact_majority(&self) -> bool {
         if !self.is_rebuilding() && self.evidence.rebuilding.is_empty() {
             return false;
@@ -57,7 +72,7 @@ impl Replica {
             false => !self.evidence.rebuilding.contains(&voter),
         };
         if self.machine.applied().0 > 0 {
-            return !self.members().is_quorum(is_intact);
+            return !self.must_be_intact().is_quorum(is_intact);
         }
         // An empty replica does not know who votes now. It leaves the verdict to the primary, if it hears one.
         let hears_primary = self.lead().is_some() && self.raft.raft.election_elapsed < LEASE_TICKS;

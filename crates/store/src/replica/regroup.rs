@@ -44,7 +44,12 @@ impl Replica {
         let stamped = Members { epoch: self.host.topology.epoch(), arrived: false, ..members.clone() };
         if !members.outgoing.is_empty() {
             let learners = members.learners.iter().copied().chain(members.retiring()).collect();
-            return Some(Members { outgoing: Vec::new(), learners, ..stamped });
+            // The new voters must have answered since they were promoted. They may have lost their disks just then.
+            let applied = self.machine.applied().0;
+            let has_committed_jointly =
+                self.office.as_ref().is_some_and(|office| applied > office.regrouped_at);
+            let ready = has_committed_jointly && members.is_quorum(|node| self.keeps_up(node));
+            return ready.then_some(Members { outgoing: Vec::new(), learners, ..stamped });
         }
         let learners: Vec<_> = placement.holders().filter(|&node| !members.votes(node)).collect();
         if !are_same(&learners, &members.learners) {

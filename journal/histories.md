@@ -27,6 +27,10 @@ decides. The verdict is not latched: a disk that was merely not mounted can come
 and then it refuses its vote to everyone else, while after a restart every vote is needed. Reasoning and [the model checker](model-checking.md)
 found that deadlock independently. It may stand, since a unanimous vote shows that its log covers every other.
 
+**A deadlock that the new rule caused.** One seed in 90,000 wiped two learners just as a move promoted them. The new voters then had no
+intact majority, so the shard counted as lost, although the outgoing voters held every entry. During a change of voters the rule now
+applies to the outgoing ones, until an entry ends the change. The primary proposes that entry only after the new voters have answered.
+
 ## Noticing voters that went back to old disks
 
 No voter can tell. But a learner or a follower has usually seen a later position.

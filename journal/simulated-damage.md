@@ -58,17 +58,16 @@ anyone saw a fork, 158 forked until the evidence arrived, and 1,035 left no evid
 
 - Seed 8114 recovered a shard on a node that the recovered catalog then removed from the cluster, and the node deleted the chosen copy.
   The only voter of a recovery now keeps its replica, and the seed passes.
-- **Seed 8282 still fails**; see below.
+- Seed 8282 put a bad block over the engine's report of a salvage, before the store had acted on it, and so hid the report. We tried
+  having the store take an unreadable report for a present one, and withdrew that: one ordinary bad block could then have cost a node all of
+  its shards. The fault was in the simulated engine. The real one reads its reports when it starts, and salvages the store again if one is
+  unreadable. The simulated one now does the same.
 
 Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One, *unheard-copy*, was
 missed at first, because the damaged replica in its story reported its position just before it was set aside.
 
 ## What is left
 
-- **A bad block over the engine's report of a salvage or a rollback hides the report** (seed 8282). That needs a power cut in the moment
-  before the store acts on the report, and then damage to that row. In the seed the node stops with an error; a hidden rollback would look like an
-  old disk. We tried taking an unreadable report for a present one, and withdrew that. An unreadable range can reach beyond the last
-  row, so one ordinary bad block could then have cost a node all of its shards. A second copy of the report in the other space would be better.
 - The two limits in [the promises](../docs/promises.md#known-limits): evidence that cannot be reached yet, and evidence that does not exist.
 - While the other voters rejoin a recovered shard, the chosen node is the only old voter of a joint group. If it loses its disk in
   that fraction of a second, the shard is lost again, and needs a second recovery.

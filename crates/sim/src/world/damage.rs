@@ -42,7 +42,17 @@ impl World {
 
     /// The node learns of the damage only when it reads there, or scrubs.
     pub fn damage(&mut self, node: NodeId, block: BadBlock) {
-        self.strike(node, &format!("has {block:?}")).0.disk.damage(block.space, block.range);
+        let disk = self.strike(node, &format!("has {block:?}")).0.disk.clone();
+        let hides = |damage: StoreDamage| {
+            let (space, key) = damage.row();
+            space == block.space && block.range.contains(&key) && disk.keys(space).contains(&key)
+        };
+        let hides_report = hides(StoreDamage::RolledBack) || hides(StoreDamage::Salvaged);
+        disk.damage(block.space, block.range);
+        // The real engine reads its own reports when it starts. If one is unreadable, it trusts nothing, and salvages.
+        if hides_report {
+            self.report_damage(node, StoreDamage::Salvaged, Batch::default());
+        }
     }
 
     pub fn scrub(&mut self, node: NodeId) {

@@ -44,7 +44,12 @@ impl Replica {
         let stamped = Members { epoch: self.host.topology.epoch(), arrived: false, ..members.clone() };
         if !members.outgoing.is_empty() {
             let learners = members.learners.iter().copied().chain(members.retiring()).collect();
-            return Some(Members { outgoing: Vec::new(), learners, ..stamped });
+            // The new voters must have answered since they were promoted. They may have lost their disks just then.
+            let applied = self.machine.applied().0;
+            let has_committed_jointly =
+                self.office.as_ref().is_some_and(|office| applied > office.regrouped_at);
+            let ready = has_committed_jointly && members.is_quorum(|node| self.keeps_up(node));
+            return ready.then_some(Members { outgoing: Vec::new(), learners, ..stamped });
         }
         let learners: Vec<_> = placement.holders().filter(|&node| !members.votes(node)).collect();
         if !are_same(&learners, &members.learners) {
@@ -112,12 +117,14 @@ impl Replica {
 
     /// A shape that is older than the log cannot let the replica go: a later one may have made it a voter. No shape
     /// can let a copy go that is set aside, because the same damage may have taken the node back to an old shape.
+    /// Nor can one let go of the only voter of a recovery, whose copy may be the last.
     pub(crate) fn is_unwanted(&self) -> bool {
         let topology = &self.host.topology;
         let logged =
             self.raft.store().regroupings().filter_map(|entry| decode::<Entry>(&entry.data).ok()?.members);
         !topology.placement(self.shard).holders().any(|node| node == self.host.me)
             && self.inventory.set_aside().is_empty()
+            && !self.members().awaits_voters
             && logged.map(|members| members.epoch).fold(self.members().epoch, u64::max) <= topology.epoch()
     }
 }

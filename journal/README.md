@@ -27,6 +27,8 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
 - [A follower on many cores](follower-partitions.md): partitions whose readers never wait, and replays that fit a link.
 - [What a read of the store costs](store-reads.md): most of a get was finding its index.
+- [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
+- [One memory budget for each node](memory-budget.md): most of the excess was the allocator's.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, Link, List, Site, reads, store_reads};
+use crate::harness::{Client, Ledger, Link, List, Site, reads, store_reads};
 use crate::limits::last_words;
 
 #[test]
@@ -109,4 +109,23 @@ fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_taken() {
         assert_eq!(last_words(socket).matches("*3\r\n").count(), WRITES);
         assert!(server.output().contains("stopping"));
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn where_io_uring_and_direct_io_are_forbidden_a_server_says_so_and_reads_its_tables_all_the_same() {
+    let (site, mut ledger) = (Site::in_strict_container(), Ledger::default());
+    // A setting above the machine's memory leaves none for the page cache, so the server wants direct I/O.
+    let flags = "--memory 1TiB";
+    let mut server = site.serve(flags);
+    ledger.add(&mut Client::connect(&site.address()), 300);
+    assert!(server.stop(Signal::TERM).success());
+
+    let server = site.serve(flags);
+    ledger.audit(&mut Client::connect(&site.address())).expect("every object is read from the tables");
+    let log = server.output();
+    assert!(
+        log.contains("io_uring is not available") && log.contains("direct I/O is not available"),
+        "{log}"
+    );
 }

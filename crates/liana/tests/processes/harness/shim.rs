@@ -11,8 +11,16 @@ pub const LIBRARY: &str = "shim.so";
 
 impl Site {
     pub fn with_shim() -> Site {
-        let (site, source) =
-            (Site::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c"));
+        Site::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/shim.c"))
+    }
+
+    /// Its processes may use neither io_uring nor direct I/O.
+    pub fn in_strict_container() -> Site {
+        Site::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/container.c"))
+    }
+
+    fn preloading(source: &str) -> Site {
+        let site = Site::new();
         let mut compiler = Command::new("cc");
         compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(site.path(LIBRARY));
         assert!(compiler.status().unwrap().success());

@@ -29,17 +29,17 @@ it has no notion of an announced loss. A ledger with one writer for each item is
 
 All runs had 10 cores of a shared machine, whose load was often above 100. Seeds fix the plan and not the timing, so counts vary a little.
 
-| Damage: `liana-trials damage --trials N` | 6fd6d29, N = 300 | e332d73, N = 1,000, from seed 3000 |
+| Damage: `liana-trials damage --trials N` | 6fd6d29, N = 300 | 31d1326, N = 1,000 |
 |---|---|---|
 | **Wrong or absent answers** | **71** | **0** |
 | A lone server would not start, with no way back | 79 | 0 |
-| One voter damaged, and it healed | 92 | 273 |
-| More was damaged, and everything was served without an operator | 58 | 149 |
-| Refused, and then recovered with nothing lost | | 291 |
-| Refused, and then recovered with only the announced loss | | 250 |
-| Refused, and no copy of some shard was left, as announced | | 37 |
+| One voter damaged, and it healed | 92 | 288 |
+| More was damaged, and everything was served without an operator | 58 | 130 |
+| Refused, and then recovered with nothing lost | | 311 |
+| Refused, and then recovered with only the announced loss | | 237 |
+| Refused, and no copy of some shard was left, as announced | | 34 |
 
-No trial of the new code failed, nor did any of 1,500 more at dd9f56f. Of the 37 that left no copy of a shard, 36 were lone servers.
+No trial of the new code failed, nor did any of 1,500 at dd9f56f and 1,000 at e332d73. Of the 34 that left no copy of a shard, 29 were lone servers.
 
 | Power cuts: `liana-trials power --trials N`, with three cuts each | Cuts | Failed trials |
 |---|---|---|
@@ -47,6 +47,11 @@ No trial of the new code failed, nor did any of 1,500 more at dd9f56f. Of the 37
 | dd9f56f with `fsync` replaced by a function that does nothing | 20 trials | 20 |
 | dd9f56f | 1,200 | 0 |
 | 0d3308f | 300 | 0 |
+| 31d1326, beside 56 damage trials, at a load of about 300 | 100 trials | **9**, which did not become healthy in 90 s |
+
+Those nine (seeds 1, 2, 4, 11, 19, 21, 24, 28 and 29) all had three voters. None gave a wrong answer or reported damage, and two had not
+yet had a cut. In each, the slow syncs that the leaders logged had a median of about one second, and the shards kept losing their
+primaries. We infer that elections do not settle when every voter's sync takes that long. That is not confirmed, and not fixed.
 
 The trials provoke the old defect seldom. A script that only writes large objects to a new lone server met it in 7 of 56 cuts on the same day, and
 we did not find out why it does so much better. More neighbours that commit ext4's journal, and only large writes, gave 3 in 180. The trials

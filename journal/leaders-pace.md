@@ -1,5 +1,7 @@
 # The leader sets the pace
 
+These waits have since been removed: see [batching by load](batching-by-load.md).
+
 **Problem.** On 100 machines of one core, leaders were 61% to 67% busy whether the cluster served 166,000 renders a second or 260,000. From about 75% their hosts stop
 them for 20 ms at a time, and the two slowest kept their region as low as 80% on time. A cost that does not follow the load is not work. Each of a leader's
 four followers sent it over 500 packets a second, and got 400 back; Liana took a quarter of the core, and the tunnels and the kernel a third or more. A leader that fell behind
@@ -36,7 +38,7 @@ five regions at 400,000 renders a second gave:
 | And reads in the same turn | 24 | 29 | 53,000 |
 | **And only on few cores** | 20 to 21 | 25 | 45,100 to 48,200 |
 
-So a turn is now weighed against the whole machine ([pacer.rs](../crates/node/src/pacer.rs)).
+So a turn is now weighed against the whole machine.
 
 **What it costs.** On a large machine, 3 or 4 ms in the slowest renders, and in every render of a client that takes its replies in order. At 20,000 renders a second p99 went from 10 ms to 15,
 probably because a packet that needs no answer also makes the next wait. We could see no gain there. Loading was no slower: 69,000 to 77,000 links a second in four runs, against 68,000 to 78,000.

@@ -1,5 +1,7 @@
 # Resting between turns
 
+These rests have since been removed: see [batching by load](batching-by-load.md).
+
 **Problem.** At 20,000 renders/s in a region, a third of a leader's time was in the kernel: waking up, system calls
 and a sync for nearly every write. Turns batch by themselves only on a thread that is saturated, and we are judged
 by CPU used, at a rate where most threads are not.

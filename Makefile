@@ -52,6 +52,6 @@ bench-disk: build
 measure-%: build
 	@scripts/measure/$*.sh
 
-# compare-hits, compare-cores, compare-job, compare-disk, compare-memory and compare-tls
+# compare-hits, compare-cores, compare-job, compare-blocking, compare-disk, compare-memory and compare-tls
 compare-%: build
 	@scripts/compare/$*.sh

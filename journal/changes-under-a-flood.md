@@ -33,7 +33,7 @@ The longer the turns, the slower the log. The entries and the misses were ration
 
 No turn adds more than 100 ms. The last two rules ran side by side with eight of the first, each on two cores of its own.
 
-**Chosen:** three times as long (`node/src/leader/arrears.rs`). It is in proportion, so with few misses the turns stay short, also beside a bulk load,
+**Chosen:** three times as long (now in `node/src/leader/worker.rs`). It is in proportion, so with few misses the turns stay short, also beside a bulk load,
 where the last rule could make a miss wait 100 ms. A burst gets no more than before. Nor does a snapshot, or a replica that has just started, since no
 follower is waiting for those.
 

@@ -33,6 +33,22 @@ fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
 }
 
 #[test]
+fn links_and_their_inverses_outlast_restarts_with_other_numbers_of_threads() {
+    let site = Site::new();
+    for (round, threads) in (0..).zip([4, 1, 3, 2]) {
+        let mut server = site.serve(&format!("--threads {threads}"));
+        let mut db = Client::connect(&site.address());
+        db.call::<()>("LINK.DEFINE follows INVERSE fans");
+        for fan in 50 * round..50 * (round + 1) {
+            db.write(&format!("LINK.ADD {} follows 1", 100 + fan));
+        }
+        let (_, count, fans): List = db.call("LINK.RANGE 1 fans 0 1000");
+        assert_eq!((count, fans.len() as u64), (50 * (round + 1), 50 * (round + 1)));
+        server.stop(Signal::KILL);
+    }
+}
+
+#[test]
 fn a_list_far_larger_than_the_caches_is_counted_and_read_at_any_depth() {
     const LINKS: u64 = 200_000;
     let link = |n: u64| (n, 10 * n, format!("{n:0100}"));

@@ -11,8 +11,12 @@ const LOAD: &str = "--seconds 65 --seed 1 --clients 1 --probed-shards 6";
 const SCENARIOS: &str = "kill-leader,isolate-region,kill-all,amnesia";
 
 fn keeps_every_promise(regions: &[&str], survive: &str, flags: &str) {
+    keeps_every_promise_on(regions, &format!("--survive {survive}"), flags);
+}
+
+fn keeps_every_promise_on(regions: &[&str], cluster: &str, flags: &str) {
     let site = Site::new();
-    let _dev = Dev::start(&site, regions, 40, &format!("--survive {survive} {CLUSTER}"));
+    let _dev = Dev::start(&site, regions, 40, &format!("{cluster} {CLUSTER}"));
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
     let mut verify =
         site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all {flags}"));
@@ -28,6 +32,11 @@ fn a_cluster_that_survives_a_region_keeps_every_promise() {
 #[test]
 fn a_cluster_that_survives_a_node_keeps_every_promise() {
     keeps_every_promise(&["a", "b"], "node", "");
+}
+
+#[test]
+fn leaders_that_divide_their_shards_among_workers_keep_every_promise() {
+    keeps_every_promise_on(&["a", "b", "c"], "--survive region --leader-threads 3", "");
 }
 
 #[test]

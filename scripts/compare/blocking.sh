@@ -4,6 +4,7 @@
 #
 #   CORES     for all of a side's servers    4, or 1 on a small machine
 #   CLIENTS   the counts to try              1 2 4 8 16 32 64 128 256
+#   THREADS   for each of Liana's two nodes  half of CORES
 #   RUNS      1
 RUNS=${RUNS:-1}
 . "$(dirname "$0")/common.sh"
@@ -24,7 +25,7 @@ printf '\\set id random(1, %s)\n' "$ids" | tee "$scratch/read.sql" >"$scratch/wr
 echo "SELECT version, kind, data FROM objects WHERE id = :id;" >>"$scratch/read.sql"
 echo "UPDATE objects SET version = version + 1, data = '$(printf '%0250d' 0)' WHERE id = :id RETURNING version;" >>"$scratch/write.sql"
 
-start_liana --threads $(((server_cores + 1) / 2)) --follower-memory 256MiB --leader-memory 256MiB ${DEV_FLAGS:-} >/dev/null
+start_liana --threads "${THREADS:-$(((server_cores + 1) / 2))}" --follower-memory 256MiB --leader-memory 256MiB >/dev/null
 "$liana" bench fill --address "127.0.0.1:$port" --ids "$ids" --items objects
 pin "$follower" "$leader"
 

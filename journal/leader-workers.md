@@ -1,0 +1,54 @@
+# A leader on many cores
+
+**Problem.** One thread ran Raft, applied writes, kept the cache and the streams, and held the sockets for all of a leader's
+shards. `--threads` added only readers. So a leader of 32 cores did about what one of two cores did, and a stall of RocksDB
+stopped its heartbeats too.
+
+## The design
+
+Every promise about order concerns one shard, and shards meet only in inverse writes, which were already messages. So a node now
+runs several whole copies of the old logic, called *workers*, each over some of the shards
+([the essay](../crates/leader/src/workers/mod.rs)). The logic for Raft, fills and streams did not change. The real choice was who
+holds the sockets. We built the first of these, and rejected the others on paper.
+
+| Option | Verdict |
+|---|---|
+| **One thread holds the links, and passes batches to and from the workers** | Chosen. The protocol is unchanged, and nodes may have different numbers of workers. It costs two more wake-ups for each batch, so a lone worker runs on that thread. With eight workers it took 5% to 6% of the leader's CPU. |
+| A connection for each worker | No thread is in the middle. But peers must know each other's assignment, and connections and packets multiply by the number of workers. |
+| Workers write to the shared sockets, under a lock | It saves one wake-up, but sends a packet for each worker's turn, and packets are what costs. |
+| One set of replicas, with a lock for each shard | The simulator could not run the interleavings, and the cache and the streams would need locks of their own. |
+
+Five things were shared by accident, and each needed a decision.
+
+- **The saved shape** was one row. A slow worker could have overwritten a later shape with an earlier one, and that row is what stops
+  a deleted replica from starting again and voting. Each worker now has its own row, and a start takes the latest.
+- **The engine's report of a rollback** was deleted by the store that read it, so the second worker would not have seen it. Workers open
+  in order, and the last one deletes it.
+- **Bytes for a link that has been replaced.** They carry the number of the link for which they were written, and are dropped.
+- **An operator's orders** must change all workers or none. A thread that locks every worker between turns was much simpler than two
+  rounds of messages. It also makes the reports, so the network thread never waits for a worker.
+- **The assignment.** `shard % workers` was the first thought, and is wrong: placement deals shards round regions and leaders in the
+  same way, so a node with every eighth shard would use one worker of eight. The shards that a node holds are dealt round instead.
+
+The simulator gives each start of a leader a random assignment to at most four workers. Workers miss turns, and their output is late.
+
+## When RocksDB stalls
+
+A worker used to write a small batch on the spot, and to wait when eight large ones were queued. Reads of the store waited behind the
+queue too. Now a write on the spot gives up if RocksDB would delay it, a worker whose queue has backed up skips its replicas' work, and
+a get looks in the waiting batches first ([write_queue.rs](../crates/node/src/disk/write_queue.rs)). Scans of long lists still wait
+for the queue. So do the few reads that a worker makes itself, if they are scans.
+
+## Measured
+
+MEASURED
+
+## What is left
+
+- The assignment is fixed until a restart, and each worker has an equal share of the cache. One hot shard still has one core.
+- A worker that is stuck in a read of its own lets 4 MiB of input pile up, and then the node stops reading its sockets.
+- Some limits are for each worker, and so grow with their number: the Bloom filters of hot lists, and the reads that may be queued.
+- **Idle shards** still cost. Each commits an empty entry three times a second, which is how followers and replicas know that they are
+  current. A flush used to walk every waiting replica although it had time for a hundred, and every tick flushed every replica. Fixing
+  both took an idle leader with 4,096 shards from 1.4 times the CPU of 6fd6d29 to 0.85 times, in one side-by-side run each on an overloaded machine.
+  The profile is now flat. Doing much better means one heartbeat for each pair of nodes, which changes how currency is proved. That was not built.

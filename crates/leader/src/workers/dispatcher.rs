@@ -93,9 +93,12 @@ impl Dispatcher {
 
     /// To be called after the links have been written to.
     pub fn note_sent(&mut self) {
-        let drained: Vec<_> = self.congested.extract_if(.., |&peer| !self.links.is_backed_up(peer)).collect();
-        for peer in drained {
-            self.tell_all(|| Input::Congested(peer, false));
+        for peer in std::mem::take(&mut self.congested) {
+            if self.links.is_backed_up(peer) {
+                self.congested.insert(peer);
+            } else {
+                self.tell_all(|| Input::Congested(peer, false));
+            }
         }
     }
 

@@ -55,6 +55,9 @@ pub struct Node<'a> {
     ending: OnceLock<Result<(), Stop>>,
 }
 
+/// A worker's inbox, with what its thread sleeps on if it is to have a thread of its own.
+type Receiving = (Inbox, Option<Parker>);
+
 /// Returns when the node is stopping, or when a disk that had failed works again.
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
     let budget = LeaderBudget::new(plan.options.memory, memory::available());
@@ -84,7 +87,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
 fn start_workers<'s>(
     scope: &'s Scope<'s, '_>,
     node: &'s Node,
-    inboxes: Vec<(Inbox, Option<Parker>)>,
+    inboxes: Vec<Receiving>,
     network: Network<'s>,
     disk: &DiskThreads,
 ) {
@@ -100,14 +103,13 @@ fn start_workers<'s>(
 }
 
 impl<'a> Node<'a> {
-    /// Also returns each worker's inbox, with what its thread sleeps on if it is to have a thread of its own.
     fn open(
         plan: &'a Plan,
         rocks: Arc<Rocks>,
         assignment: &Assignment,
         settings: Settings,
         poll: &Poll,
-    ) -> Result<(Self, Vec<(Inbox, Option<Parker>)>), Stop> {
+    ) -> Result<(Self, Vec<Receiving>), Stop> {
         let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
         let (mut leaders, mut write_queues, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
         for shards in assignment.sets() {

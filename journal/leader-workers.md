@@ -31,6 +31,7 @@ Five things were shared by accident, and each needed a decision.
   same way, so a node with every eighth shard would use one worker of eight. The shards that a node holds are dealt round instead.
 
 The simulator gives each start of a leader a random assignment to at most four workers. Workers miss turns, and their output is late.
+They are late by only a few turns, though. With the check on old links' bytes taken out, 2,000 seeds still passed, so only a unit test guards it.
 
 ## When RocksDB stalls
 

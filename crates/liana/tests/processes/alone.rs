@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, Link, List, Site, reads, store_reads};
+use crate::harness::{Client, Ledger, Link, List, Site, reads, store_reads};
 use crate::limits::last_words;
 
 #[test]
@@ -29,6 +29,22 @@ fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
         assert_eq!(fans, [(alice, 5, "hello".into())]);
         let (carol, _, _) = db.write("OBJ.ADD user carol");
         assert!(carol != alice && carol != bob);
+    }
+}
+
+#[test]
+fn links_and_their_inverses_outlast_restarts_with_other_numbers_of_threads() {
+    let site = Site::new();
+    for (round, threads) in (0..).zip([4, 1, 3, 2]) {
+        let mut server = site.serve(&format!("--threads {threads}"));
+        let mut db = Client::connect(&site.address());
+        db.call::<()>("LINK.DEFINE follows INVERSE fans");
+        for fan in 50 * round..50 * (round + 1) {
+            db.write(&format!("LINK.ADD {} follows 1", 100 + fan));
+        }
+        let (_, count, fans): List = db.call("LINK.RANGE 1 fans 0 1000");
+        assert_eq!((count, fans.len() as u64), (50 * (round + 1), 50 * (round + 1)));
+        server.stop(Signal::KILL);
     }
 }
 
@@ -109,4 +125,23 @@ fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_taken() {
         assert_eq!(last_words(socket).matches("*3\r\n").count(), WRITES);
         assert!(server.output().contains("stopping"));
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn where_io_uring_and_direct_io_are_forbidden_a_server_says_so_and_reads_its_tables_all_the_same() {
+    let (site, mut ledger) = (Site::in_strict_container(), Ledger::default());
+    // A setting above the machine's memory leaves none for the page cache, so the server wants direct I/O.
+    let flags = "--memory 1TiB";
+    let mut server = site.serve(flags);
+    ledger.add(&mut Client::connect(&site.address()), 300);
+    assert!(server.stop(Signal::TERM).success());
+
+    let server = site.serve(flags);
+    ledger.audit(&mut Client::connect(&site.address())).expect("every object is read from the tables");
+    let log = server.output();
+    assert!(
+        log.contains("io_uring is not available") && log.contains("direct I/O is not available"),
+        "{log}"
+    );
 }

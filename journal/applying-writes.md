@@ -73,6 +73,12 @@ A preloaded library adds 100 µs to each `pread`, and to each batch that goes to
 | | 60,000/s | all, 267 ms | 37% | 35 µs |
 | The same; 300 | 30,000/s | all, 1,236 and 1,770 ms in two runs | 58% and 56% | 44 and 53 µs |
 | | 60,000/s | 96% | 37% | 44 µs |
+| With jemalloc too; 110 to 140 | 30,000/s | all, 234 ms | 43% | 72 µs |
+| | 60,000/s | all, 169, 210 and 296 ms in three runs | 67%, 28% and 21% | 49, 39 and 45 µs |
 
-Each row is one run, and the leader never had its 8 cores to itself. So **the aim of 60,000 a second with misses on time has not been shown**. At 35 µs an update,
-that rate needs about two cores.
+The leader never had its 8 cores to itself. So **the aim of 60,000 a second with misses on time has not been shown**. In the last run, the
+kernel's scheduler statistics had the leader running on 2.8 cores, and its threads waiting for a core four times as long as they ran. The workers used 0.65 of a core and made no
+blocking read, and the readers used 1.6.
+
+Prefetches and misses share one queue to the readers, first come, first served. Giving misses priority would let a flood of them
+[starve the log again](changes-under-a-flood.md), so a limit of 2,048 prefetches in flight bounds their wait instead. That limit has not been tuned on a quiet machine.

@@ -1,7 +1,7 @@
 # Long runs of deleted links, and of taken ids
 
 Two operations walked over millions of rows that were of no use to them. The figures are from a shared machine with a load
-average above 100, one run each.
+average above 100, one run each unless two are given.
 
 ## A list after a purge
 
@@ -20,7 +20,8 @@ over them all, on the threads that answer everyone's misses.
 
 The test adds a million links to one list with `liana dev`, deletes the newest 995,000, and waits 10 s. The first page then took 14 ms, and a page at
 offset 1,500 took 13 ms. A minute later that page took 3 ms. Another client's misses had a p99 of 9 ms while the list was read 40 times a second,
-against 6 ms before the purge, and none took over 100 ms.
+against 6 ms before the purge, and none took over 100 ms. A second run, with a load average
+of 300 at its start, gave 34, 31 and 8 ms for those pages, and again no late miss.
 
 **What is left.** A purge that is mixed with other writes is found only by a read. The reads in the few seconds before the compaction ends are still slow.
 

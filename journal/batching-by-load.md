@@ -44,7 +44,23 @@ both misses and entries. It no longer has a state or a timer: it is three times 
 
 ## Measured
 
-MEASURED
+All of these are single runs on a machine of 32 cores whose load average was 110 to 290, and where an fsync took 1 to 3 ms.
+
+`make measure-miss` gave a median of 0.40 ms and 0.49 ms in two runs, with eight blocking clients.
+
+`make compare-blocking`, in commands a second:
+
+| Clients | 1 | 2 | 4 | 8 | 16 | 32 | 64 | 128 | 256 |
+|---|---|---|---|---|---|---|---|---|---|
+| Liana | 546 | 1,357 | 2,304 | 3,173 | 3,630 | 6,022 | 8,750 | 13,501 | 28,071 |
+| PostgreSQL | 1,537 | 3,045 | 3,822 | 2,914 | 3,615 | 4,808 | 5,636 | 10,774 | 8,584 |
+
+Throughput no longer falls as clients are added. But with four clients or fewer PostgreSQL is well ahead, and in an earlier run it was ahead at 16 and 64
+too. We guessed that RocksDB's appends make a dearer fsync than PostgreSQL's overwrites, and on this disk they do not: 2.6 ms for both. A trace
+shows one fsync for each write. What differs is that a write wakes about ten threads in Liana and two in PostgreSQL, and on so busy a machine each
+wake-up waits for a core. A write of an item that its follower does not hold also makes a second round trip, to ask for the watermark.
+
+`make bench` could not be run on that machine. The pairs above used a gap on every packet, and the chosen rule itself has not been measured at the main job's rate.
 
 ## What it costs
 

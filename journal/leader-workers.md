@@ -42,7 +42,19 @@ for the queue. So do the few reads that a worker makes itself, if they are scans
 
 ## Measured
 
-MEASURED
+`RUNS=1 make measure-leader-cores`, once, on a machine of 32 cores with a load average of 275. The leader could get only 2 to 2.5 of its
+eight cores, so the rates say little. The CPU for each command shows whether the workers get in each other's way, and they do not.
+
+| | One worker | Eight workers | Ratio | µs of the leader's CPU for each |
+|---|---|---|---|---|
+| Misses a second | 61,900 | 126,000 | 2.0 | 14.9 and 15.6 |
+| Writes a second | 16,600 | 59,200 | 3.6 | 43 and 42 |
+
+The aim of 5 times has therefore not been shown. In one earlier run that happened to get seven cores, with the store on tmpfs, eight workers
+answered 355,000 misses a second, and took 261,000 writes with RocksDB's `unordered_write`.
+
+RocksDB had one lock round all writes, and its concurrent inserts were off. Both are gone. We also tried `unordered_write` and
+`enable_pipelined_write`, but the noise was larger than any difference, so we kept the default, which gives up no guarantee.
 
 ## What is left
 

@@ -54,7 +54,7 @@ paced, and one that is too large is left out, at the cost of that shard's cache.
 
 ## Measured
 
-**The aim of 11 times has not been measured.** `make measure-follower-cores` is the command, and it needs an idle machine of 32 cores. Ours was
+**The aim of 11 times has not been shown.** `make measure-follower-cores` is the command, and it needs an idle machine of 32 cores. Ours was
 shared, with a load average of about 300, and gave the follower between half a core and five. So only costs and shares follow, from single runs
 without LTO. The load was `liana bench hits --ids 1000000 --lists 20000 --skew 0.85 --misses --writes 20`, on 64 shards.
 
@@ -65,6 +65,10 @@ without LTO. The load was `liana bench hits --ids 1000000 --lists 20000 --skew 0
 
 That shows no loss, and is too noisy to show a gain. Sixteen threads that had 1.2 cores between them took 41 µs for a render, at 8% misses. So
 **a follower should not have more threads than it really has cores**: its batches shrink, and it pays for the switches.
+
+The command itself ran once, at a load average of 115, and printed **2.0 times** (worst run against best, 1.1). The follower got 0.5 to 0.9 of its one core,
+and 1.5 to 4.7 of its sixteen. Its cache was still filling, so 8 to 12% of the items missed, where the settings should give 4.7%. A render took 25, 31 and
+26 µs of CPU on one thread, and 40, 38 and 37 µs on sixteen. If that ratio held on an idle machine, fifteen serving threads would give about 10 times.
 
 At first the replies to misses were written while the view was withdrawn. In a profile of one thread, the view was withdrawn for 9.4% of the
 time at 8.4% misses. With the replies written afterwards, it was 8.1% at 12% misses, which is two fifths less for each miss. Reading and decoding

@@ -15,6 +15,8 @@ const SLOW_AT_ONCE: usize = 4;
 const STILL_WANTED: Millis = 4600;
 /// A batch's reads of the disk go out together. Past about this many, a larger batch saves no more CPU.
 const BATCH: usize = 32;
+/// A batch that has been at the disk for this long is stuck, and other misses stop waiting for it.
+const STUCK: Millis = 2;
 
 #[derive(Default)]
 pub struct ReadQueue {
@@ -23,6 +25,8 @@ pub struct ReadQueue {
     held_back: VecDeque<(Millis, Job)>,
     /// How many quick and slow reads are unfinished.
     reading: [usize; 2],
+    /// When the last batch began.
+    began_at: Millis,
     /// How many it has ever taken.
     pub taken: u64,
 }
@@ -44,9 +48,10 @@ impl ReadQueue {
     pub fn start(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
         self.ration_slow_answers(now);
         self.queued.sort_by_key(|job| !job.is_slow());
-        let ready = self.queued.len() - self.quick_reads_to_hold();
+        let ready = self.queued.len() - self.quick_reads_to_hold(now);
         let mut batches: Vec<ItemReads> = Vec::new();
         let Some(reader) = (ready > 0).then(|| store.reader()) else { return batches };
+        self.began_at = now.steady;
         for job in self.queued.drain(..ready) {
             let Some(replica) = store.replica(job.shard) else {
                 // It has moved away since, and its stream has closed.
@@ -63,6 +68,11 @@ impl ReadQueue {
         batches
     }
 
+    /// Whether some misses wait for a later flush, which should come within milliseconds.
+    pub fn is_holding(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
     /// To be called once for each job that was begun.
     pub fn finish(&mut self, job: &Job) {
         self.reading[usize::from(job.is_slow())] -= 1;
@@ -70,10 +80,10 @@ impl ReadQueue {
 
     /// The misses that arrive while a batch is being read form the next batch, which starts when that one ends or
     /// when it is full. So batches grow with the load, and a miss on an idle leader waits for nothing.
-    fn quick_reads_to_hold(&self) -> usize {
+    fn quick_reads_to_hold(&self, now: Now) -> usize {
         let waiting = self.queued.iter().filter(|job| !job.is_slow()).count();
         let [unfinished, _] = self.reading;
-        if unfinished > waiting { waiting % BATCH } else { 0 }
+        if unfinished > waiting && now.since(self.began_at) < STUCK { waiting % BATCH } else { 0 }
     }
 
     fn ration_slow_answers(&mut self, now: Now) {

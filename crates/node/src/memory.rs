@@ -51,13 +51,13 @@ pub struct StoreBudget {
 }
 
 impl LeaderBudget {
-    /// Every part has a least size, so a very small setting is exceeded.
+    /// Every part has a least size, so a setting below 200 MiB is exceeded.
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
         // A miss needs a second read of the disk if the indexes do not fit, so a small node serves them first.
         let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
         let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);
-        let items = setting.saturating_sub(blocks + 3 * write_buffer + replay).max(setting / 16);
+        let items = setting.saturating_sub(blocks + 3 * write_buffer + replay).max(setting / 4);
         let page_cache = available.saturating_sub(setting);
         LeaderBudget { items, replay, store: StoreBudget { blocks, write_buffer, page_cache } }
     }
@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn a_leaders_parts_add_up_to_its_setting() {
-        for setting in [128 * MIB, 200 * MIB, 1024 * MIB, 64 * 1024 * MIB] {
+        for setting in [200 * MIB, 1024 * MIB, 64 * 1024 * MIB] {
             let LeaderBudget { items, replay, store } = LeaderBudget::new(setting, usize::MAX);
             assert_eq!(items + replay + store.blocks + 3 * store.write_buffer, setting);
         }

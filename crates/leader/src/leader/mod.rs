@@ -140,7 +140,7 @@ impl Leader {
 
     /// Whether a hot shard's followers wait for a later turn. It should come within milliseconds.
     pub fn is_pausing(&self) -> bool {
-        self.streams.is_pausing()
+        self.streams.is_pausing() || self.fills.reads.is_holding()
     }
 
     /// See [`Store::set_engine_is_behind`].

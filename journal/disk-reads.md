@@ -33,6 +33,13 @@ get first tries a read that cannot block, and joins the batch only if that fails
 The event loop no longer sleeps between turns, so a turn finds only a few misses, which is too few for a useful batch. Misses therefore wait while a
 batch is at the disk, until that batch ends or 32 of them have gathered. An idle leader starts a read at once. This step was not measured by itself.
 
+The first form of that wait had no limit. A story that makes one read take seconds then failed, because every later miss waited behind that read.
+Misses now wait for 2 ms at most.
+
+**Reading small batches on the worker did not pay** (81f621d, since removed). When the store is in the page cache, the worker tried batches of up to
+8 gets itself, with reads that cannot block, to save waking a reader. In five regions at 120,000 renders/s, a render cost 38 to 40 µs with it and
+39 without. The median miss was 0.45 and 0.84 ms with it, and 0.38 and 0.41 without. The build with it lacked link-time optimisation, which does not explain that much.
+
 ## What each step gave
 
 These are single searches, on virtual machines of 8 cores that also ran the load generator, with trials of 4 or 5 s. Searches of one

@@ -12,7 +12,6 @@ use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
-const SMALL_BATCH: usize = 8;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
 
@@ -88,21 +87,6 @@ impl ReadBatch {
         }
     }
 
-    /// Runs the batch on the caller's thread if it is only a few gets, which cost less than waking another thread.
-    /// Otherwise, or if any of them fails, it gives the batch back to be run in the usual way.
-    pub fn run_if_small(self) -> std::result::Result<ReadResults, ReadBatch> {
-        match self {
-            ReadBatch::Items(reads) if reads.jobs.len() <= SMALL_BATCH => match reads.fill_from_heads() {
-                Some(found) => Ok(ReadResults::Items(ItemsFound { jobs: reads.jobs, found })),
-                None => Err(ReadBatch::Items(reads)),
-            },
-            ReadBatch::Prefetch(read) if read.lookups() <= SMALL_BATCH => {
-                read.try_run().map(ReadResults::Prefetch).map_err(ReadBatch::Prefetch)
-            }
-            other => Err(other),
-        }
-    }
-
     pub fn run(self) -> Result<ReadResults> {
         match self {
             ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
@@ -113,17 +97,6 @@ impl ReadBatch {
 }
 
 impl ItemReads {
-    /// `None` unless every job is a fill that its item's head satisfies.
-    fn fill_from_heads(&self) -> Option<Vec<Option<States>>> {
-        let depth_of = |(_, job): &(Area, Job)| match job.task {
-            Task::Fill { depth, .. } => Some(depth),
-            _ => None,
-        };
-        let depths: SmallVec<[u64; SMALL_BATCH]> = self.jobs.iter().map(depth_of).collect::<Option<_>>()?;
-        let items = self.reader.items(self.jobs.iter().map(|(area, job)| (*area, job.key))).ok()?;
-        items.iter().zip(depths).map(|(item, depth)| Some(Some(smallvec![item.head_for(depth)?]))).collect()
-    }
-
     fn run(self) -> Result<ItemsFound> {
         let (mut found, mut bytes) = (Vec::with_capacity(self.jobs.len()), 0);
         let items = unless_damaged(self.reader.items(self.jobs.iter().map(|(area, job)| (*area, job.key))))?;

@@ -66,20 +66,13 @@ impl Reader {
 }
 
 impl Item<'_> {
-    /// The item's head, if that is enough for a fill of this depth.
-    pub fn head_for(&self, depth: u64) -> Option<Bytes> {
-        let list = List::decode(&self.head);
-        let is_enough = self.key.is_object() || list.held >= depth.min(list.count).min(Capacity::CACHE.links);
-        is_enough.then(|| self.head.clone())
-    }
-
     /// The item's state. A list's holds `depth` links or more, if it has them and a cache can.
     pub fn fill(self, depth: u64) -> Result<Bytes> {
-        if let Some(head) = self.head_for(depth) {
-            return Ok(head);
-        }
         let list = List::decode(&self.head);
         let depth = depth.min(list.count).min(Capacity::CACHE.links);
+        if self.key.is_object() || list.held >= depth {
+            return Ok(self.head);
+        }
         let mut found = Found::default();
         self.rows(Position::TOP, |link| {
             let fits = found.bytes.len() + link.data.len() < Capacity::CACHE.bytes;

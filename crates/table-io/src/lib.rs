@@ -19,12 +19,6 @@ mod linux;
 mod portable;
 
 #[cfg(target_os = "linux")]
-pub use linux::{
-    batched, bypass_page_cache, check_direct_io, check_io_uring, environment, uses_page_cache,
-    without_waiting,
-};
+pub use linux::{batched, bypass_page_cache, check_direct_io, check_io_uring, environment};
 #[cfg(not(target_os = "linux"))]
-pub use portable::{
-    batched, bypass_page_cache, check_direct_io, check_io_uring, environment, uses_page_cache,
-    without_waiting,
-};
+pub use portable::{batched, bypass_page_cache, check_direct_io, check_io_uring, environment};

@@ -22,12 +22,3 @@ pub fn check_io_uring() -> io::Result<()> {
 pub fn check_direct_io(_: &Path) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }
-
-/// These systems cannot read without waiting, so this tells callers not to try.
-pub fn uses_page_cache() -> bool {
-    false
-}
-
-pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
-    work()
-}

@@ -65,10 +65,6 @@ impl WriteQueue {
         WriteQueue { shared, thread: Some(thread.expect("a thread can be started")) }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.shared.state().tasks.is_empty()
-    }
-
     pub fn is_backed_up(&self) -> bool {
         self.shared.state().tasks.len() >= BACKED_UP_TASKS
     }

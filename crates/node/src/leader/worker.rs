@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Sender;
 use crossbeam_utils::sync::Parker;
 use liana_graph::Now;
-use liana_leader::{Input, Leader, Output, ReadBatch, ReadResults};
+use liana_leader::{Input, Leader, Output};
 use liana_store::TICK;
 use liana_store::disk::Result;
 
@@ -87,36 +87,13 @@ impl<'a> Worker<'a> {
     /// Returns whether the write queue has backed up.
     fn flush(&mut self, leader: &mut Leader, began: Instant, now: Now) -> Result<bool> {
         let until = Instant::now() + (began.elapsed() * BACKLOG_SHARE).min(LONGEST_BACKLOG_TIME);
-        let mut may_flush_again = true;
         loop {
             let is_backed_up = self.node.write_queues[self.number].is_backed_up();
             leader.set_engine_is_behind(is_backed_up);
-            let mut has_read = false;
-            for batch in leader.flush(now)? {
-                match self.read_from_memory(batch) {
-                    Ok(results) => {
-                        leader.read_done(results);
-                        has_read = true;
-                    }
-                    Err(batch) => self.disk.read(self.number, batch),
-                }
-            }
-            // What was read may let entries be applied, or start further reads.
-            if has_read && std::mem::take(&mut may_flush_again) {
-                continue;
-            }
+            leader.flush(now)?.into_iter().for_each(|batch| self.disk.read(self.number, batch));
             if is_backed_up || !leader.store().has_backlog() || Instant::now() >= until {
                 return Ok(is_backed_up);
             }
-        }
-    }
-
-    /// Gives the batch back if it is large, or if it would have to wait for the disk or for the write queue.
-    fn read_from_memory(&self, batch: ReadBatch) -> std::result::Result<ReadResults, ReadBatch> {
-        if liana_table_io::uses_page_cache() && self.node.write_queues[self.number].is_empty() {
-            liana_table_io::without_waiting(|| batch.run_if_small())
-        } else {
-            Err(batch)
         }
     }
 

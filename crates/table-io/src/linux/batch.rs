@@ -14,7 +14,6 @@ use super::table::Table;
 enum Mode {
     Block,
     Defer,
-    Fail,
 }
 
 thread_local! {
@@ -26,7 +25,7 @@ thread_local! {
 
 /// Returns `get(0)` to `get(count - 1)`. Each may be called several times, so it must have no side effects.
 pub fn batched<T>(count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
-    if count < 2 || MODE.get() == Mode::Fail || RING.with_borrow(Option::is_none) {
+    if count < 2 || RING.with_borrow(Option::is_none) {
         return (0..count).map(get).collect();
     }
     let mut attempt = |number| {
@@ -47,35 +46,16 @@ pub fn batched<T>(count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     results.into_iter().flatten().collect()
 }
 
-/// Runs `work` so that it never waits for the disk: a read fails unless the page cache has its bytes.
-pub fn without_waiting<T>(work: impl FnOnce() -> T) -> T {
-    MODE.set(Mode::Fail);
-    let result = work();
+/// The present get is opening a table. RocksDB keeps the open table even if some of its reads fail, so none may.
+pub fn stop_deferring() {
     MODE.set(Mode::Block);
-    result
 }
 
-/// RocksDB keeps a table open even if some reads fail while it opens the table. So either none of them may fail, or
-/// the table must not be opened.
-pub fn begin_opening() -> io::Result<()> {
-    if MODE.get() == Mode::Fail {
-        return Err(Errno::INPROGRESS.into());
-    }
-    MODE.set(Mode::Block);
-    Ok(())
-}
-
-/// Fails with `EINPROGRESS` if the read would have to wait, and may not.
+/// Fails with `EINPROGRESS` if the read is deferred.
 pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-    match MODE.get() {
-        Mode::Block => table.read(offset, buffer),
-        Mode::Defer => read_in_batch(table, offset, buffer),
-        Mode::Fail if table.read_cached(offset, buffer) => Ok(buffer.len()),
-        Mode::Fail => Err(Errno::INPROGRESS.into()),
+    if MODE.get() == Mode::Block {
+        return table.read(offset, buffer);
     }
-}
-
-fn read_in_batch(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     match with_ring(|ring| ring.take(table, offset, buffer)) {
         Some(true) => Ok(buffer.len()),
         None if table.read_cached(offset, buffer) => Ok(buffer.len()),

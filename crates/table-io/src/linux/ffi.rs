@@ -30,9 +30,10 @@ fn negative_errno(error: &io::Error) -> i32 {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn liana_table_open(path: *const c_char, table: &mut *const Table, size: &mut u64) -> i32 {
+    batch::stop_deferring();
     // SAFETY: the caller passes a C string that outlives this call.
     let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()));
-    match batch::begin_opening().and_then(|()| Table::open(path)) {
+    match Table::open(path) {
         Ok(opened) => {
             (*size, *table) = (opened.size, Arc::into_raw(Arc::new(opened)));
             0

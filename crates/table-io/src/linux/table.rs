@@ -22,11 +22,6 @@ pub fn bypass_page_cache(bypass: bool) {
     BYPASS.store(bypass, Relaxed);
 }
 
-/// Whether [`without_waiting`](super::without_waiting) has a chance of reading anything.
-pub fn uses_page_cache() -> bool {
-    !BYPASS.load(Relaxed)
-}
-
 /// Whether the file, which must exist, can be read with direct I/O.
 pub fn check_direct_io(file: &Path) -> io::Result<()> {
     Ok(fcntl_setfl(File::open(file)?, OFlags::DIRECT)?)

@@ -119,22 +119,6 @@ impl PrefetchRead {
             Err(DiskError::Damaged(_)) => Vec::new(),
             values => values?,
         };
-        Ok(self.answer(values))
-    }
-
-    /// Gives the batch back if any read fails.
-    pub fn try_run(self) -> std::result::Result<PrefetchResults, PrefetchRead> {
-        match self.read() {
-            Ok(values) => Ok(self.answer(values)),
-            Err(_) => Err(self),
-        }
-    }
-
-    pub fn lookups(&self) -> usize {
-        self.requests.len()
-    }
-
-    fn answer(self, values: Vec<[Option<Bytes>; 2]>) -> PrefetchResults {
         let mut values = values.into_iter();
         let answer = |Request { shard, entry, lookup }| {
             let rows = match (lookup, values.next()) {
@@ -146,7 +130,7 @@ impl PrefetchRead {
             };
             Fetched { shard, entry, rows }
         };
-        PrefetchResults(self.requests.into_iter().map(answer).collect())
+        Ok(PrefetchResults(self.requests.into_iter().map(answer).collect()))
     }
 
     /// For each request, its row or its list's head, and then its link's time.

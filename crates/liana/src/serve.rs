@@ -41,8 +41,18 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// How much a leader may read each second to check its store for damage
-    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = scrub_rate)]
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = rate)]
     scrub_rate: ByteSize,
+    /// How long a leader keeps the Raft log for a peer that is away. After that the peer needs a snapshot
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    raft_log_age: u32,
+    /// How much Raft log a leader keeps for such peers, over all shards [default: a tenth of the disk, or a quarter of
+    /// its free space if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    raft_log_size: Option<ByteSize>,
+    /// How much a leader may send each second in snapshots
+    #[arg(long, value_name = "SIZE", default_value = "32MiB", value_parser = rate)]
+    snapshot_rate: ByteSize,
     /// How to write the log, on standard error. LIANA_LOG sets its level
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
     log_format: LogFormat,
@@ -126,11 +136,11 @@ fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
         .ok_or("it must be a size such as 512MiB, up to 1TiB")
 }
 
-fn scrub_rate(text: &str) -> Result<ByteSize, &'static str> {
+fn rate(text: &str) -> Result<ByteSize, &'static str> {
     text.parse()
         .ok()
-        .filter(|size| *size >= ByteSize::kib(1))
-        .ok_or("it must be a size such as 8MiB, from 1KiB")
+        .filter(|size| (ByteSize::kib(1)..=ByteSize::tib(1)).contains(size))
+        .ok_or("it must be a size such as 8MiB, from 1KiB to 1TiB")
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -150,6 +160,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         threads: args.threads.map_or_else(usable_cores, usize::from),
         workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),
+        log_age: Duration::from_secs(args.raft_log_age.into()),
+        log_bytes: args.raft_log_size.map(|size| size.as_u64() as usize),
+        snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,
         identity: identity.transpose()?.map(Arc::new),

@@ -26,6 +26,11 @@ pub struct Options {
     pub workers: usize,
     /// The most bytes a second that a leader reads to check its tables.
     pub scrub_rate: u64,
+    /// The limits on the Raft log that a leader keeps for peers that lack it. The size defaults to what suits the disk.
+    pub log_age: Duration,
+    pub log_bytes: Option<usize>,
+    /// The most bytes a second that a leader sends in snapshots.
+    pub snapshot_rate: usize,
     /// Listen on this address, whatever hosts the cluster file names.
     pub bind: Option<IpAddr>,
     /// Vote at once, without first catching up.

@@ -1,10 +1,17 @@
 //! The store's limits. Tests shrink them, to reach in seconds what takes a real node hours.
 
+use liana_graph::Millis;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// How much applied log each replica keeps, for peers that fall behind.
-    pub log_entries: usize,
+    /// The limits on the log that is kept for peers that lack it. The size is for all of a node's replicas together.
+    pub log_age: Millis,
     pub log_bytes: usize,
+    pub log_entries: usize,
+    /// How much log each replica keeps even when every peer has it.
+    pub log_tail_bytes: usize,
+    /// A start reads about this many of each log's applied entries at most.
+    pub log_summary_entries: usize,
     /// How much of the log goes in one message. It has room for two full entries.
     pub append_bytes: usize,
     pub snapshot_chunk_bytes: usize,
@@ -28,8 +35,11 @@ pub enum Start {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            log_entries: 20_000,
-            log_bytes: 32 << 20,
+            log_age: 3_600_000,
+            log_bytes: 1 << 30,
+            log_entries: 100_000_000,
+            log_tail_bytes: 128 << 10,
+            log_summary_entries: 1024,
             append_bytes: 288 << 10,
             snapshot_chunk_bytes: 64 << 10,
             snapshot_bytes_per_second: 32 << 20,

@@ -25,6 +25,7 @@ fn message(kind: Kind, term: u64) -> RaftMessage {
         index: 0,
         commit: 0,
         commit_term: 0,
+        replicated: 0,
         entries: Vec::new(),
         reject: None,
     }

@@ -205,6 +205,12 @@ impl DataFolder {
         fs::remove_file(self.path.join(PROBE)).is_ok() && written
     }
 
+    /// The default limit on the Raft logs. Until the engine has compacted them, they can take twice as much.
+    pub fn room_for_log(&self) -> std::io::Result<usize> {
+        let disk = rustix::fs::fstatvfs(&self.lock)?;
+        Ok(((disk.f_blocks / 10).min(disk.f_bavail / 4) * disk.f_frsize) as usize)
+    }
+
     fn write_durably(&self, name: &str, bytes: &[u8]) -> std::io::Result<()> {
         let mut file = File::create(self.path.join(name))?;
         file.write_all(bytes)?;

@@ -69,7 +69,13 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         replay_bytes: budget.replay,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         heat: Settings::HEAT,
-        store: liana_store::Settings { start, ..Default::default() },
+        store: liana_store::Settings {
+            start,
+            log_age: plan.options.log_age.as_millis() as u64,
+            log_bytes: plan.options.log_bytes.map_or_else(|| folder.room_for_log(), Ok)?,
+            snapshot_bytes_per_second: plan.options.snapshot_rate,
+            ..Default::default()
+        },
     };
     let (assignment, poll) =
         (Assignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);

@@ -24,6 +24,10 @@ pub fn draw(dice: &mut Dice) -> Plan {
     };
     plan.leader.heat = dice.pick(&[1, 1, 2, 64]);
     plan.workers = dice.clone().fork().fork().pick(&[1, 2, 2, 3, 4]);
+    let log_dice = &mut dice.clone().fork().fork().fork();
+    plan.leader.store.log_tail_bytes = log_dice.pick(&[0, 256, 4 << 10, 128 << 10]);
+    plan.leader.store.log_summary_entries = log_dice.pick(&[1, 4, 1024]);
+    plan.leader.store.log_age = log_dice.pick(&[3000, 3_600_000, 3_600_000]);
     if dice.one_in(3) {
         plan.interest = Interest::OnDemand { linger: 5000 };
     }

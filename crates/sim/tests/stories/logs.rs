@@ -77,6 +77,60 @@ fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
     Ok(())
 }
 
+fn snapshots_heard(cluster: &mut Cluster) -> usize {
+    let is_chunk = |heard: &(_, _, _)| {
+        matches!(heard.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
+    };
+    cluster.world.wiretap().into_iter().filter(is_chunk).count()
+}
+
+#[test]
+fn the_log_is_kept_for_a_replica_that_is_away_through_restarts_of_the_others_and_dropped_once_it_is_back()
+-> Checked {
+    let mut plan = three_regions();
+    (plan.leader.store.log_tail_bytes, plan.leader.store.log_summary_entries) = (1 << 10, 8);
+    let (mut cluster, id) = begin(plan)?;
+    let write = |cluster: &mut Cluster, mut rounds: std::ops::Range<u32>| {
+        rounds.try_for_each(|round| save(cluster, HOME.follower, put(id, format!("{round:500}"))))
+    };
+    write(&mut cluster, 0..200)?;
+    assert!(log_length(&cluster, HOME.leader).max(log_length(&cluster, NEAR.leader)) < 20);
+
+    cluster.world.kill(FAR.leader);
+    write(&mut cluster, 200..400)?;
+    cluster.run_for(600 * SECOND)?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+    cluster.run_for(20 * SECOND)?;
+    cluster.await_well()?;
+    assert_eq!(snapshots_heard(&mut cluster), 0);
+    assert!([HOME, NEAR, FAR].iter().all(|region| log_length(&cluster, region.leader) < 200));
+    cluster.audit()
+}
+
+#[test]
+fn a_replica_that_is_away_for_longer_than_either_limit_of_the_log_is_sent_a_snapshot() -> Checked {
+    for (log_age, log_bytes) in [(5000, 1 << 30), (3_600_000, 20 << 10)] {
+        let mut plan = three_regions();
+        let store = &mut plan.leader.store;
+        (store.log_age, store.log_bytes, store.log_summary_entries) = (log_age, log_bytes, 8);
+        let (mut cluster, id) = begin(plan)?;
+        cluster.world.kill(FAR.leader);
+        for round in 0..200 {
+            save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
+            cluster.run_for(100 * MS)?;
+        }
+        assert!(log_length(&cluster, HOME.leader).max(log_length(&cluster, NEAR.leader)) < 80);
+        cluster.world.wiretap();
+        cluster.world.heal()?;
+        cluster.await_well()?;
+        assert!(snapshots_heard(&mut cluster) > 0);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> Checked {
     let mut plan = three_regions();

@@ -17,4 +17,5 @@ mod regrouping;
 mod replay;
 mod restarts;
 mod shapes;
+mod snapshots;
 mod writes;

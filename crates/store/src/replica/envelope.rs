@@ -47,6 +47,7 @@ pub struct Sender {
     pub history: HistoryId,
     pub rebuilding: bool,
     pub doubt: Option<u64>,
+    pub replicated: u64,
 }
 
 /// Returns `None` for the kinds that never cross the wire.
@@ -58,7 +59,7 @@ pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<Raft
     let Message { term, log_term, index, commit, commit_term, .. } = message;
     let reject = message.reject.then_some(message.reject_hint);
     let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-    let Sender { history, rebuilding, doubt } = sender;
+    let Sender { history, rebuilding, doubt, replicated } = sender;
     Some(RaftMessage {
         kind,
         doubt,
@@ -70,6 +71,7 @@ pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<Raft
         index,
         commit,
         commit_term,
+        replicated: if kind == Kind::Append { replicated } else { 0 },
         entries,
         reject,
     })

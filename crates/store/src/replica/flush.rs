@@ -29,6 +29,7 @@ impl Replica {
         prefetches: &mut PrefetchQueue,
         context: &mut Context,
     ) -> Result<bool> {
+        self.release_log(context);
         self.log_proposals(context)?;
         if self.leads() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
@@ -220,14 +221,16 @@ impl Replica {
         !self.unsynced.is_empty() || self.trusted_after.is_some()
     }
 
-    fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &Context) -> Vec<(NodeId, RaftMessage)> {
+    fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &mut Context) -> Vec<(NodeId, RaftMessage)> {
         let doubt = self.in_doubt.then_some(self.nonce);
-        let sender = Sender { history: self.history(), rebuilding: self.is_rebuilding(), doubt };
+        let (history, rebuilding) = (self.history(), self.is_rebuilding());
+        let sender = Sender { history, rebuilding, doubt, replicated: self.replicated };
         let mut wrapped = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(to) = node_id(message.to) else { continue };
             if message.msg_type == MessageType::MsgSnapshot {
-                self.begin_transfer(to, context.now);
+                self.order_snapshot(to, context.now);
+                self.send_snapshot_order(to, context.links, context.now);
             } else {
                 let stamp = match message.msg_type {
                     MessageType::MsgAppend => {

@@ -71,7 +71,13 @@ impl Replica {
             }
             GroupMessage::Snapshot(_) => {}
             GroupMessage::Received { transfer, chunks } => {
-                self.chunks_received(from, transfer, chunks, context.now)
+                self.chunks_received(from, transfer, chunks, context)
+            }
+            GroupMessage::SendSnapshot(order) => {
+                self.hear_snapshot_order(from, order, context.links, context.now)
+            }
+            GroupMessage::SnapshotProgress(order, progress) => {
+                self.hear_snapshot_progress(from, order, progress, context.now)
             }
         }
         Ok(())
@@ -103,6 +109,9 @@ impl Replica {
             unsynced.messages.retain(|(to, _)| *to != peer);
         }
         self.office.as_mut().and_then(|office| office.stamps.remove(&peer));
+        if let Some(transfer) = self.transfers.get_mut(&peer) {
+            transfer.rewind();
+        }
         self.forget_progress(peer);
     }
 
@@ -115,7 +124,7 @@ impl Replica {
                 ..Progress::new(next, MAX_APPENDS_IN_FLIGHT)
             };
             office.doubted.forget(peer);
-            office.transfers.remove(&peer);
+            office.snapshot_orders.remove(&peer);
         }
     }
 
@@ -169,6 +178,7 @@ impl Replica {
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
             Kind::TimeoutNow if self.in_doubt || self.host.stopping || self.would_win_unsynced() => return,
             Kind::Append if message.term >= term => {
+                self.replicated = message.replicated;
                 message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
             }
             _ => {}

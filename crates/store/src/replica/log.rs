@@ -5,23 +5,33 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_graph::Millis;
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::envelope::typed;
+use super::outline::{Outline, Size, Span};
 use crate::disk::{Area, DiskError, Draft, Engine, Read, Result, Space, decode, keys};
 
 /// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take
 /// in, while applying a log would hold up the fills of that node's other replicas.
 const MAX_REPLAY: usize = 256 << 10;
+/// Entries of more than this size bring the next summary forward, since a start must read them.
+const USUAL_ENTRY_BYTES: usize = 4 << 10;
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Header {
     term: u64,
     vote: u64,
-    /// The index and term of the last entry that was truncated away.
-    base: (u64, u64),
+    summary: Outline,
+}
+
+pub struct Limits {
+    pub entries: usize,
+    pub bytes: usize,
+    /// Entries from before the shard had this age are not kept.
+    pub expired: Millis,
 }
 
 pub struct Log {
@@ -29,11 +39,9 @@ pub struct Log {
     engine: Arc<dyn Engine>,
     /// The group when the log was opened.
     members: ConfState,
-    header: Header,
-    /// The term of each entry after the base, and how many bytes came before it.
-    outline: VecDeque<(u64, usize)>,
-    /// How many came before the next.
-    end: usize,
+    term: u64,
+    vote: u64,
+    outline: Outline,
     /// The index and term of the last entry applied.
     applied: (u64, u64),
     /// The entries after that. Raft asks for older ones only on behalf of a peer that is behind.
@@ -44,18 +52,18 @@ pub struct Log {
 
 impl Log {
     pub fn open(engine: Arc<dyn Engine>, area: Area, members: ConfState, applied: (u64, u64)) -> Result<Log> {
-        let header = read_header(&*engine, area)?;
-        let (outline, unapplied, failure) = Default::default();
-        let mut log = Log { area, engine, members, header, outline, end: 0, applied, unapplied, failure };
+        let Header { term, vote, summary: outline } = read_header(&*engine, area)?;
+        let (summarized, (unapplied, failure)) = (outline.last(), Default::default());
+        let mut log = Log { area, engine, members, term, vote, outline, applied, unapplied, failure };
         let mut in_order = true;
-        read_entries(&*log.engine.clone(), area, header.base.0 + 1, u64::MAX, |entry| {
+        read_entries(&*log.engine.clone(), area, summarized + 1, u64::MAX, |entry| {
             in_order = entry.index == log.last() + 1;
             log.push(entry);
             in_order
         })?;
-        match in_order && (header.base.0..=log.last()).contains(&applied.0) {
+        match in_order && (summarized..=log.last()).contains(&applied.0) {
             true => Ok(log),
-            false => Err(DiskError::Invalid(format!("the log of shard {} has a gap", area.shard))),
+            false => Err(gap(area)),
         }
     }
 
@@ -75,8 +83,8 @@ impl Log {
 
     /// The commit index is not saved: the applied index stands in for it after a restart.
     pub fn save_vote(&mut self, state: &HardState, draft: &mut Draft) {
-        if (state.term, state.vote) != (self.header.term, self.header.vote) {
-            (self.header.term, self.header.vote) = (state.term, state.vote);
+        if (state.term, state.vote) != (self.term, self.vote) {
+            (self.term, self.vote) = (state.term, state.vote);
             self.save_header(draft);
         }
     }
@@ -85,7 +93,7 @@ impl Log {
     pub fn append(&mut self, entries: Vec<Entry>, draft: &mut Draft) {
         while entries.first().is_some_and(|first| first.index <= self.last()) {
             draft.delete(Space::Log, self.area.log_entry(self.last()));
-            self.end = self.outline.pop_back().map_or(self.end, |(_, start)| start);
+            self.outline.remove_last_entry();
             self.unapplied.pop_back();
         }
         for entry in entries {
@@ -102,23 +110,39 @@ impl Log {
         }
     }
 
-    /// Keeps about this much. It waits for a quarter more, since each truncation burdens the engine.
-    pub fn truncate(&mut self, entries: usize, bytes: usize, draft: &mut Draft) {
-        if self.outline.len() <= entries + entries / 4 && self.bytes() <= bytes + bytes / 4 {
-            return;
+    /// Drops the entries up to `index`, but keeps a tail of this size. It waits until as much again can go, since each
+    /// truncation burdens the engine.
+    pub fn release(&mut self, index: u64, tail: usize, draft: &mut Draft) {
+        let needed = self.bytes_from(index.min(self.applied.0) + 1);
+        if self.bytes_from(0) > tail + needed.max(tail) {
+            self.truncate_while(|span, rest| span.last <= index && rest.bytes >= tail, draft);
         }
-        let first = self.header.base.0 + 1;
-        while (self.outline.len() > entries || self.bytes() > bytes) && self.header.base.0 < self.applied.0 {
-            let (term, _) = self.outline.pop_front().expect("applied entries are in the log");
-            self.header.base = (self.header.base.0 + 1, term);
+    }
+
+    /// Keeps about this much. It waits for a quarter more, for the same reason.
+    pub fn truncate(&mut self, Limits { entries, bytes, expired }: Limits, draft: &mut Draft) {
+        let is_expired = |span: &Span| span.merged_at.is_some_and(|age| age < expired);
+        let size = self.outline.size_from(0);
+        let is_too_long = size.entries > entries + entries / 4 || size.bytes > bytes + bytes / 4;
+        if is_too_long || self.outline.oldest().is_some_and(is_expired) {
+            let is_enough = |rest: Size| rest.entries >= entries || rest.bytes >= bytes;
+            self.truncate_while(|span, rest| is_enough(rest) || is_expired(span), draft);
         }
-        self.clear(first..self.header.base.0 + 1, draft);
+    }
+
+    /// Saves a new summary of the log, once this many applied entries are missing from the last one.
+    pub fn summarize(&mut self, entries: usize, age: Millis, draft: &mut Draft) {
+        let missing = self.outline.unsummarized(self.applied.0);
+        if missing.entries >= entries || missing.bytes >= entries * USUAL_ENTRY_BYTES {
+            self.outline.summarize(self.applied.0, age);
+            self.save_header(draft);
+        }
     }
 
     /// Starts again in `area`, after the snapshot that is there. The term and the vote are kept.
     pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
-        (self.header.base, self.area) = (applied, area);
-        (self.outline, self.unapplied, self.applied) = (VecDeque::new(), VecDeque::new(), applied);
+        (self.area, self.outline) = (area, Outline::after(applied));
+        (self.unapplied, self.applied) = (VecDeque::new(), applied);
         self.save_header(draft);
     }
 
@@ -126,43 +150,42 @@ impl Log {
         self.failure.take().map_or(Ok(()), Err)
     }
 
-    /// The size of the entries that it has from that index on.
+    /// The size of the entries that it has from that index on. Far back in a long log, it may count a few more.
     pub fn bytes_from(&self, index: u64) -> usize {
-        let place = index.saturating_sub(self.header.base.0 + 1) as usize;
-        self.outline.get(place).map_or(0, |&(_, start)| self.end - start)
-    }
-
-    fn bytes(&self) -> usize {
-        self.bytes_from(0)
+        self.outline.size_from(index).bytes
     }
 
     fn last(&self) -> u64 {
-        self.header.base.0 + self.outline.len() as u64
+        self.outline.last()
     }
 
     fn push(&mut self, entry: Entry) {
-        self.outline.push_back((entry.term, self.end));
-        self.end += entry.data.len();
+        self.outline.push(entry.term, entry.data.len());
         if entry.index > self.applied.0 {
             self.unapplied.push_back(typed(entry));
         }
     }
 
-    fn clear(&self, indexes: std::ops::Range<u64>, draft: &mut Draft) {
-        if !indexes.is_empty() {
-            draft.clear(Space::Log, self.area.log_entry(indexes.start)..self.area.log_entry(indexes.end));
+    /// The condition is given the oldest span, and what would remain without it. Unapplied entries always stay.
+    fn truncate_while(&mut self, is_unwanted: impl Fn(&Span, Size) -> bool, draft: &mut Draft) {
+        let (first, applied) = (self.outline.base() + 1, self.applied.0);
+        self.outline.truncate_while(|span, rest| span.last <= applied && is_unwanted(span, rest));
+        if self.outline.base() >= first {
+            draft.clear(Space::Log, self.area.log_entry(first)..self.area.log_entry(self.outline.base() + 1));
             self.save_header(draft);
         }
     }
 
     fn save_header(&self, draft: &mut Draft) {
-        draft.save(Space::Log, self.area.log_header(), &self.header);
+        let header = Header { term: self.term, vote: self.vote, summary: self.outline.summary() };
+        draft.save(Space::Log, self.area.log_header(), &header);
     }
 }
 
 /// Writes an empty log that begins after the entry with this index and term.
 pub fn create(area: Area, base: (u64, u64), draft: &mut Draft) {
-    draft.save(Space::Log, area.log_header(), &Header { term: base.1, vote: raft::INVALID_ID, base });
+    let header = Header { term: base.1, vote: raft::INVALID_ID, summary: Outline::after(base) };
+    draft.save(Space::Log, area.log_header(), &header);
 }
 
 pub fn read_term(engine: &dyn Read, area: Area) -> Result<u64> {
@@ -180,6 +203,10 @@ pub fn read_tail(engine: &dyn Read, area: Area, applied: u64) -> Result<Vec<Entr
         is_next
     })?;
     Ok(tail)
+}
+
+fn gap(area: Area) -> DiskError {
+    DiskError::Invalid(format!("the log of shard {} has a gap", area.shard))
 }
 
 fn read_header(engine: &dyn Read, area: Area) -> Result<Header> {
@@ -202,7 +229,7 @@ fn read_entries(
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let Header { term, vote, .. } = self.header;
+        let Log { term, vote, .. } = *self;
         // A change of the group is proposed only when the one before it is committed.
         let commit = self.regroupings().nth_back(1).map_or(self.applied.0, |entry| entry.index);
         let state = HardState { term, vote, commit, ..HardState::default() };
@@ -217,7 +244,7 @@ impl Storage for Log {
         purpose: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let for_empty_peer = low == 1 && self.applied.0 > 0 && purpose.can_async();
-        if low <= self.header.base.0 || (for_empty_peer && self.bytes() > MAX_REPLAY) {
+        if low <= self.outline.base() || (for_empty_peer && self.bytes_from(0) > MAX_REPLAY) {
             return Err(StorageError::Compacted.into());
         }
         let (mut entries, mut size, max_size) = (Vec::new(), 0, max_size.into().unwrap_or(u64::MAX));
@@ -227,11 +254,20 @@ impl Storage for Log {
             wanted.then(|| entries.push(entry)).is_some()
         };
         let split = (self.applied.0 + 1).clamp(low, high);
-        if low < split
-            && let Err(error) = read_entries(&*self.engine, self.area, low, split, &mut take)
-        {
-            self.failure.replace(Some(error));
-            return Err(StorageError::LogTemporarilyUnavailable.into());
+        if low < split {
+            // A start reads only the end of the log, so a gap before that would be found here.
+            let mut next = low;
+            let read = read_entries(&*self.engine, self.area, low, split, |entry| {
+                let is_next = entry.index == next;
+                if is_next {
+                    next = if take(entry) { next + 1 } else { split };
+                }
+                is_next && next < split
+            });
+            if let Some(error) = read.err().or_else(|| (next < split).then(|| gap(self.area))) {
+                self.failure.replace(Some(error));
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            }
         }
         let skip = split.saturating_sub(self.applied.0 + 1) as usize;
         self.unapplied.iter().skip(skip).take((high - split) as usize).cloned().all(take);
@@ -239,17 +275,13 @@ impl Storage for Log {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        match index.checked_sub(self.header.base.0) {
-            None => Err(StorageError::Compacted.into()),
-            Some(0) => Ok(self.header.base.1),
-            Some(n) => {
-                self.outline.get(n as usize - 1).map(|entry| entry.0).ok_or(StorageError::Unavailable.into())
-            }
-        }
+        let error =
+            if index < self.outline.base() { StorageError::Compacted } else { StorageError::Unavailable };
+        self.outline.term(index).ok_or(error.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.header.base.0 + 1)
+        Ok(self.outline.base() + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {

@@ -94,11 +94,12 @@ impl Replica {
                 |error| DiskError::Invalid(format!("shard {} has an impossible group: {error}", self.shard));
             self.raft.apply_conf_change(&change).map_err(damage)?;
         }
+        self.transfers.retain(|&to, _| members.has(to));
         if let Some(office) = &mut self.office {
             tracing::info!(self.shard, ?members, "regrouped");
             for gone in old.all().filter(|&node| !members.has(node)) {
                 office.doubted.forget(gone);
-                office.transfers.remove(&gone);
+                office.snapshot_orders.remove(&gone);
             }
             if !members.votes(self.host.me) {
                 let term = self.raft.raft.term;

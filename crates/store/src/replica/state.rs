@@ -19,7 +19,9 @@ use super::hearing::Hearing;
 use super::log::Log;
 use super::membership;
 use super::proposals::Proposals;
-use super::transfer::{Incoming, Outgoing};
+use super::snapshot::Incoming;
+use super::snapshot_orders::Ordered;
+use super::transfer::Outgoing;
 use crate::copies::Inventory;
 use crate::disk::{Area, DiskError, Draft, Engine, Result};
 use crate::event::Event;
@@ -69,7 +71,9 @@ pub struct Office {
     pub tick_due: bool,
     /// To whom, and since when.
     pub handover: Option<(NodeId, Millis)>,
-    pub transfers: BTreeMap<NodeId, Outgoing>,
+    /// By receiver.
+    pub snapshot_orders: BTreeMap<NodeId, Ordered>,
+    pub orders_given: u64,
     /// A peer is catching up from a snapshot, and will need the log after it.
     pub keep_log_until: Millis,
     /// How much of a snapshot each such peer has been sent, until it has caught up.
@@ -124,9 +128,14 @@ pub struct Replica {
     /// The highest term that a sync has covered since the start.
     pub(super) synced_term: u64,
     pub(super) currency: Currency,
+    /// Every member has acknowledged the log up to this index, as far as this replica knows.
+    pub(super) replicated: u64,
     /// Since when it has been fit to lead.
     pub(super) fit_since: Option<Millis>,
     pub(super) incoming: Option<Incoming>,
+    /// The snapshots that this replica is sending, or may be asked to resume, by receiver.
+    pub(super) transfers: BTreeMap<NodeId, Outgoing>,
+    pub(super) transfers_begun: u64,
     pub(super) announced: Option<Lead>,
     pub(super) announced_loss: bool,
 }
@@ -180,8 +189,11 @@ impl Replica {
             unsynced: VecDeque::new(),
             synced_term: 0,
             currency: Currency::default(),
+            replicated: 0,
             fit_since: None,
             incoming: None,
+            transfers: BTreeMap::new(),
+            transfers_begun: 0,
             announced: None,
             announced_loss: false,
         })

@@ -1,12 +1,10 @@
-//! What a replica does as time passes: ticks, and truncation.
+//! What a replica does as time passes: ticks, and the empty entries of an idle shard.
 
 use liana_graph::{Millis, Now};
 use liana_wire::peer::Health;
 use raft::ProgressState;
 
-use super::envelope::raft_id;
 use super::state::{Context, Replica};
-use crate::settings::Settings;
 
 /// How often the store must be ticked.
 pub const TICK: Millis = 100;
@@ -14,8 +12,6 @@ pub const TICK: Millis = 100;
 const IDLE: Millis = 150;
 /// A leader that cannot commit stops adding ticks, so that its log does not grow.
 const MAX_UNCOMMITTED_FOR_TICK: u64 = 16;
-/// While a peer catches up from a snapshot, the log may grow to this many times its size, and the snapshot's besides.
-const CATCH_UP_FACTOR: usize = 8;
 
 impl Replica {
     /// All of a node's replicas `beat` on the same tick, so their entries share packets and one sync.
@@ -24,6 +20,7 @@ impl Replica {
         if beat && (has_evidence || self.health(context.now) != Health::Current) {
             self.send_status(|_| true, context.links);
         }
+        self.tick_transfers(context.links, context.now);
         if self.inventory.diverged {
             return;
         }
@@ -32,12 +29,11 @@ impl Replica {
             self.abdicate(context.now);
         }
         self.continue_handover(context.now);
-        self.expire_transfers(context.now);
         if beat {
             self.beat(context.now);
             self.regroup(context.now);
+            self.repeat_snapshot_orders(context.links, context.now);
             self.claim_if_fit(context);
-            self.truncate(context);
         }
     }
 
@@ -52,25 +48,5 @@ impl Replica {
         if !flowing || office.handover.is_some() || raft.prs().iter().any(|(_, progress)| stuck(progress)) {
             self.raft.ping();
         }
-    }
-
-    /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. But a
-    /// log that has outgrown the snapshot is not worth keeping.
-    fn truncate(&mut self, context: &mut Context) {
-        let Settings { log_entries, log_bytes, .. } = self.host.settings;
-        let (entries, bytes) = match self.snapshot_awaiting_log(context.now) {
-            Some(snapshot) => (usize::MAX / 2, log_bytes * CATCH_UP_FACTOR + snapshot),
-            None => (self.longest_lag(context).clamp(log_entries, log_entries * CATCH_UP_FACTOR), log_bytes),
-        };
-        self.raft.mut_store().truncate(entries, bytes, context.draft);
-    }
-
-    /// How many entries a peer that is linked to this leader may still lack. A new leader must not truncate them away
-    /// while the first answers of its term are on their way.
-    fn longest_lag(&self, context: &Context) -> usize {
-        let raft = &self.raft.raft;
-        let peers = self.members().all().filter(|&peer| self.leads() && context.links.is_up(peer));
-        let matched = peers.filter_map(|peer| Some(raft.prs().get(raft_id(peer))?.matched));
-        matched.min().map_or(0, |least| raft.raft_log.last_index().saturating_sub(least) as usize)
     }
 }

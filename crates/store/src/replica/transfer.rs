@@ -1,62 +1,112 @@
-//! The two ends of a snapshot on its way to a peer. Only a few chunks are ever in memory.
+//! The sending end of a snapshot. Only a few chunks are ever in memory.
+//!
+//! The chunks come from one view of the engine, so they are the same however often they are read. After an
+//! interruption the sender goes back to the first chunk that was not acknowledged.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_graph::history::HistoryId;
 use liana_graph::{Millis, NodeId, Now};
-use liana_wire::peer::raft::Chunk;
+use liana_wire::peer::raft::{Chunk, SnapshotOrder};
 
 use crate::disk::keys::RawKey;
 use crate::disk::{Area, Engine, Read, Result, Space};
 
-/// How long a chunk may be unacknowledged.
+/// How long the receiver may be silent, or out of reach.
 const TIMEOUT: Millis = 10_000;
+/// The primary repeats its order on each beat. Without that, the transfer pauses after this long.
+const LEASE: Millis = 3000;
+/// A paused transfer keeps the engine from discarding old rows, so it is given up after this long.
+const RESUME_WITHIN: Millis = 600_000;
 
 pub struct Outgoing {
     pub id: u64,
+    /// The latest order, and the primary that gave it.
+    pub order: SnapshotOrder,
+    pub primary: NodeId,
+    ordered_at: Millis,
+    pub is_paused: bool,
     /// Taken when the first chunk is sent. The snapshot says itself which entries it covers.
-    view: Option<(Arc<dyn Read>, Area)>,
+    view: Option<View>,
+    /// The first key of each chunk that is not yet acknowledged.
+    unacknowledged: VecDeque<RawKey>,
     /// The next key to send, or `None` after the last chunk.
     cursor: Option<RawKey>,
-    sent: u64,
     received: u64,
-    last_heard: Millis,
+    pub bytes_sent: usize,
+    /// Since when the receiver has owed an answer. Waiting for a share of the throttle does not count.
+    waiting_since: Option<Millis>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Incoming {
-    pub from: NodeId,
-    pub id: u64,
-    pub next: u64,
+struct View {
+    rows: Arc<dyn Read>,
+    area: Area,
+    applied: u64,
 }
 
 impl Outgoing {
-    pub fn new(id: u64, now: Now) -> Outgoing {
-        Outgoing { id, view: None, cursor: Some(RawKey::new()), sent: 0, received: 0, last_heard: now.steady }
+    pub fn new(id: u64, primary: NodeId, order: SnapshotOrder, now: Now) -> Outgoing {
+        Outgoing {
+            id,
+            order,
+            primary,
+            ordered_at: now.steady,
+            is_paused: false,
+            view: None,
+            unacknowledged: VecDeque::new(),
+            cursor: Some(RawKey::new()),
+            received: 0,
+            bytes_sent: 0,
+            waiting_since: None,
+        }
+    }
+
+    /// Goes on under this order, unless its primary could not follow the snapshot up from its log.
+    pub fn renew(&mut self, primary: NodeId, order: SnapshotOrder, now: Now) -> bool {
+        let is_new = (primary, order) != (self.primary, self.order);
+        let is_too_old = self.view.as_ref().is_some_and(|view| view.applied < order.least_index);
+        if is_new && (is_too_old || self.is_finished()) {
+            return false;
+        }
+        if is_new || self.is_paused {
+            self.waiting_since = None;
+        }
+        (self.primary, self.order, self.ordered_at, self.is_paused) = (primary, order, now.steady, false);
+        true
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.cursor.is_none() && self.unacknowledged.is_empty()
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.is_paused && !self.is_finished()
     }
 
     pub fn has_more(&self) -> bool {
-        self.cursor.is_some()
+        !self.is_paused && self.cursor.is_some()
     }
 
     pub fn unacknowledged(&self) -> u64 {
-        self.sent - self.received
+        self.unacknowledged.len() as u64
     }
 
-    /// Returns the chunk, and its size.
+    /// Returns the chunk, and its size. `area` and `applied` describe what the engine holds now.
     pub fn next_chunk(
         &mut self,
         engine: &dyn Engine,
-        area: Area,
-        (history, term): (HistoryId, u64),
+        (area, applied): (Area, u64),
+        history: HistoryId,
         bytes: usize,
         now: Now,
     ) -> Result<(Chunk, usize)> {
-        let (view, area) = self.view.get_or_insert_with(|| (engine.snapshot(), area));
-        let start = area.key(&self.cursor.take().unwrap_or_default());
+        let view = self.view.get_or_insert_with(|| View { rows: engine.snapshot(), area, applied });
+        let first = self.cursor.take().unwrap_or_default();
+        let (start, end) = (view.area.key(&first), view.area.all().end);
         let (mut rows, mut size) = (Vec::new(), 0);
-        view.scan(Space::Graph, &start[..]..&area.all().end[..], &mut |key, value| {
+        view.rows.scan(Space::Graph, &start[..]..&end[..], &mut |key, value| {
             if size >= bytes {
                 self.cursor = Some(RawKey::from_slice(&key[Area::PREFIX..]));
                 return false;
@@ -65,31 +115,48 @@ impl Outgoing {
             rows.push((Bytes::copy_from_slice(&key[Area::PREFIX..]), Bytes::copy_from_slice(value)));
             true
         })?;
-        if self.sent == self.received {
-            self.last_heard = now.steady;
+        self.waiting_since.get_or_insert(now.steady);
+        let (number, last) = (self.received + self.unacknowledged(), self.cursor.is_none());
+        self.unacknowledged.push_back(first);
+        self.bytes_sent += size;
+        let (primary, term) = (self.primary, self.order.term);
+        Ok((Chunk { transfer: self.id, history, primary, term, number, rows, last }, size))
+    }
+
+    pub fn acknowledge(&mut self, chunks: u64, now: Now) {
+        let count = chunks.saturating_sub(self.received).min(self.unacknowledged());
+        self.unacknowledged.drain(..count as usize);
+        self.received += count;
+        self.waiting_since = Some(now.steady).filter(|_| !self.unacknowledged.is_empty());
+        if self.is_finished() {
+            self.view = None;
         }
-        self.sent += 1;
-        Ok((
-            Chunk {
-                transfer: self.id,
-                history,
-                term,
-                number: self.sent - 1,
-                rows,
-                last: self.cursor.is_none(),
-            },
-            size,
-        ))
     }
 
-    /// Returns whether the transfer is complete.
-    pub fn acknowledge(&mut self, chunks: u64, now: Now) -> bool {
-        (self.received, self.last_heard) = (chunks.min(self.sent), now.steady);
-        self.cursor.is_none() && self.received == self.sent
+    /// The chunks on their way may have been lost.
+    pub fn rewind(&mut self) {
+        if let Some(first) = self.unacknowledged.drain(..).next() {
+            self.cursor = Some(first);
+        }
     }
 
-    /// Waiting for its share of the throttle does not count.
+    pub fn pause(&mut self) {
+        self.rewind();
+        self.is_paused = true;
+    }
+
+    /// Returns whether the transfer is still worth keeping.
+    pub fn tick(&mut self, is_linked: bool, now: Now) -> bool {
+        if !is_linked {
+            self.waiting_since.get_or_insert(now.steady);
+        }
+        if now.since(self.ordered_at) > LEASE {
+            self.pause();
+        }
+        now.since(self.ordered_at) < RESUME_WITHIN
+    }
+
     pub fn has_stalled(&self, now: Now) -> bool {
-        self.sent > self.received && now.since(self.last_heard) > TIMEOUT
+        self.is_active() && self.waiting_since.is_some_and(|since| now.since(since) > TIMEOUT)
     }
 }

@@ -23,7 +23,7 @@ use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
 use crate::machine::PrefetchQueue;
 use crate::reader::Reader;
-use crate::replica::{Context, Host, Replica, TICK};
+use crate::replica::{Context, Host, Replica, TICK, fair_share};
 use crate::settings::{Settings, Start};
 
 /// Once a turn has written this much, the other replicas wait for the next. Misses are answered between
@@ -245,6 +245,12 @@ impl Store {
             if beat || replica.is_busy() || replica.health(now) != Health::Current {
                 self.touched.insert(shard);
             }
+        }
+        if beat {
+            // A log is cut when it is a quarter over its share.
+            let budget = self.host.settings.log_bytes / self.shards.workers() / 5 * 4;
+            let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
+            self.replicas.values_mut().for_each(|replica| replica.limit_log(share, &mut context));
         }
         beat
     }

@@ -4,6 +4,7 @@
 //! so that the kinds we never use (read-index above all) cannot be sent at all.
 
 use bytes::Bytes;
+use liana_graph::NodeId;
 use liana_graph::history::{HistoryId, Position};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,9 @@ pub enum GroupMessage {
         chunks: Option<u64>,
     },
     Status(ReplicaStatus),
+    /// From the primary to the replica that is to send the snapshot.
+    SendSnapshot(SnapshotOrder),
+    SnapshotProgress(SnapshotOrder, SnapshotProgress),
 }
 
 impl GroupMessage {
@@ -28,7 +32,8 @@ impl GroupMessage {
             GroupMessage::Raft(message) => Some(message.history),
             GroupMessage::Snapshot(chunk) => Some(chunk.history),
             GroupMessage::Status(status) => Some(status.position.history),
-            GroupMessage::Claim | GroupMessage::Received { .. } => None,
+            GroupMessage::SendSnapshot(order) => Some(order.history),
+            GroupMessage::Claim | GroupMessage::Received { .. } | GroupMessage::SnapshotProgress(..) => None,
         }
     }
 }
@@ -61,6 +66,8 @@ pub struct RaftMessage {
     pub commit: u64,
     /// In elections, the term of the entry at `commit`. So a candidate learns of a change of its own group.
     pub commit_term: u64,
+    /// On an append: every member has acknowledged the log up to this index, so nobody needs it kept.
+    pub replicated: u64,
     /// The term and data of the entries after `index`.
     pub entries: Vec<(u64, Bytes)>,
     /// For a refusal: a hint of where the logs may agree.
@@ -82,12 +89,38 @@ pub enum Kind {
     TimeoutNow,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SnapshotOrder {
+    pub history: HistoryId,
+    /// The primary's term, and that term's nonce.
+    pub term: u64,
+    pub nonce: u32,
+    /// Tells the orders of one term apart.
+    pub number: u64,
+    pub to: NodeId,
+    /// The primary has the log after this index, so an older snapshot would be of no use.
+    pub least_index: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SnapshotProgress {
+    Sent {
+        bytes: u64,
+    },
+    Finished,
+    /// The receiver turned a chunk down.
+    Refused,
+    /// The source is not up to date, or cannot reach the receiver.
+    Unable,
+}
+
 /// A piece of a shard's state, for a replica that the log can no longer bring up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub transfer: u64,
-    /// The sender's history and term.
     pub history: HistoryId,
+    /// The primary that ordered the snapshot, and its term.
+    pub primary: NodeId,
     pub term: u64,
     pub number: u64,
     pub rows: Vec<(Bytes, Bytes)>,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use liana_graph::query::Query;
 use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_store::disk::{Area, DiskError, Result};
-use liana_store::{Item, PrefetchRead, PrefetchResults, Reader};
+use liana_store::{ChunkRead, ChunksFound, Item, PrefetchRead, PrefetchResults, Reader};
 use smallvec::{SmallVec, smallvec};
 
 use crate::rosters::Stretch;
@@ -19,12 +19,14 @@ pub enum ReadBatch {
     Items(ItemReads),
     Page(PageRead),
     Prefetch(PrefetchRead),
+    Chunks(ChunkRead),
 }
 
 pub enum ReadResults {
     Items(ItemsFound),
     Page(PageFound),
     Prefetch(PrefetchResults),
+    Chunks(ChunksFound),
 }
 
 pub(crate) struct Job {
@@ -82,7 +84,7 @@ impl ReadBatch {
     pub fn is_slow(&self) -> bool {
         match self {
             ReadBatch::Items(reads) => reads.jobs.first().is_some_and(|(_, job)| job.is_slow()),
-            ReadBatch::Page(_) => true,
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) => true,
             ReadBatch::Prefetch(_) => false,
         }
     }
@@ -92,6 +94,7 @@ impl ReadBatch {
             ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
             ReadBatch::Page(read) => read.run().map(ReadResults::Page),
             ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),
+            ReadBatch::Chunks(read) => read.run().map(ReadResults::Chunks),
         }
     }
 }

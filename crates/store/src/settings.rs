@@ -41,7 +41,7 @@ impl Default for Settings {
             log_tail_bytes: 128 << 10,
             log_summary_entries: 1024,
             append_bytes: 288 << 10,
-            snapshot_chunk_bytes: 64 << 10,
+            snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
             start: Start::InDoubt,

@@ -8,7 +8,7 @@ use liana_graph::cluster::Topology;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
-use liana_store::{Event, ShardSet, Store, Verdict};
+use liana_store::{ChunksFound, Event, ShardSet, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
 use crate::delivery::Delivery;
@@ -28,6 +28,8 @@ pub struct Leader {
     /// A shape that the catalog has committed here, and that the dispatcher may not have.
     committed_shape: Option<Arc<Topology>>,
     snapshots_installed: u64,
+    /// They are sent by the next flush, which knows the time.
+    chunks_found: Option<ChunksFound>,
     router: Router,
     streams: Streams,
     fills: Fills,
@@ -51,6 +53,7 @@ impl Leader {
         Ok(Leader {
             committed_shape: None,
             snapshots_installed: 0,
+            chunks_found: None,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             delivery: Delivery::default(),
@@ -160,12 +163,16 @@ impl Leader {
             }
             ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
             ReadResults::Prefetch(results) => self.router.store.finish_prefetch(results),
+            ReadResults::Chunks(found) => self.chunks_found = Some(found),
         }
     }
 
     /// Ends a turn. Returns reads of the store, to be run on any thread, and in any order. If
     /// [`Store::is_busy`] afterwards, the next turn should not wait for input.
     pub fn flush(&mut self, now: Now) -> Result<Vec<ReadBatch>> {
+        if let Some(found) = self.chunks_found.take() {
+            self.router.store.finish_chunk_read(found, &mut self.router.links, now);
+        }
         for event in self.router.store.flush(&mut self.router.links, now)? {
             self.publish(event, now);
         }
@@ -178,7 +185,12 @@ impl Leader {
         self.delivery.deliver(&mut self.router, now)?;
         let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
         let prefetches = self.router.store.start_prefetches().into_iter().map(ReadBatch::Prefetch);
-        Ok(items.chain(prefetches).chain(self.scans.queued.drain(..).map(ReadBatch::Page)).collect())
+        let chunks = self.router.store.start_chunk_read(&self.router.links).map(ReadBatch::Chunks);
+        Ok(items
+            .chain(prefetches)
+            .chain(chunks)
+            .chain(self.scans.queued.drain(..).map(ReadBatch::Page))
+            .collect())
     }
 
     pub fn stats(&self, now: Now) -> Stats {

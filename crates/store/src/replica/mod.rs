@@ -1,6 +1,7 @@
 //! One replica of one shard: a Raft node, its log, and the state machine that it feeds.
 
 mod catch_up;
+mod chunk_read;
 mod currency;
 mod doubt;
 mod elections;
@@ -27,6 +28,7 @@ mod state;
 mod timers;
 mod transfer;
 
+pub use chunk_read::{ChunkRead, ChunksFound};
 pub(crate) use envelope::MAX_COUNTER;
 pub(crate) use retention::fair_share;
 pub use state::Replica;

@@ -6,12 +6,13 @@
 //! under another primary can go on.
 
 use liana_graph::{NodeId, Now};
-use liana_wire::peer::Links;
 use liana_wire::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
+use liana_wire::peer::{Links, Message};
 
+use super::chunk_read::{ChunkRead, ChunksFound};
 use super::state::{Context, Replica};
 use super::transfer::Outgoing;
-use crate::disk::{DiskError, Result};
+use crate::disk::Engine;
 
 impl Replica {
     pub fn is_transferring(&self) -> bool {
@@ -63,39 +64,46 @@ impl Replica {
             && self.members().has(order.to)
     }
 
-    /// Sends a chunk to each peer that has room for one, and returns their size. The draft must be empty.
-    pub(crate) fn send_chunks(
+    /// Reads for the first receiver that has room, as many chunks as that says. The engine must have all that has been
+    /// applied.
+    pub(crate) fn start_chunk_read(
         &mut self,
-        has_room: impl Fn(NodeId) -> bool,
-        context: &mut Context,
-    ) -> Result<usize> {
-        let (state, history) = ((self.area(), self.applied().index), self.history());
-        let is_due = |to: NodeId, transfer: &Outgoing| {
+        room: impl Fn(NodeId) -> usize,
+        engine: &dyn Engine,
+    ) -> Option<ChunkRead> {
+        let state = (self.area(), self.applied().index);
+        let is_due = |transfer: &&Outgoing| {
+            let Outgoing { primary, order, .. } = transfer;
             transfer.has_more()
-                && self.can_serve(transfer.primary, &transfer.order)
-                && self.applied().index >= transfer.order.least_index
-                && has_room(to)
-                && context.links.is_up(to)
-                && !context.links.is_congested(to)
+                && self.can_serve(*primary, order)
+                && state.1 >= order.least_index
+                && room(order.to) > 0
         };
-        let due: Vec<_> =
-            self.transfers.iter().filter(|(to, it)| is_due(**to, it)).map(|(&to, _)| to).collect();
-        let mut total = 0;
-        for to in due {
-            let (engine, size) = (&**context.draft.engine(), self.host.settings.snapshot_chunk_bytes);
-            let transfer = self.transfers.get_mut(&to).expect("it was just listed");
-            match transfer.next_chunk(engine, state, history, size, context.now) {
-                Ok((chunk, size)) => {
-                    self.send(to, GroupMessage::Snapshot(chunk), context.links);
-                    total += size;
-                }
-                // The transfer reads an older view of the engine, whose damage need not be this replica's. If it is,
-                // the engine reports it, and the next tick sets the replica aside.
-                Err(DiskError::Damaged(_)) => self.abandon_transfer(to, SnapshotProgress::Unable, context),
-                Err(error) => return Err(error),
-            }
+        let to = self.transfers.values().find(is_due)?.order.to;
+        Some(self.transfers.get_mut(&to)?.next_read(
+            engine,
+            state,
+            room(to),
+            self.host.settings.snapshot_chunk_bytes,
+        ))
+    }
+
+    /// Sends the chunks, and returns their size.
+    pub(crate) fn finish_chunk_read(&mut self, found: ChunksFound, context: &mut Context) -> usize {
+        let ChunksFound { purpose, chunks, .. } = found;
+        let Some(transfer) = self.transfers.get_mut(&purpose.to).filter(|it| it.purpose() == purpose) else {
+            return 0;
+        };
+        let Some(chunks) = chunks else {
+            self.abandon_transfer(purpose.to, SnapshotProgress::Unable, context);
+            return 0;
+        };
+        let bytes = chunks.iter().map(|rows| rows.bytes).sum();
+        for rows in chunks {
+            let message = GroupMessage::Snapshot(transfer.next_chunk(rows, context.now));
+            context.links.send(purpose.to, &Message::Group { shard: self.shard, message });
         }
-        Ok(total)
+        bytes
     }
 
     pub(super) fn chunks_received(

@@ -6,13 +6,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use liana_graph::history::HistoryId;
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::raft::{Chunk, SnapshotOrder};
 
+use super::chunk_read::{ChunkRead, Purpose, Rows};
 use crate::disk::keys::RawKey;
-use crate::disk::{Area, Engine, Read, Result, Space};
+use crate::disk::{Area, Engine, Read};
 
 /// How long the receiver may be silent, or out of reach.
 const TIMEOUT: Millis = 10_000;
@@ -35,6 +34,7 @@ pub struct Outgoing {
     /// The next key to send, or `None` after the last chunk.
     cursor: Option<RawKey>,
     received: u64,
+    rewinds: u64,
     pub bytes_sent: usize,
     /// Since when the receiver has owed an answer. Waiting for a share of the throttle does not count.
     waiting_since: Option<Millis>,
@@ -58,6 +58,7 @@ impl Outgoing {
             unacknowledged: VecDeque::new(),
             cursor: Some(RawKey::new()),
             received: 0,
+            rewinds: 0,
             bytes_sent: 0,
             waiting_since: None,
         }
@@ -93,34 +94,32 @@ impl Outgoing {
         self.unacknowledged.len() as u64
     }
 
-    /// Returns the chunk, and its size. `area` and `applied` describe what the engine holds now.
-    pub fn next_chunk(
+    /// `area` and `applied` describe what the engine holds now.
+    pub fn next_read(
         &mut self,
         engine: &dyn Engine,
         (area, applied): (Area, u64),
-        history: HistoryId,
-        bytes: usize,
-        now: Now,
-    ) -> Result<(Chunk, usize)> {
+        chunks: usize,
+        chunk_bytes: usize,
+    ) -> ChunkRead {
+        let (purpose, start) = (self.purpose(), self.cursor.clone().unwrap_or_default());
         let view = self.view.get_or_insert_with(|| View { rows: engine.snapshot(), area, applied });
-        let first = self.cursor.take().unwrap_or_default();
-        let (start, end) = (view.area.key(&first), view.area.all().end);
-        let (mut rows, mut size) = (Vec::new(), 0);
-        view.rows.scan(Space::Graph, &start[..]..&end[..], &mut |key, value| {
-            if size >= bytes {
-                self.cursor = Some(RawKey::from_slice(&key[Area::PREFIX..]));
-                return false;
-            }
-            size += key.len() + value.len();
-            rows.push((Bytes::copy_from_slice(&key[Area::PREFIX..]), Bytes::copy_from_slice(value)));
-            true
-        })?;
-        self.waiting_since.get_or_insert(now.steady);
-        let (number, last) = (self.received + self.unacknowledged(), self.cursor.is_none());
+        ChunkRead { purpose, view: view.rows.clone(), area: view.area, start, chunks, chunk_bytes }
+    }
+
+    pub(super) fn purpose(&self) -> Purpose {
+        Purpose { to: self.order.to, transfer: self.id, rewinds: self.rewinds }
+    }
+
+    /// The rows must start at the cursor.
+    pub(super) fn next_chunk(&mut self, Rows { rows, bytes, next }: Rows, now: Now) -> Chunk {
+        let (number, last) = (self.received + self.unacknowledged(), next.is_none());
+        let first = std::mem::replace(&mut self.cursor, next).expect("nothing is read after the last chunk");
         self.unacknowledged.push_back(first);
-        self.bytes_sent += size;
-        let (primary, term) = (self.primary, self.order.term);
-        Ok((Chunk { transfer: self.id, history, primary, term, number, rows, last }, size))
+        self.waiting_since.get_or_insert(now.steady);
+        self.bytes_sent += bytes;
+        let SnapshotOrder { history, term, .. } = self.order;
+        Chunk { transfer: self.id, history, primary: self.primary, term, number, rows, last }
     }
 
     pub fn acknowledge(&mut self, chunks: u64, now: Now) {
@@ -135,6 +134,7 @@ impl Outgoing {
 
     /// The chunks on their way may have been lost.
     pub fn rewind(&mut self) {
+        self.rewinds += 1;
         if let Some(first) = self.unacknowledged.drain(..).next() {
             self.cursor = Some(first);
         }

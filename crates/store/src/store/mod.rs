@@ -62,6 +62,7 @@ pub struct Store {
     engine_is_behind: bool,
     /// How many bytes of snapshots may still be sent in this tick.
     allowance: isize,
+    is_reading_chunks: bool,
 }
 
 impl Store {
@@ -94,6 +95,7 @@ impl Store {
             checks_for_damage: true,
             engine_is_behind: false,
             allowance: 0,
+            is_reading_chunks: false,
         };
         store.restore().map(|()| store)
     }
@@ -304,7 +306,6 @@ impl Store {
             self.confine(shard, result)?;
         }
         self.draft.write()?;
-        self.send_snapshots(links, now)?;
         Ok(std::mem::take(&mut self.events))
     }
 

@@ -1,4 +1,5 @@
-//! Paces snapshots. Misses are answered between turns, so a turn reads one small chunk at most, and writes one.
+//! Paces snapshots. Misses are answered between turns, so chunks are read on another thread, and a turn hands
+//! the engine one chunk at most.
 
 use std::collections::BTreeMap;
 
@@ -8,12 +9,14 @@ use liana_wire::peer::raft::{Chunk, GroupMessage};
 
 use super::Store;
 use crate::disk::Result;
-use crate::replica::Context;
+use crate::replica::{ChunkRead, ChunksFound, Context};
 
 /// How many chunks a peer may have unacknowledged, over all shards. So a receiver sets its senders' pace.
-const WINDOW: u64 = 64;
+const WINDOW: u64 = 32;
+/// A store has one read of chunks under way at a time, of up to this many.
+const CHUNKS_PER_READ: usize = 4;
 /// It takes very many senders, or a faulty one, to fill the queue.
-const MAX_QUEUED: usize = 2048;
+const MAX_QUEUED: usize = 512;
 
 impl Store {
     pub(super) fn queue_chunk(
@@ -33,27 +36,41 @@ impl Store {
         self.deliver(from, shard, GroupMessage::Snapshot(chunk), links, now)
     }
 
+    /// To be called after each flush. The read may run on any thread, and its results go to [`Store::finish_chunk_read`].
+    ///
     /// Lower shards go first: a replica is of no use until it is whole, so sharing would only delay all.
-    pub(super) fn send_snapshots(&mut self, links: &mut Links, now: Now) -> Result<()> {
-        let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
+    pub fn start_chunk_read(&mut self, links: &Links) -> Option<ChunkRead> {
         self.transferring.retain(|shard| self.replicas[shard].is_transferring());
+        if self.is_reading_chunks || self.allowance <= 0 {
+            return None;
+        }
         let mut in_flight = BTreeMap::<NodeId, u64>::new();
         for (peer, chunks) in
             self.transferring.iter().flat_map(|shard| self.replicas[shard].chunks_in_flight())
         {
             *in_flight.entry(peer).or_default() += chunks;
         }
-        let has_room = |peer| in_flight[&peer] < WINDOW;
-        for &shard in &self.transferring {
-            let replica = self.replicas.get_mut(&shard).expect("only replicas transfer");
-            let sent = if self.allowance > 0 { replica.send_chunks(has_room, &mut context)? } else { 0 };
-            if sent > 0 {
-                // The next turn comes at once.
-                self.allowance -= sent as isize;
-                self.touched.insert(shard);
-                break;
-            }
+        let most =
+            (self.allowance as usize).div_ceil(self.host.settings.snapshot_chunk_bytes).min(CHUNKS_PER_READ);
+        let room = |peer| match links.is_up(peer) && !links.is_congested(peer) {
+            true => most.min(WINDOW.saturating_sub(in_flight[&peer]) as usize),
+            false => 0,
+        };
+        let engine = &**self.draft.engine();
+        let read = self
+            .transferring
+            .iter()
+            .find_map(|shard| self.replicas.get_mut(shard)?.start_chunk_read(room, engine));
+        self.is_reading_chunks = read.is_some();
+        read
+    }
+
+    pub fn finish_chunk_read(&mut self, found: ChunksFound, links: &mut Links, now: Now) {
+        self.is_reading_chunks = false;
+        if let Some(replica) = self.replicas.get_mut(&found.shard) {
+            self.touched.insert(found.shard);
+            let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
+            self.allowance -= replica.finish_chunk_read(found, context) as isize;
         }
-        Ok(())
     }
 }

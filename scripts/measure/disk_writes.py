@@ -34,7 +34,7 @@ def once_compactions_end(leaders):
     before = None
     while before is None or before["compactions"] != now["compactions"]:
         before = written(leaders)
-        time.sleep(2)
+        time.sleep(6)
         now = written(leaders)
     return now
 

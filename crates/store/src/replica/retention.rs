@@ -5,6 +5,8 @@
 //! they are still in the engine's write buffer, and never reach a table. When a member falls behind or goes away, that
 //! index stops, and the log grows on all the others, whichever of them is the primary when the member returns. It
 //! grows up to a limit of age, and to the replica's share of a limit of size for the node.
+//!
+//! A replica that has diverged leaves its log as it is, for the operator.
 
 use super::envelope::raft_id;
 use super::log::Limits;
@@ -21,6 +23,9 @@ impl Replica {
 
     /// Drops the entries that no member needs. It is cheap enough for every flush.
     pub(super) fn release_log(&mut self, context: &mut Context) {
+        if self.inventory.diverged {
+            return;
+        }
         if self.leads() {
             let matched = |node| self.raft.raft.prs().get(raft_id(node)).map_or(0, |peer| peer.matched);
             self.replicated = self.replicated.max(self.members().all().map(matched).min().unwrap_or(0));

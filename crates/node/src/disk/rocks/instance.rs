@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, OnceLock};
 
 use liana_store::disk::{Batch, RawKey, Result, Space};
-use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE};
+use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE, num_files_at_level};
 use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, WriteBatch,
     WriteOptions,
@@ -21,7 +21,7 @@ use rocksdb::{
 
 use super::errors::{classify, failed, tables_named};
 use super::tombstones::Reported;
-use super::tuning::{self, Indexes, Memory};
+use super::tuning::{self, Indexes, Memory, NEW_TABLES_IN_A_BURST, USUAL_NEW_TABLES};
 use super::unreadable::{self, Unreadable};
 use crate::disk::scratch::Scratch;
 use crate::memory::StoreBudget;
@@ -51,6 +51,8 @@ pub struct Instance {
     pub retired: OnceLock<Scratch>,
     pub mostly_tombstones: Reported,
     indexes: Mutex<Indexes>,
+    /// How many tables the graph had at level 0 at the last look, and how many were allowed.
+    new_tables: Mutex<(u64, u64)>,
 }
 
 impl Instance {
@@ -75,6 +77,7 @@ impl Instance {
             retired: OnceLock::new(),
             mostly_tombstones: Reported::default(),
             indexes: Indexes::InPieces.into(),
+            new_tables: (0, USUAL_NEW_TABLES).into(),
         })
     }
 
@@ -148,6 +151,22 @@ impl Instance {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.db.compact_range_cf_opt(self.family(space), Some(&range.start), Some(&range.end), &options);
+    }
+
+    /// Compacts in larger steps while the graph's tables change from each look to the next, as they do in a bulk load.
+    pub fn pace_compaction(&self) {
+        let graph = self.family(Space::Graph);
+        let tables = self.db.property_int_value_cf(graph, &num_files_at_level(0)).ok().flatten().unwrap_or(0);
+        let (before, allowed) = &mut *self.new_tables.lock().expect("a panic ends the process");
+        let wanted = if std::mem::replace(before, tables) == tables {
+            USUAL_NEW_TABLES
+        } else {
+            NEW_TABLES_IN_A_BURST
+        };
+        let option = ("level0_file_num_compaction_trigger", &*wanted.to_string());
+        if *allowed != wanted && self.db.set_options_cf(graph, &[option]).is_ok() {
+            *allowed = wanted;
+        }
     }
 
     /// Adapts to the size of the graph: how new tables keep their indexes, and whether reads use the page cache.

@@ -100,6 +100,11 @@ impl Rocks {
         self.view().instance.fit_to_memory(self.memory.budget);
     }
 
+    /// To be called every few seconds.
+    pub fn pace_compaction(&self) {
+        self.view().instance.pace_compaction();
+    }
+
     /// Compacts a range whose tombstones have slowed a scan, if there is one. To be called every few seconds.
     pub fn purge_tombstones(&self) {
         let instance = &self.view().instance;

@@ -8,7 +8,13 @@ use rocksdb::{
 
 use crate::memory::StoreBudget;
 
-const LOG_BUFFER: usize = 4 << 20;
+/// An entry that is truncated while it is still in the log's write buffer never reaches a table.
+const LARGEST_LOG_BUFFER: usize = 32 << 20;
+
+/// How many new tables of the graph wait at level 0 for a compaction. Each compaction of them rewrites the whole next
+/// level, however few they are, but a get checks the filter of each. So they pile up only while they keep coming.
+pub const USUAL_NEW_TABLES: u64 = 8;
+pub const NEW_TABLES_IN_A_BURST: u64 = 24;
 
 /// What every instance of one store shares.
 pub struct Memory {
@@ -93,19 +99,21 @@ pub fn family(space: Space, memory: &Memory) -> Options {
             options.set_write_buffer_size(rand::random_range(largest / 8 * 7..=largest));
             options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::Lz4);
-            // Each compaction of new files rewrites the whole next level, however few they are.
-            options.set_level_zero_file_num_compaction_trigger(8);
+            options.set_level_zero_file_num_compaction_trigger(USUAL_NEW_TABLES as i32);
+            options.set_level_zero_slowdown_writes_trigger(48);
+            options.set_level_zero_stop_writes_trigger(64);
+            // Level 0 is also compacted when it reaches this size.
+            options.set_max_bytes_for_level_base(NEW_TABLES_IN_A_BURST * largest as u64);
             // A file that is three quarters tombstones comes from a purge. Ordinary traffic stays far below that.
             options.add_compact_on_deletion_collector_factory(0, 0, 0.75);
         }
         Space::Log => {
-            options.set_write_buffer_size(LOG_BUFFER);
-            // Enough to ride out a slow flush. They take memory only until it is done.
-            options.set_max_write_buffer_number(8);
+            options.set_write_buffer_size(memory.budget.write_buffer.min(LARGEST_LOG_BUFFER));
+            options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::None);
             // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
             options.set_compaction_style(DBCompactionStyle::Universal);
-            options.set_level_zero_file_num_compaction_trigger(64);
+            options.set_level_zero_file_num_compaction_trigger(32);
             options.set_level_zero_slowdown_writes_trigger(256);
             options.set_level_zero_stop_writes_trigger(512);
         }

@@ -1,5 +1,6 @@
 use liana_follower::Interest;
 use liana_graph::NodeId;
+use liana_sim::world::Pace;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_wire::peer::raft::GroupMessage;
 use liana_wire::peer::{Health, Message};
@@ -154,6 +155,29 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
     }
     assert!(bursts.iter().all(|&writes| writes < 40), "{bursts:?}");
     assert!((300..310).contains(&bursts.iter().sum::<usize>()), "{bursts:?}");
+    cluster.await_well()
+}
+
+#[test]
+fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() -> Checked {
+    let mut plan = three_regions();
+    (plan.leader.store.append_bytes, plan.leader.store.prefetch_bytes) = (1 << 10, 1 << 10);
+    let pace = Pace { read: 50 * MS, ..plan.pace };
+    let (mut cluster, _) = begin(plan)?;
+    cluster.world.kill(FAR.leader);
+    for (round, id) in cluster.ids_on(SHARD).take(400).enumerate() {
+        save(&mut cluster, HOME.follower, put(id, format!("{round:1000}")))?;
+    }
+
+    cluster.world.set_pace(FAR.leader, pace);
+    cluster.world.start(FAR.leader)?;
+    for _ in 0..400 {
+        cluster.run_for(100 * MS)?;
+        let replica =
+            cluster.world.store(FAR.leader).and_then(|store| store.replica(SHARD)).expect("it runs");
+        let unapplied = replica.log_span().end - replica.applied().index;
+        assert!(unapplied < 100, "{unapplied} entries wait in its memory");
+    }
     cluster.await_well()
 }
 

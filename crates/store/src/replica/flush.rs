@@ -40,6 +40,7 @@ impl Replica {
         self.apply(sync, context)?;
         // Applying has freed memory for later entries.
         self.prefetch(prefetches);
+        self.send_synced(Vec::new(), context.links);
         self.currency.applied(self.machine.applied().0);
         self.delete_redundant_copies(context.draft);
         if std::mem::take(&mut self.inventory_changed) {
@@ -113,7 +114,7 @@ impl Replica {
             let Unsynced { ready, term, messages, .. } = self.unsynced.pop_front().expect("there is a front");
             self.synced_term = term;
             self.raft.on_persist_ready(ready);
-            self.send_all(messages, links);
+            self.send_synced(messages, links);
         }
         if self.trusted_after.take_if(|needed| *needed <= sync).is_some() {
             self.in_doubt = false;
@@ -204,7 +205,7 @@ impl Replica {
             }
             None => {
                 self.raft.on_persist_ready(number);
-                self.send_all(messages, context.links);
+                self.send_synced(messages, context.links);
             }
         }
         Ok(needs_sync)
@@ -244,7 +245,7 @@ impl Replica {
         wrapped
     }
 
-    fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+    pub(super) fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
         let deaf = self.office.as_ref().is_some_and(|office| office.hearing.is_deaf());
         for (to, message) in messages {
             let can_wait = deaf || (!message.entries.is_empty() && links.is_congested(to));

@@ -105,6 +105,7 @@ impl Replica {
         }
         let raft = &mut self.raft.raft;
         raft.msgs.retain(|message| message.to != raft_id(peer));
+        self.withheld.retain(|(to, _)| *to != peer);
         for unsynced in &mut self.unsynced {
             unsynced.messages.retain(|(to, _)| *to != peer);
         }

@@ -125,6 +125,8 @@ pub struct Replica {
     pub(super) office: Option<Office>,
     pub(super) proposals: Proposals,
     pub(super) unsynced: VecDeque<Unsynced>,
+    /// Messages that wait for entries to be applied; see [`super::catch_up`].
+    pub(super) withheld: VecDeque<(NodeId, RaftMessage)>,
     /// The highest term that a sync has covered since the start.
     pub(super) synced_term: u64,
     pub(super) currency: Currency,
@@ -187,6 +189,7 @@ impl Replica {
             office: None,
             proposals: Proposals::default(),
             unsynced: VecDeque::new(),
+            withheld: VecDeque::new(),
             synced_term: 0,
             currency: Currency::default(),
             replicated: 0,

@@ -29,7 +29,7 @@ We want thousands of shards on a node to be cheap, so **we kept one tree**, and 
 | Rewrite the table's range of keys, and then delete the table | RocksDB cannot delete a table at level 0, and such a table spans every shard. |
 | **Overwrite the block with an empty one, in a copy of the table** | Chosen. In the same store it took 0.9 s for a table of 129 MiB, and lost about 20 rows of one shard. |
 
-A block of zeros happens to be a valid block with no entries, and also a valid filter that matches everything. So a patch is the zeros and their
+A patch is a block with no entries, or a filter that matches everything, and its
 checksum. Offsets and sequence numbers stay as they were, and the table compacts like any other. The lost rows lay between the last key before the
 block and the first key after it. Older versions of them may survive deeper in the tree, so that range is saved in the store, and refuses reads
 until a batch clears it. A table whose footer, properties, range tombstones or top-level index is bad is removed, and its whole range is lost.
@@ -63,6 +63,9 @@ partitioned goes unreported, because RocksDB does without it and no row is at ri
 - The list of lost ranges was first only synced to the write-ahead log. A test that damages random files then damaged that log too, and the patched
   table outlived the list, so rows read as absent. We flushed the list to a table, and the test removed that table along with the MANIFEST's
   last edit. The repair now also starts a new MANIFEST, so that no state that can be opened has the patch without the list.
+- A patch was first all zeros, which RocksDB takes for a block with no restart points. But a get in such a block follows a pointer that
+  RocksDB has not initialized. The tests passed for as long as the stack happened to hold a zero there, and crashed after an unrelated change.
+  A patched data block now has one restart point and no keys.
 - RocksDB's repair tool fails on a table whose blocks have all been patched. The salvage leaves such a table out.
 
 After those fixes, 1,200 seeds of that test passed. Each makes three rounds of random writes, and of flips, zeros, truncations and deletions

@@ -4,8 +4,8 @@
 //! that table, and opens the result as a read-only database. Nothing shadows the table there, and nothing is
 //! cached, so a scan reads every block from the file.
 //!
-//! A block of zeros is a valid block with no entries, and also a valid filter that matches every key. To patch
-//! a bad block is to overwrite it with zeros and their checksum. Everything else keeps its offset and its
+//! To patch a bad block is to overwrite it with one that has no entries, or with a filter that matches every key,
+//! and with the checksum for that. Everything else keeps its offset and its
 //! sequence numbers, so the table fits its place in the tree as before, and can be compacted again. The rows of
 //! the block are gone: they lay between the last key that the scan saw before it and the first after it.
 
@@ -144,11 +144,13 @@ fn blank_block(table: TableFile, error: DiskError, kinds: &[&str]) -> Result<()>
     let path = table.folder.join(table_name(table.number));
     let file = File::options().read(true).write(true).open(path).map_err(failed)?;
     // The trailer is one byte for the compression, where zero means none, and then the checksum.
-    let (mut bytes, mut stored) = (vec![0; block.size as usize + 1], [0; 4]);
+    let Some(mut bytes) = empty_block(block.kind, block.size as usize) else { return Err(error) };
+    let mut stored = [0; 4];
     file.read_exact_at(&mut stored, block.offset + block.size + 1).map_err(failed)?;
-    let of_zeros = xxh3_64(&bytes[1..]) as u32;
+    let checksum = xxh3_64(&bytes) as u32;
+    bytes.push(0);
     let context = u32::from_le_bytes(stored).wrapping_sub(block.checksum);
-    bytes.extend(of_zeros.wrapping_add(context).to_le_bytes());
+    bytes.extend(checksum.wrapping_add(context).to_le_bytes());
 
     let mut before = vec![0; bytes.len()];
     file.read_exact_at(&mut before, block.offset).map_err(failed)?;
@@ -156,6 +158,23 @@ fn blank_block(table: TableFile, error: DiskError, kinds: &[&str]) -> Result<()>
         return Err(error);
     }
     file.write_all_at(&bytes, block.offset).map_err(failed)
+}
+
+/// Zeros are a valid index with no entries, and a filter that matches every key. As a data block they would have no
+/// restart point, and a get in such a block reads a pointer that RocksDB has not initialized. So a data block gets one
+/// restart point, at the least key, and a footer which says that its keys end where they begin.
+fn empty_block(kind: &str, size: usize) -> Option<Vec<u8>> {
+    const KEYS_APART_FROM_VALUES: u32 = 1 << 28;
+    const LEAST_KEY: [u8; 4] = [0, 8, 0, 0];
+    let mut bytes = vec![0; size];
+    if kind == "Data" {
+        let (header, rest) = bytes.split_first_chunk_mut()?;
+        // The restart point's offset, the end of the keys, and the number of restart points.
+        let footer = rest.last_chunk_mut::<12>()?;
+        *header = LEAST_KEY;
+        footer[8..].copy_from_slice(&(1 | KEYS_APART_FROM_VALUES).to_le_bytes());
+    }
+    Some(bytes)
 }
 
 /// Copies the first `size` bytes of a file. What lies in a bad sector, or beyond the end, becomes zeros.

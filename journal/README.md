@@ -18,6 +18,8 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [A cut that follows another fault](a-cut-after-a-fault.md): five ways to refuse a read that could have been answered.
 - [One rule for a follower's source](one-rule.md): what replaced the three entries above, and how the two designs compare.
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
+- [The log is kept for whoever lacks it](log-retention.md): an hour for a leader that is away, and almost nothing otherwise.
+- [A snapshot comes from the nearest copy](snapshot-sources.md): the primary orders it, and a cut does not restart it.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
 
@@ -31,6 +33,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [One memory budget for each node](memory-budget.md): most of the excess was the allocator's.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
+- [How often a byte is written](write-volume.md): what saved a sixth, and why half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.
 - [Long runs of deleted links, and of taken ids](long-runs.md): tombstones after a purge, and `OBJ.ADD` after an import.

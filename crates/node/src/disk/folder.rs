@@ -205,7 +205,7 @@ impl DataFolder {
         fs::remove_file(self.path.join(PROBE)).is_ok() && written
     }
 
-    /// The default limit on the Raft logs. Until the engine has compacted them, they can take twice as much.
+    /// The default limit on the Raft logs. Until the engine has compacted them, they can take three times as much.
     pub fn room_for_log(&self) -> std::io::Result<usize> {
         let disk = rustix::fs::fstatvfs(&self.lock)?;
         Ok(((disk.f_blocks / 10).min(disk.f_bavail / 4) * disk.f_frsize) as usize)

@@ -156,7 +156,7 @@ impl Instance {
     /// Compacts in larger steps while the graph's tables change from each look to the next, as they do in a bulk load.
     pub fn pace_compaction(&self) {
         let graph = self.family(Space::Graph);
-        let tables = self.db.property_int_value_cf(graph, &num_files_at_level(0)).ok().flatten().unwrap_or(0);
+        let tables = self.db.property_int_value_cf(graph, num_files_at_level(0)).ok().flatten().unwrap_or(0);
         let (before, allowed) = &mut *self.new_tables.lock().expect("a panic ends the process");
         let wanted = if std::mem::replace(before, tables) == tables {
             USUAL_NEW_TABLES

@@ -24,4 +24,12 @@ Chunks are read on another thread, but they still go through the write-ahead log
 no batch has, and it can reach the MANIFEST before earlier batches are synced. The [inspection](damaged-tables.md) at a start takes both for a
 lost write, and a salvage has no MANIFEST from which to learn the file's sequence number. Each of those needs a new rule, and its own damage tests.
 
-RESULTS
+`SNAPSHOT_RATE=... make measure-rebuild` rebuilds a leader of 437 MiB from two others, beside 5,000 renders a second for 25 s. The time includes the node's
+start. Each row is one run, on a shared machine with a load average of 65 to 110, and there was no run without a rebuild to compare with.
+
+| `--snapshot-rate` | Rebuilt in | Renders on time | In the worst second |
+|---|---|---|---|
+| 32 MiB, the default | 11.6 s, or 40 MB/s | 99.8% | 96% |
+| 200 MB | 6.6 s, or 70 MB/s | 97.9% | 85% |
+
+So the aim of 200 MB/s was missed, and the default stays low.

@@ -3,7 +3,7 @@
 **Problem.** A load wrote each byte of the graph to disk six to eight times, and the aim was half of that. We saved about a sixth.
 
 Every figure is from one run of `USERS=... LEADER_MEMORY=160MiB DEV_FLAGS="--regions local --survive nothing" make measure-load`, on a shared machine with a
-load average of 50 to 300. So the rates meant little. Compaction counts vary too, since a compaction that is late does more at once.
+load average of 25 to 300. So the rates meant little. Compaction counts vary too, since a compaction that is late does more at once.
 
 | MiB for a graph of 1,108 MiB (120,000 users) | Write-ahead log | Flushes | Compactions | For each byte |
 |---|---|---|---|---|
@@ -18,6 +18,15 @@ load average of 50 to 300. So the rates meant little. Compaction counts vary too
 
 For 438 MiB, run side by side with the same code without these changes, it was 6.3 against 7.6, with the same rate (98,000 and 100,600 links a second) and
 CPU (58 and 56 s). The leader peaked at 318 MiB against 387. 6fd6d29 gave 6.4 and 6.7.
+
+| 330,000 users, in the order run | Load average | Links a second | Writes retried | CPU | Peak MiB | Bytes for each |
+|---|---|---|---|---|---|---|
+| With these changes | 50 | 114,800 | 93,000 | 529 s | 463 | 9.6 |
+| Without | 30 | 160,300 | 722,000 | 479 s | 511 | 11.2 |
+| With | 25 | 175,900 | 1,236,000 | 509 s | 457 | 9.5 |
+
+So at that size the changes cost 6% to 10% more CPU. In a profile, the prefetch's gets were half of the leader, and Bloom filters alone 18%. The main job's graph
+went into five regions at 33,300 links a second, once, beside a build at a load average of 64. It took 61 s of CPU in each region, where 6fd6d29 took 23 to 33 in one.
 
 - **A short log saves nothing by itself.** With the old buffers of 4 MiB, entries were flushed before they could be truncated. The log's buffers are now as
   large as the graph's, up to 32 MiB.
@@ -35,5 +44,5 @@ A restart would then go back by a whole write buffer, and the [inspection](damag
 ## A leader's memory during a load
 
 Most of the excess was freed memory that the allocator held. With mimalloc, a leader of 160 MiB peaked at 717 MiB; at 528 without huge pages; at 489 when it returned
-pages at once; and at 340 with both. With the present allocator it peaks at 304 to 381, which is still 45 to 120 more than its setting and 100 MiB. The log's
+pages at once; and at 340 with both. With the present allocator it peaks at 304 to 463, by the size of the graph, which is still 45 to 200 more than its setting and 100 MiB. The log's
 three write buffers are up to 48 MiB of that. We did not break down the rest.

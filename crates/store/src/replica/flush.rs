@@ -29,6 +29,7 @@ impl Replica {
         prefetches: &mut PrefetchQueue,
         context: &mut Context,
     ) -> Result<bool> {
+        self.release_log(context);
         self.log_proposals(context)?;
         if self.leads() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
@@ -39,6 +40,7 @@ impl Replica {
         self.apply(sync, context)?;
         // Applying has freed memory for later entries.
         self.prefetch(prefetches);
+        self.send_synced(Vec::new(), context.links);
         self.currency.applied(self.machine.applied().0);
         self.delete_redundant_copies(context.draft);
         if std::mem::take(&mut self.inventory_changed) {
@@ -112,7 +114,7 @@ impl Replica {
             let Unsynced { ready, term, messages, .. } = self.unsynced.pop_front().expect("there is a front");
             self.synced_term = term;
             self.raft.on_persist_ready(ready);
-            self.send_all(messages, links);
+            self.send_synced(messages, links);
         }
         if self.trusted_after.take_if(|needed| *needed <= sync).is_some() {
             self.in_doubt = false;
@@ -203,7 +205,7 @@ impl Replica {
             }
             None => {
                 self.raft.on_persist_ready(number);
-                self.send_all(messages, context.links);
+                self.send_synced(messages, context.links);
             }
         }
         Ok(needs_sync)
@@ -220,14 +222,16 @@ impl Replica {
         !self.unsynced.is_empty() || self.trusted_after.is_some()
     }
 
-    fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &Context) -> Vec<(NodeId, RaftMessage)> {
+    fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &mut Context) -> Vec<(NodeId, RaftMessage)> {
         let doubt = self.in_doubt.then_some(self.nonce);
-        let sender = Sender { history: self.history(), rebuilding: self.is_rebuilding(), doubt };
+        let (history, rebuilding) = (self.history(), self.is_rebuilding());
+        let sender = Sender { history, rebuilding, doubt, replicated: self.replicated };
         let mut wrapped = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(to) = node_id(message.to) else { continue };
             if message.msg_type == MessageType::MsgSnapshot {
-                self.begin_transfer(to, context.now);
+                self.order_snapshot(to, context.now);
+                self.send_snapshot_order(to, context.links, context.now);
             } else {
                 let stamp = match message.msg_type {
                     MessageType::MsgAppend => {
@@ -241,7 +245,7 @@ impl Replica {
         wrapped
     }
 
-    fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+    pub(super) fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
         let deaf = self.office.as_ref().is_some_and(|office| office.hearing.is_deaf());
         for (to, message) in messages {
             let can_wait = deaf || (!message.entries.is_empty() && links.is_congested(to));

@@ -1,6 +1,7 @@
 //! One replica of one shard: a Raft node, its log, and the state machine that it feeds.
 
 mod catch_up;
+mod chunk_read;
 mod currency;
 mod doubt;
 mod elections;
@@ -14,16 +15,22 @@ mod inspect;
 pub(crate) mod log;
 mod loss;
 mod membership;
+mod outline;
 mod prefetch;
 mod proposals;
 mod regroup;
 mod restart;
+mod retention;
 mod snapshot;
+mod snapshot_orders;
+mod snapshot_source;
 mod state;
 mod timers;
 mod transfer;
 
+pub use chunk_read::{ChunkRead, ChunksFound};
 pub(crate) use envelope::MAX_COUNTER;
+pub(crate) use retention::fair_share;
 pub use state::Replica;
 pub(crate) use state::{Context, Host};
 pub use timers::TICK;

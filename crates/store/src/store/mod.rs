@@ -23,7 +23,7 @@ use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
 use crate::machine::PrefetchQueue;
 use crate::reader::Reader;
-use crate::replica::{Context, Host, Replica, TICK};
+use crate::replica::{Context, Host, Replica, TICK, fair_share};
 use crate::settings::{Settings, Start};
 
 /// Once a turn has written this much, the other replicas wait for the next. Misses are answered between
@@ -62,6 +62,7 @@ pub struct Store {
     engine_is_behind: bool,
     /// How many bytes of snapshots may still be sent in this tick.
     allowance: isize,
+    is_reading_chunks: bool,
 }
 
 impl Store {
@@ -94,6 +95,7 @@ impl Store {
             checks_for_damage: true,
             engine_is_behind: false,
             allowance: 0,
+            is_reading_chunks: false,
         };
         store.restore().map(|()| store)
     }
@@ -246,6 +248,12 @@ impl Store {
                 self.touched.insert(shard);
             }
         }
+        if beat {
+            // A log is cut when it is a quarter over its share.
+            let budget = self.host.settings.log_bytes / self.shards.workers() / 5 * 4;
+            let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
+            self.replicas.values_mut().for_each(|replica| replica.limit_log(share, &mut context));
+        }
         beat
     }
 
@@ -298,7 +306,6 @@ impl Store {
             self.confine(shard, result)?;
         }
         self.draft.write()?;
-        self.send_snapshots(links, now)?;
         Ok(std::mem::take(&mut self.events))
     }
 

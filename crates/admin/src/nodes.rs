@@ -1,9 +1,10 @@
 //! A cluster's nodes, as an operator's command reaches them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Topology};
+use liana_graph::recovery::Declined;
 use liana_health::admin::{Action, INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome};
 use liana_health::{Member, Status};
 use liana_keys::Pass;
@@ -13,6 +14,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A recovery applies the copy's whole log before the node answers.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(240);
+/// A shard is reported as lost as soon as one replica says so. Another may take itself for current for this long.
+const LOSS_SPREADS: Duration = Duration::from_secs(3);
 
 pub struct Nodes {
     members: Vec<Member>,
@@ -93,7 +96,16 @@ impl Nodes {
     pub(crate) async fn order(&self, node: &Surveyed, action: Action) -> Result<()> {
         let (Member { name, http, .. }, boot_nonce) = (&node.member, node.inventory.boot_nonce);
         let order = Order { boot_nonce, action };
-        match self.peers.post_within(ORDER_TIMEOUT, http, ORDERS_PATH, &order).await {
+        let (send, began) =
+            (|| self.peers.post_within(ORDER_TIMEOUT, http, ORDERS_PATH, &order), Instant::now());
+        let mut outcome = send().await;
+        while matches!(outcome, Ok(Outcome::Declined(Declined::ShardIsWorking)))
+            && began.elapsed() < LOSS_SPREADS
+        {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            outcome = send().await;
+        }
+        match outcome {
             Ok(Outcome::Done) => Ok(()),
             Ok(Outcome::Restarted) => bail!("{name} restarted after it was surveyed; run the command again"),
             Ok(Outcome::Declined(reason)) => bail!("{name} declined: {reason}"),

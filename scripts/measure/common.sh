@@ -5,7 +5,7 @@
 #   DEV_FLAGS, PEAK_FLAGS   more flags for `liana dev` and `liana bench peak`
 #   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
 set -euo pipefail
-cd "$(dirname "$0")/../.."
+cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 . scripts/server.sh
 . scripts/graph.sh
 port=${PORT:-8000}

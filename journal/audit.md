@@ -280,3 +280,25 @@ A reviewer who wrote none of the changes read every difference in the tests that
 | `a_new_disk_that_takes_no_writes`, and the monitoring tests | They follow new messages and alerts, and demand more. |
 | `lose_unsynced` matches a sync by the file's name | The old form was wrong: it emptied synced files whose folder had been renamed. Two files of one name still share their syncs, as they did before. |
 | `limits.rs`, the fuzzers, the clients' tests and the other process tests | They gained cases, or a call of `liana bootstrap`. |
+
+### The changes for speed, and the last fixes
+
+A second reviewer, who also wrote none of them, read the later changes up to 09795ba. The review was by reading: it checked that the planted defects still apply, but did not run them.
+
+| Change | Verdict |
+|---|---|
+| The model follows [the outbox's new numbers](outbox.md) | As strict. It numbers the inverse writes itself, and lets a destination skip only numbers that were never issued to it. A write that is settled too early therefore stays owed. |
+| The simulator and the fuzzers run several workers and partitions | Stricter. The witness and the audit visit every worker's store, and workers run out of step. |
+| Seeds draw the workers, the log's limits and the prefetch | The new settings have dice of their own, so each seed keeps its cluster and its earlier settings. The course of a run differs, so an old failing seed no longer replays its failure. |
+| `stories/damage.rs` sums over workers | One story is as strict, and the other now also demands that exactly one replica was found damaged. |
+| The simulated engine salvages when a bad block covers its report | **True of the real engine at a start only.** It reads its reports then, and salvages if it cannot; its test damages the list of unreadable ranges, which is read by the same code. A repair while it runs does not salvage. See below. |
+| The damage trials' operator recovers again if a shard is lost during its writes | Unchanged where a majority was spared, except that a lost shard now fails at once. Elsewhere it is **laxer, because the old demand was wrong**: the scrub may find damage at any time. Each loss must be named by `liana status`, each recovery may lose only what it announced, and the writes must succeed within ten verdicts. Nothing checks that new damage caused the further loss. An interrupted write may show or not. |
+| That operator waits for a leader that is repairing its store | As strict. It repeats only a command that changed nothing, for a limited time, and never passes `--ignore-silent`. |
+| *ack-without-majority*, *blind-unanimity*, *early-pruning*, *ignored-token*, *lost-mirror*, *unnoted-write* | Each plants the same defect in the new code. |
+| The unit tests of the pacer and of a follower's spacing are gone | Obsolete. The coalescer's tests cover what remains: a blocking client is never held, and nothing is held for long. |
+| The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. **The share and its limit remain in `leader/worker.rs`, with no test.** |
+| The write queue's tests moved, and other tests follow new interfaces | No assertion changed. |
+
+**A gap that the simulator can no longer show.** A running repair may list a range that covers the engine's report of a rollback, and a worker that opens later then takes the report
+for absent. Its replicas start as if from an old disk, and not as rebuilding. That needs a rollback, and a bad block that ends just before the reports' keys in an older table of the log.
+The reviewer traced this in the code, and did not reproduce it.

@@ -96,8 +96,8 @@ impl Store {
     }
 
     fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
-        let replica = self.replica(order.shard).filter(|_| self.is_holder(order.shard));
-        let replica = replica.ok_or(Declined::NoSuchCopy)?;
+        // The shard may have moved away. A copy that is kept here may still be its best one, or its last.
+        let replica = self.replica(order.shard).ok_or(Declined::NoSuchCopy)?;
         if replica.area().copy != order.copy && !has_set_aside(replica, order.copy) {
             return Err(Declined::NoSuchCopy);
         }

@@ -88,7 +88,8 @@ impl PrefetchQueue {
     /// The engine must have been given every write of the entries applied so far.
     pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
         let (mut reads, mut snapshot) = (Vec::new(), None);
-        let max_in_flight = if self.total.values < self.limit / 2 { self.max_in_flight } else { 1 };
+        // A queue that holds no values has none to wait for, however low its limit is.
+        let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
             let requests: Vec<_> = self.waiting.drain(..BATCH.min(self.waiting.len())).collect();
             self.in_flight += requests.len();

@@ -12,11 +12,13 @@ use liana_health::{ShardState, ShardStatus};
 use super::repair::serving;
 use crate::cluster::Cluster;
 use crate::scenario::stage::Stage;
-use crate::time::{Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, demand};
 
 /// Time for the links to return, for an election, or for the evidence of a loss to spread.
 const SETTLE: Micros = 5 * SECOND;
+/// Two round trips between the farthest regions, with their syncs.
+const HANDOVER: Micros = 700 * MS;
 
 /// A copy that holds a part of a shard's true history, or a follower that has seen one.
 #[derive(Debug)]
@@ -88,6 +90,7 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], stage: &mut Stage) -> C
     stage.read_everything()?;
     for _ in 0..3 {
         stage.run_for(SECOND)?;
+        await_handovers(lost, stage)?;
         let status = stage.cluster.world.status(&stage.cluster.world.nodes());
         let is_right = |it: &ShardStatus| match lost.contains(&it.shard) {
             true => it.state == ShardState::Lost && !status.problems.is_empty(),
@@ -97,6 +100,22 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], stage: &mut Stage) -> C
         demand!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
     }
     stage.cluster.clients.excuse();
+    Ok(())
+}
+
+/// A shard that an operator is moving changes its primary, and has none while the successor collects its votes.
+/// This waits for such a handover, but for less time than an election after a failure takes.
+fn await_handovers(lost: &[ShardId], stage: &mut Stage) -> Checked {
+    let is_handing_over = |cluster: &Cluster| {
+        let (world, shape) = (&cluster.world, cluster.world.topology());
+        world.status(&world.nodes()).shards.iter().any(|it| {
+            let is_moving = !lost.contains(&it.shard) && shape.placement(it.shard).is_moving();
+            is_moving && it.state == ShardState::Leaderless && it.current == it.replicas
+        })
+    };
+    if is_handing_over(&stage.cluster) {
+        stage.cluster.run_until(HANDOVER, |cluster| !is_handing_over(cluster))?;
+    }
     Ok(())
 }
 

@@ -3,14 +3,20 @@
 use super::state::Replica;
 use crate::machine::{Fetched, PrefetchQueue};
 
+/// A replica may prepare this much of its log even if the shared memory is used up. Otherwise it would apply only one
+/// small entry for each read of the disk.
+const RESERVED_BYTES: usize = 4 << 10;
+
 impl Replica {
-    /// Prepares the entries that have been appended. The next one is prepared even if memory is short.
+    /// Prepares the entries that have been appended. The next one is always prepared.
     pub(super) fn prefetch(&mut self, queue: &mut PrefetchQueue) {
         let (log, machine) = (self.raft.store(), &mut self.machine);
         let (last, _) = machine.lookahead.last().unwrap_or(machine.applied());
         for entry in log.unapplied_after(last) {
             queue.note_held(self.shard, machine.lookahead.memory());
-            if machine.lookahead.last().is_some() && !queue.has_room_for_entries() {
+            let has_room =
+                machine.lookahead.memory().entries < RESERVED_BYTES || queue.has_room_for_entries();
+            if machine.lookahead.last().is_some() && !has_room {
                 break;
             }
             machine.prepare((entry.index, entry.term), &entry.data, &self.host.topology, queue);

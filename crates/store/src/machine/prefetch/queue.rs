@@ -37,7 +37,7 @@ pub struct Memory {
     pub values: usize,
 }
 
-/// As memory runs short, replicas first stop looking past their next entry. Then reads go one batch at a time. Only
+/// As memory runs short, replicas first stop looking more than a little ahead. Then reads go one batch at a time. Only
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
     /// Each request is for an entry that a replica holds, which bounds this queue.
@@ -59,7 +59,7 @@ impl PrefetchQueue {
         PrefetchQueue { waiting, in_flight: 0, entries: 0, max_in_flight, held, total, limit }
     }
 
-    /// Whether a replica may prepare more than its next entry.
+    /// Whether a replica may prepare entries beyond its small reserve.
     pub fn has_room_for_entries(&self) -> bool {
         self.total.entries + self.total.values < self.limit / 4
     }

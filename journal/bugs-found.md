@@ -406,3 +406,20 @@ Five causes, in [an entry of their own](a-cut-after-a-fault.md).
 - **Symptom.** `liana verify` at 55 nodes found five commands that took up to 5.7 s.
 - **Cause.** It sent and heard nothing, in any region, for 1.1 s. Its three million calls were in one vector, behind one lock, and the vector had doubled. Smaller gaps fell at each earlier doubling.
 - **Fix.** They are in a list until the recording ends. No limit changed.
+
+## A recovery declined a copy that the node had listed
+
+Damage seed 21431 moved a shard away from a node, which kept its damaged copy because it might be the last one. The node listed that copy,
+but answered an order to recover from it with "no such copy". It now obeys, and leaves the group once the other voters are rebuilt.
+
+## Prefetching was too slow when its memory was used up
+
+Three damage seeds combine no prefetch memory with disk reads of up to 60 ms, and none gave a wrong answer. In 24189 and 23644 the damage was
+a coincidence: a large entry was read one batch at a time although no values were held, and its replicas fell behind. In 23248 a rebuilding
+replica applied one entry for each read, about 40 a second, and was still 187 behind at the deadline. Reads are now throttled only while values
+are held, and each replica may always prepare 4 KiB of entries. These fixes change the seeds' schedules, so their passing is weak evidence.
+
+## The simulator took a handover for a shard without a primary
+
+Damage seed 24308 read the status while a moving shard's successor was collecting its votes. The check now gives such a handover 700 ms,
+which is less than an election after a failure takes, and then makes the same demand.

@@ -11,7 +11,7 @@ use liana_health::admin::Inventory;
 use mio::Token;
 use mio::net::TcpListener;
 
-use super::coalescer::Coalescer;
+use super::coalescer::{Coalescer, JobCounts};
 use super::mail::{MAIL, NewClient, TurnOutput};
 use super::partitions::Runnable;
 use super::worker::Worker;
@@ -118,15 +118,13 @@ impl<'a> Hub<'a> {
     }
 
     fn send(&mut self, now: Now) {
-        let mut is_urgent = false;
-        for TurnOutput { output, blocks_a_client } in
-            self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs)
-        {
+        let mut all_jobs = JobCounts::default();
+        for TurnOutput { output, jobs } in self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs) {
             self.dispatcher.collect(output);
-            is_urgent |= blocks_a_client;
+            all_jobs += jobs;
         }
         let hits = self.plan.metrics.hits.get();
-        self.mesh.hold_until(self.coalescer.hold_until(hits, is_urgent, now.steady));
+        self.mesh.hold_until(self.coalescer.hold_until(hits, all_jobs, now.steady));
         self.mesh.send(self.dispatcher.links(), now);
         self.dispatcher.note_sent();
     }

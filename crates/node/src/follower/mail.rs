@@ -57,8 +57,8 @@ pub struct NewClient {
 
 pub struct TurnOutput {
     pub output: Output,
-    /// A client waits for one of the turn's jobs before it goes on, so the output must not be [held](super::coalescer).
-    pub blocks_a_client: bool,
+    /// They decide whether the output may be [held](super::coalescer).
+    pub jobs: super::coalescer::JobCounts,
 }
 
 /// Its queues are bounded by the senders: the hub limits its clients, each session its unanswered jobs, and each partition

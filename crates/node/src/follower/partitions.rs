@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use liana_follower::{Answer, Input, Job, Partition, Shared};
 use liana_graph::Now;
 
+use super::coalescer::JobCounts;
 use super::mail::{Mailbox, Queue, TurnOutput};
 use super::worker::worker_of;
 use super::{HUB, Node};
@@ -149,7 +150,7 @@ impl<'a> Runner<'a> {
         let (now, metrics) = (clock::now(), &self.node.plan.metrics);
         self.update(runnable, &mut partition, now);
         let jobs = runnable.jobs.take_all(&mut self.jobs);
-        let blocks_a_client = jobs.as_slice().iter().any(Job::blocks_its_client);
+        let counts = JobCounts::of(jobs.as_slice());
         jobs.for_each(|job| partition.submit(job, now));
         if ticking {
             partition.tick(now);
@@ -162,8 +163,8 @@ impl<'a> Runner<'a> {
         self.node.count(partition.take_tally());
         self.left_over.extend(partition.take_jobs());
         let output = partition.take_output();
-        if !output.is_empty() || blocks_a_client {
-            self.node.mailboxes[HUB].outputs.push(TurnOutput { output, blocks_a_client });
+        if !output.is_empty() || counts.has_blocking() {
+            self.node.mailboxes[HUB].outputs.push(TurnOutput { output, jobs: counts });
             notify_other(&self.node.mailboxes, HUB, self.thread);
         }
         for (thread, answers) in self.outgoing_answers.iter_mut().enumerate() {

@@ -295,7 +295,7 @@ A second reviewer, who also wrote none of them, read the later changes up to 097
 | The damage trials' operator recovers again if a shard is lost during its writes | Unchanged where a majority was spared, except that a lost shard now fails at once. Elsewhere it is **laxer, because the old demand was wrong**: the scrub may find damage at any time. Each loss must be named by `liana status`, each recovery may lose only what it announced, and the writes must succeed within ten verdicts. Nothing checks that new damage caused the further loss. An interrupted write may show or not. |
 | That operator waits for a leader that is repairing its store | As strict. It repeats only a command that changed nothing, for a limited time, and never passes `--ignore-silent`. |
 | *ack-without-majority*, *blind-unanimity*, *early-pruning*, *ignored-token*, *lost-mirror*, *unnoted-write* | Each plants the same defect in the new code. |
-| The unit tests of the pacer and of a follower's spacing are gone | Obsolete. The coalescer's tests cover what remains: a blocking client is never held, and nothing is held for long. |
+| The unit tests of the pacer and of a follower's spacing are gone | Obsolete. The coalescer's tests cover what remains: a follower whose clients mostly block holds nothing, and nothing is held for long. |
 | The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. **The share and its limit remain in `leader/worker.rs`, with no test.** |
 | The write queue's tests moved, and other tests follow new interfaces | No assertion changed. |
 

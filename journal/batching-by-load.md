@@ -32,9 +32,9 @@ from an open one by watching, and rejected three on paper.
 - **By whether requests go on arriving during the wait.** Writers whose replies take 1 ms arrive in the second half of a 2 ms wait, and look open.
 - **By trying both and comparing rates.** It needs trials of 100 ms, which a closed loop would feel in its 99th percentile for ever.
 
-A client that takes [tickets](tickets.md) has said that its replies do not wait for each other. **Chosen:** a follower that serves over 100 hits a
-millisecond holds ticketed misses and writes for up to 2 ms, and any other miss or write goes at once and takes them along
-([coalescer.rs](../crates/node/src/follower/coalescer.rs)). Blocking and pipelined clients are never held. A closed loop that takes tickets can feel it,
+A client that takes [tickets](tickets.md) has said that its replies do not wait for each other. **Chosen at first:** a follower that serves over 100 hits a
+millisecond holds ticketed misses and writes for up to 2 ms, and any other miss or write goes at once and takes them along.
+[That rule has since changed.](#the-first-rule-did-nothing-in-the-main-job) Blocking and pipelined clients were never held. A closed loop that takes tickets can feel it,
 but only above 100,000 hits a second.
 
 The spacing between regions stays, since it is worth a sixth too. A lone write never waits for it, but a closed loop of writers on a busy cluster does.
@@ -60,9 +60,32 @@ too. We guessed that RocksDB's appends make a dearer fsync than PostgreSQL's ove
 shows one fsync for each write. What differs is that a write wakes about ten threads in Liana and two in PostgreSQL, and on so busy a machine each
 wake-up waits for a core. A write of an item that its follower does not hold also makes a second round trip, to ask for the watermark.
 
-`make bench` could not be run on that machine. The pairs above used a gap on every packet, and the chosen rule itself has not been measured at the main job's rate.
+## The first rule did nothing in the main job
+
+The pairs above put a gap on every packet, and we merged the chosen rule without measuring it at the main job's rate. That was a mistake.
+When `make bench` did run, b42b025 gave 0.67 times the renders for each core of 6fd6d29. The main job's writes come on connections
+without tickets, and each of them ended the wait, so packets were hardly ever held.
+
+Each row below is the median of 17 runs, one on each of 17 virtual machines, in rotating order. One region served 100,000 renders a second
+(`liana bench run --users 48000 --route --reads-per-write 100 --rate 100000`). 6fd6d29 took 16 to 23 µs in the same trial.
+
+| Rule | Servers' CPU for a render, µs | Range | Typical p99, ms |
+|---|---|---|---|
+| 2 ms, and a blocking job goes at once | 30.4 | 27.8 to 32.6 | 7 to 12 |
+| 5 ms, and a blocking job goes at once | 30.6 | 29.2 to 33.1 | 7 to 12 |
+| **5 ms, and a blocking job waits too** | 24.0 | 18.7 to 28.4 | 14 to 20 |
+| The same, with `MultiGet` for a store in the page cache | 25.9 | 17.4 to 29.5 | 14 to 20 |
+
+**Chosen:** a follower holds all small packets for up to 5 ms while it serves over 100 hits a millisecond and most of its jobs have tickets
+([coalescer.rs](../crates/node/src/follower/coalescer.rs)). A follower whose clients mostly block still holds nothing. The price is that a
+blocking client waits up to 5 ms when it shares a busy follower with clients that take tickets.
+
+We had first suspected the allocator and huge pages, and then the leader's smaller cache of items. Restoring either changed nothing that we could measure.
+The rest of the gap is in the leader's readers, at about 7 µs for a render against 3. A profile shows nine times the time in Bloom filters.
+A leader of 109 MiB now has write buffers of 16 MiB, so it flushes about once a second, and up to 24 tables wait at level 0, as if in a bulk load.
+6fd6d29 had far larger buffers, outside its setting. Merging those small tables within level 0 is the next thing to try.
 
 ## What it costs
 
-Clients that take no tickets get no batching on purpose, so they use more of a leader's CPU than before. Followers also no longer keep their leader's
+Followers whose clients take no tickets do no batching on purpose, so they use more of a leader's CPU than before. Followers also no longer keep their leader's
 pace. A leader of one core with many followers gets more packets, and [that once mattered](leaders-pace.md). We have not measured it again.

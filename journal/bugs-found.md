@@ -423,3 +423,21 @@ are held, and each replica may always prepare 4 KiB of entries. These fixes chan
 
 Damage seed 24308 read the status while a moving shard's successor was collecting its votes. The check now gives such a handover 700 ms,
 which is less than an election after a failure takes, and then makes the same demand.
+
+## A snapshot waited for ever for an acknowledgment
+
+- **Symptom.** Seed 3016599: a shard's move never finished.
+- **Cause.** A restarted receiver dropped the last chunk. The primary then gave the source a new order, which cleared the source's timeout but did not send the chunk again.
+- **Fix.** A new order sends every unacknowledged chunk again, which starts the timeout again.
+
+## A handover to a voter that could not hear held up writes
+
+- **Symptom.** Seed 3089337: writes had not resumed 5 s after a voter in the shard's home region stopped receiving messages.
+- **Cause.** The voter still asked to become the primary 1.6 s later. The primary refused writes for 2.5 s while it waited for that voter, and then began a second handover.
+- **Fix.** A handover begins, and goes on, only while the chosen voter has what was committed a second ago.
+
+## A replica stayed on a node after its shard had moved away
+
+- **Symptom.** Damage seeds 23252, 25434, 26295 and 26844. No answer was wrong.
+- **Cause.** A node decided whether to delete a replica only when a shape arrived, and the reason for keeping one, such as a damaged copy, could end later. In seed 23252 the rule that keeps the only voter of a recovery also kept a learner.
+- **Fix.** The node decides again on each beat for replicas that do not vote, and the rule for a recovery covers only its voter.

@@ -30,6 +30,8 @@ pub struct Leader {
     snapshots_installed: u64,
     /// They are sent by the next flush, which knows the time.
     chunks_found: Option<ChunksFound>,
+    /// Whether the next flush must delete a replica that the shape has let go.
+    deletion_due: bool,
     router: Router,
     streams: Streams,
     fills: Fills,
@@ -54,6 +56,7 @@ impl Leader {
             committed_shape: None,
             snapshots_installed: 0,
             chunks_found: None,
+            deletion_due: false,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             delivery: Delivery::default(),
@@ -131,6 +134,7 @@ impl Leader {
     /// To be called every [`liana_store::TICK`].
     pub fn tick(&mut self, now: Now) {
         let beat = self.router.store.tick(&mut self.router.links, now);
+        self.deletion_due |= beat && self.router.store.has_replica_to_delete();
         self.delivery.tick(beat, &mut self.router, now);
         self.scans.tick(now);
         self.part(self.parting.next(&self.router, now));
@@ -181,6 +185,9 @@ impl Leader {
         if let Some(shape) = self.router.store.committed_shape()?.map(Arc::new) {
             self.adopt(shape.clone())?;
             self.committed_shape = Some(shape);
+        }
+        if std::mem::take(&mut self.deletion_due) {
+            self.adopt(self.topology.clone())?;
         }
         self.delivery.deliver(&mut self.router, now)?;
         let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);

@@ -3,7 +3,6 @@
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::Health;
 use liana_wire::peer::raft::GroupMessage;
-use raft::ProgressState;
 
 use super::envelope::raft_id;
 use super::state::{Context, Office, Replica};
@@ -41,9 +40,8 @@ impl Replica {
     }
 
     pub(super) fn consider_claim(&mut self, from: NodeId, now: Now) {
-        let progress = self.raft.raft.prs().get(raft_id(from));
-        let following = progress.is_some_and(|progress| progress.state == ProgressState::Replicate);
-        let welcome = following && self.outranks(from, self.host.me);
+        // A voter that no longer hears the primary goes on claiming for a while, and could never take over.
+        let welcome = self.is_level(from) && self.outranks(from, self.host.me);
         let has_settled = |office: &Office| office.first_entry_at.is_some_and(|at| now.since(at) >= SETTLE);
         if let Some(office) = self.office.as_mut().filter(|office| welcome && has_settled(office)) {
             office.handover.get_or_insert((from, now.steady));
@@ -52,9 +50,10 @@ impl Replica {
 
     /// Only this node can answer the writes that it took, so it finishes them before it steps aside.
     pub(super) fn continue_handover(&mut self, now: Now) {
+        let Some((heir, since)) = self.office.as_ref().and_then(|office| office.handover) else { return };
+        let has_fallen_behind = !self.is_level(heir);
         let Some(office) = &mut self.office else { return };
-        let Some((heir, since)) = office.handover else { return };
-        if now.since(since) >= HANDOVER {
+        if has_fallen_behind || now.since(since) >= HANDOVER {
             office.handover = None;
             self.raft.raft.abort_leader_transfer();
         } else if now.since(since) >= DRAIN

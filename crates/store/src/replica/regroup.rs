@@ -125,7 +125,7 @@ impl Replica {
             self.raft.store().regroupings().filter_map(|entry| decode::<Entry>(&entry.data).ok()?.members);
         !topology.placement(self.shard).holders().any(|node| node == self.host.me)
             && self.inventory.set_aside().is_empty()
-            && !self.members().awaits_voters
+            && !(self.members().awaits_voters && self.members().votes(self.host.me))
             && logged.map(|members| members.epoch).fold(self.members().epoch, u64::max) <= topology.epoch()
     }
 }

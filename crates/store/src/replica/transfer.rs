@@ -72,6 +72,8 @@ impl Outgoing {
             return false;
         }
         if is_new || self.is_paused {
+            // The wait starts again with the next chunk that is sent, so those still unanswered must be sent again.
+            self.rewind();
             self.waiting_since = None;
         }
         (self.primary, self.order, self.ordered_at, self.is_paused) = (primary, order, now.steady, false);

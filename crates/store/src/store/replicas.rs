@@ -58,6 +58,12 @@ impl Store {
         Ok(())
     }
 
+    /// Whether adopting the same shape again would delete a replica that was kept when the shape arrived, for example
+    /// for a damaged copy that has been deleted since. A replica that still votes may be needed to finish a recovery.
+    pub fn has_replica_to_delete(&self) -> bool {
+        self.replicas().any(|replica| replica.is_unwanted() && !replica.members().votes(self.host.me))
+    }
+
     /// The replicas deleted since the last call. The engine frees their room sooner if it is told.
     pub fn take_deleted(&mut self) -> Vec<ShardId> {
         std::mem::take(&mut self.deleted)

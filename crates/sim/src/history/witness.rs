@@ -111,9 +111,10 @@ impl Witness {
         let truth = log[index as usize];
         let has_left = match index == position.entry.index {
             true => !truth.is_at(&position),
-            false => replica.applied_entry(index).is_some_and(|(term, entry)| {
-                term != truth.term || entry.is_some_and(|entry| entry.nonce != truth.nonce)
-            }),
+            false => {
+                replica.applied_entry(index).is_some_and(|(term, _)| term != truth.term)
+                    || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
+            }
         };
         let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
         let has_true_state =
@@ -167,6 +168,17 @@ impl Witness {
         }
         Ok(())
     }
+}
+
+/// The nonce that the replica had after the entry at `index`, or `None` if its log no longer shows that. The empty
+/// entry that opens a term has no nonce, but the next entry with data names the nonce that it follows.
+fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
+    for later in index + 1..=replica.applied().index {
+        if let (_, Some(entry)) = replica.applied_entry(later)? {
+            return Some(entry.follows);
+        }
+    }
+    Some(replica.position().nonce)
 }
 
 fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {

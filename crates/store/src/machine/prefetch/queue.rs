@@ -40,8 +40,7 @@ pub struct Memory {
 /// As memory runs short, replicas first stop looking more than a little ahead. Then reads go one batch at a time. Only
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
-    /// Each request is for an entry that a replica holds, which bounds this queue.
-    waiting: VecDeque<Request>,
+    waiting: Waiting,
     in_flight: usize,
     entries: u64,
     max_in_flight: usize,
@@ -82,7 +81,7 @@ impl PrefetchQueue {
     }
 
     pub(super) fn push(&mut self, request: Request) {
-        self.waiting.push_back(request);
+        self.waiting.push(request);
     }
 
     /// The engine must have been given every write of the entries applied so far.
@@ -91,7 +90,7 @@ impl PrefetchQueue {
         // A queue that holds no values has none to wait for, however low its limit is.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
-            let requests: Vec<_> = self.waiting.drain(..BATCH.min(self.waiting.len())).collect();
+            let requests = self.waiting.next_batch();
             self.in_flight += requests.len();
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
             reads.push(PrefetchRead { snapshot, requests });
@@ -102,6 +101,46 @@ impl PrefetchQueue {
     pub fn finish(&mut self, results: PrefetchResults) -> Vec<Fetched> {
         self.in_flight -= results.0.len();
         results.0
+    }
+}
+
+/// The requests that have not been started. Shards are served round-robin, so that one entry with thousands of lookups
+/// does not hold up the entries of every other shard.
+#[derive(Default)]
+struct Waiting {
+    /// Each request is for an entry that a replica holds, which bounds these queues. None is empty.
+    by_shard: Map<ShardId, VecDeque<Request>>,
+    /// The shards that have a queue, in the order in which they will be served.
+    turns: VecDeque<ShardId>,
+}
+
+impl Waiting {
+    fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    fn push(&mut self, request: Request) {
+        let queue = self.by_shard.entry(request.shard).or_default();
+        if queue.is_empty() {
+            self.turns.push_back(request.shard);
+        }
+        queue.push_back(request);
+    }
+
+    fn next_batch(&mut self) -> Vec<Request> {
+        let mut batch = Vec::new();
+        while batch.len() < BATCH
+            && let Some(shard) = self.turns.pop_front()
+        {
+            let queue = self.by_shard.get_mut(&shard).expect("a shard with a turn has a queue");
+            batch.extend(queue.drain(..queue.len().min(BATCH - batch.len())));
+            if queue.is_empty() {
+                self.by_shard.remove(&shard);
+            } else {
+                self.turns.push_back(shard);
+            }
+        }
+        batch
     }
 }
 
@@ -158,5 +197,27 @@ impl PrefetchRead {
             }
         }
         Ok(values)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
+        let request = |shard, entry| Request { shard, entry, lookup: Lookup::Row(RawKey::default()) };
+        let mut waiting = Waiting::default();
+        (0..10 * BATCH).for_each(|_| waiting.push(request(1, 1)));
+        waiting.push(request(2, 2));
+
+        let mut served = waiting.next_batch();
+        served.extend(waiting.next_batch());
+        assert!(served.iter().any(|request| request.shard == 2));
+
+        while !waiting.is_empty() {
+            served.extend(waiting.next_batch());
+        }
+        assert_eq!(served.len(), 10 * BATCH + 1);
     }
 }

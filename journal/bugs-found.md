@@ -441,3 +441,20 @@ which is less than an election after a failure takes, and then makes the same de
 - **Symptom.** Damage seeds 23252, 25434, 26295 and 26844. No answer was wrong.
 - **Cause.** A node decided whether to delete a replica only when a shape arrived, and the reason for keeping one, such as a damaged copy, could end later. In seed 23252 the rule that keeps the only voter of a recovery also kept a learner.
 - **Fix.** The node decides again on each beat for replicas that do not vote, and the rule for a recovery covers only its voter.
+
+## One large entry held up the other shards' prefetches
+
+- **Symptom.** Damage seeds 24368 and 24978, against promise 4: with no fault, a read was over a second old.
+- **Cause.** With no memory for prefetches, reads go one batch at a time, and they went in order of arrival. One entry with 1,300 lookups, at up to 60 ms a batch, kept the worker's other shards from applying anything for over a second.
+- **Fix.** The queue serves the shards round-robin.
+
+## The simulator took a fork for the true history
+
+Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected the same term again, and the
+empty entry that opens it had the index and term of the last true entry. The witness now compares the nonce that the next entry follows.
+
+## A token from a lost history can be ahead of the recovered shard (not fixed)
+
+In damage seed 27159, a primary whose clock was 385 s fast acknowledged a write, the write was lost, and every follower restarted. The recovery started
+above every version that survived, but 0.3 s below that write's. Reads of the shard with that write's token get `UNAVAILABLE` until the clocks pass
+its version. No survivor knows that version, so a fix would have to put the history in the token.

@@ -74,7 +74,7 @@ impl Celebrity {
         if self.load {
             liana.prepare()?;
             let (client, began) = (liana.connect(&liana.regions()[0], &post.payloads)?, Instant::now());
-            write_all(client, post.first_writes(), &ProgressBar::new(self.liked.into()))?;
+            write_all(client, post.first_writes(), 1, &ProgressBar::new(self.liked.into()))?;
             println!("stored {} likes in {:.1?}", self.liked, began.elapsed());
             return liana.settle();
         }

@@ -15,6 +15,8 @@ use crate::op::Write;
 use crate::targets::{Client, Failure, Flight, ReadReply, Replies, Target, WriteReply};
 
 const SLICES: u64 = 256;
+/// Every unanswered write takes memory on a follower, and more than this many only lengthen its queue.
+const IN_FLIGHT_FOR_A_REGION: usize = 32 << 10;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
 
 /// Loads one of `parts` parts of the graph, and says how fast.
@@ -35,7 +37,7 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
             Piece::Object(id) => Write::PutObject { id, stamp: 0 },
             Piece::Link(list, link) => Write::AddLink(list, link),
         });
-        write_all(target.connect(&regions[region], &graph.payloads)?, writes, &progress)
+        write_all(target.connect(&regions[region], &graph.payloads)?, writes, bench.threads, &progress)
     };
     let retries: u64 = thread::scope(|scope| {
         let spawn = |&region| scope.spawn(move || load_share(region));
@@ -66,10 +68,11 @@ struct Loading {
     last_error: String,
 }
 
-/// Returns how many writes had to be sent again.
+/// Returns how many writes had to be sent again. `threads` is how many are loading through the same region.
 pub fn write_all(
     mut client: impl Client,
     writes: impl Iterator<Item = Write>,
+    threads: usize,
     progress: &ProgressBar,
 ) -> anyhow::Result<u64> {
     let mut writes = writes.peekable();
@@ -77,7 +80,7 @@ pub fn write_all(
     let mut last_progress = Instant::now();
     while writes.peek().is_some() || !loading.in_flight.is_empty() || !loading.again.is_empty() {
         let now = Instant::now();
-        let size = window.size(now);
+        let size = window.size(now).min(IN_FLIGHT_FOR_A_REGION / threads);
         while loading.in_flight.len() < size
             && let Some(write) = loading.again.pop().or_else(|| writes.next())
         {

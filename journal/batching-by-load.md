@@ -72,9 +72,9 @@ Each row below is the median of 17 runs, one on each of 17 virtual machines, in 
 | Rule | Servers' CPU for a render, µs | Range | Typical p99, ms |
 |---|---|---|---|
 | 2 ms, and a blocking job goes at once | 30.4 | 27.8 to 32.6 | 7 to 12 |
-| 5 ms, and a blocking job goes at once | 30.6 | 29.2 to 33.1 | 7 to 12 |
+| 5 ms, and a blocking job goes at once | 30.7 | 29.2 to 33.1 | 7 to 12 |
 | **5 ms, and a blocking job waits too** | 24.0 | 18.7 to 28.4 | 14 to 20 |
-| The same, with `MultiGet` for a store in the page cache | 25.9 | 17.4 to 29.5 | 14 to 20 |
+| The same, with `MultiGet` for a store in the page cache | 26.0 | 17.4 to 29.5 | 14 to 20 |
 
 **Chosen:** a follower holds all small packets for up to 5 ms while it serves over 100 hits a millisecond and most of its jobs have tickets
 ([coalescer.rs](../crates/node/src/follower/coalescer.rs)). A follower whose clients mostly block still holds nothing. The price is that a

@@ -458,3 +458,7 @@ empty entry that opens it had the index and term of the last true entry. The wit
 In damage seed 27159, a primary whose clock was 385 s fast acknowledged a write, the write was lost, and every follower restarted. The recovery started
 above every version that survived, but 0.3 s below that write's. Reads of the shard with that write's token get `UNAVAILABLE` until the clocks pass
 its version. No survivor knows that version, so a fix would have to put the history in the token.
+
+## The simulator demanded an answer that promise 8 forbids
+
+In seed 4021819 a region was cut off a second after it restarted, while a follower still streamed from another region, and the simulator demanded an item that the connection had already read at a newer version than the region's replica held. The follower was right to refuse, so after a second loss the simulator now accepts `UNAVAILABLE` in the lost region, only for an item that the connection wrote or read at a version that no replica there has reached.

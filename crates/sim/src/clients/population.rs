@@ -45,6 +45,8 @@ pub struct Clients {
     pub kept: BTreeMap<Receipt, Option<Reply>>,
     connections: BTreeMap<ClientId, Connection>,
     expectations: Expectations,
+    /// Followers that were cut off so soon after a fault that they may still have been streaming from another region.
+    pub may_be_ahead: Vec<NodeId>,
     numbers: u64,
 }
 
@@ -92,6 +94,7 @@ impl Clients {
     /// Faults are about to strike, so any command may fail, even one that is already waiting.
     pub fn excuse(&mut self) {
         self.expectations = Expectations::default();
+        self.may_be_ahead.clear();
         let waiting = self.connections.values_mut().flat_map(Connection::unanswered);
         waiting.for_each(|sent| sent.must_succeed = None);
     }
@@ -233,14 +236,16 @@ impl Clients {
             }
         };
         self.counts.failed += u64::from(!succeeded);
-        let awaits_restarted_replica = match &sent.command {
+        let is_excused = match &sent.command {
             Command::Read(read) => {
-                read.check_restarts(&reply, *follower, world)?
+                (read.check_restarts(&reply, *follower, world)?
+                    || (self.may_be_ahead.contains(follower)
+                        && read.is_refused_only_where_ahead(&reply, *follower, world)))
                     && sent.must_succeed == Some(Promise::ReadsOutliveTheWan)
             }
             _ => false,
         };
-        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded && !awaits_restarted_replica) {
+        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded && !is_excused) {
             broken!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.receipt);
         }
         self.kept.entry(sent.receipt).and_modify(|kept| *kept = Some(reply));

@@ -120,6 +120,20 @@ impl SentRead {
         Ok(shown.len() == items.len())
     }
 
+    /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a version which
+    /// no replica in the region has reached. Promises 2 and 8 forbid an answer from those.
+    pub fn is_refused_only_where_ahead(&self, reply: &Reply, follower: NodeId, world: &World) -> bool {
+        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
+        let region = world.region(world.topology().region_of(follower));
+        self.read.items.iter().zip(&self.floors).enumerate().all(|(place, ((key, _), &(floor, _)))| {
+            let shard = world.topology().shard_of(key.id);
+            let replicas = region.iter().filter_map(|&node| world.store(node)?.replica(shard));
+            let newest = replicas.map(|replica| replica.watermark().version).max();
+            let code = if is_whole { reply.code() } else { reply.parts()[place].code() };
+            code.is_none_or(|code| code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < floor))
+        })
+    }
+
     /// Demands a refusal of each item that only a restarted replica could have answered. Returns whether there are no
     /// other refusals than those for which the region has had to wait for such a replica.
     pub fn check_restarts(&self, reply: &Reply, follower: NodeId, world: &World) -> Checked<bool> {

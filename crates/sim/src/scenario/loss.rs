@@ -22,13 +22,17 @@ pub fn suffer_twice(stage: &mut Stage) -> Checked {
         stage.run_for(100 * MS)?;
         if stage.cluster.claims_to_be_caught_up() {
             let delay = stage.dice.roll(..1500 * MS);
-            return stage.run_for(delay).and_then(|()| suffer(stage));
+            return stage.run_for(delay).and_then(|()| lose(true, stage));
         }
     }
     Ok(())
 }
 
 pub fn suffer(stage: &mut Stage) -> Checked {
+    lose(false, stage)
+}
+
+fn lose(is_second: bool, stage: &mut Stage) -> Checked {
     let (world, dice) = (&stage.cluster.world, &mut stage.dice);
     let (topology, region) = (world.topology().clone(), dice.one_in(2));
     let mut lost = match region {
@@ -43,6 +47,9 @@ pub fn suffer(stage: &mut Stage) -> Checked {
     let reads = (topology.spec().survive != Survive::Nothing).then_some(Promise::ReadsOutliveTheWan);
 
     stage.cluster.clients.excuse();
+    if is_second && region {
+        stage.cluster.clients.may_be_ahead = lost.clone();
+    }
     let reads = if strike(&lost, stage) == Fault::Pause && region { None } else { reads };
     stage.cluster.clients.expect(Expectations { reads, ..Expectations::default() });
     await_writes(&lost, &writable, stage)?;

@@ -299,12 +299,13 @@ A second reviewer, who also wrote none of them, read the later changes up to 097
 | The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. **The share and its limit remain in `leader/worker.rs`, with no test.** |
 | The write queue's tests moved, and other tests follow new interfaces | No assertion changed. |
 
-Two checks of the damage seeds changed after that. A third reviewer read both.
+Three checks of the simulator changed after that. A third reviewer, who wrote none of them, read each.
 
 | Change | Verdict |
 |---|---|
 | f347b2f waits up to 700 ms for a moving shard's handover before it reads the status | The old check was wrong, since nothing promises a primary during a handover. The wait needs an intact, moving shard with every replica current, and the demand is the same. |
 | 3fab517 compares the nonce that the next entry follows | As strict. It gives the old answer for an entry with data, and now also recognizes a fork at an empty entry. |
+| 4b2b165 accepts a refusal in a region that is cut off just after another fault | The old check was wrong: it demanded an answer that promise 8 forbids. Only promise 7's own exception passes, item by item, and a planted refusal of every miss still fails. |
 
 **A gap that the simulator can no longer show.** A running repair may list a range that covers the engine's report of a rollback, and a worker that opens later then takes the report
 for absent. Its replicas start as if from an old disk, and not as rebuilding. That needs a rollback, and a bad block that ends just before the reports' keys in an older table of the log.

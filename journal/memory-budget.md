@@ -30,4 +30,6 @@ with jemalloc, and 210,000 to 310,000 with mimalloc, so the difference was withi
 more memory and gained nothing on the disk job. Huge pages for the cache's segments alone are the next thing to try.
 
 **What is left.** A bulk load still takes a leader about 280 MiB over its setting, and a follower up to 170 MiB, for writes in flight. Those queues are bounded,
-but their bounds do not follow the setting.
+but their bounds do not follow the setting. That killed the leader in one of seven loads of `make bench-disk`. The benchmark's loader had kept two seconds of writes
+unanswered, and now keeps at most 32,768 for each region. Four loads then needed no retries, where there had been about 100,000, and were as fast. The leader's peak fell only from
+360 to 385 MiB to about 340. Any other client can still fill those queues, so this is not the fix.

@@ -310,3 +310,24 @@ Three checks of the simulator changed after that. A third reviewer, who wrote no
 **A gap that the simulator can no longer show.** A running repair may list a range that covers the engine's report of a rollback, and a worker that opens later then takes the report
 for absent. Its replicas start as if from an old disk, and not as rebuilding. That needs a rollback, and a bad block that ends just before the reports' keys in an older table of the log.
 The reviewer traced this in the code, and did not reproduce it.
+
+## The audit of damage, recovery and the one rule
+
+An auditor who had written none of the code listed the promises, and wrote a recorder and a checker of their own. Seven runs were at 09795ba and three at 5c40fac.
+Together they had 5.6 million operations and 550 faults, at about 2,000 operations a second on a busy machine. The checker caught all of 20 doctored records. Later commits were not audited.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1 | Kept | 660,000 writes were acknowledged. None of the 110,000 that were refused appeared. |
+| 2, 3, 5, 8 | Kept | 854,000, 4.1 million, 832,000 and 1.7 million checks. |
+| 4 | Kept | The slowest convergence took 3.6 s, and 0.24 s with no fault. |
+| 6 | Kept | The slowest of 1,104 failovers took 3.5 s. |
+| 7 | Kept | Of 108,000 reads, 15,700 were refused, each for a changed item that its connection or its HTTP follower had used. |
+| 9 | Kept | There were 16 losses and 14 recoveries. Reads of a lost shard stopped within 4.0 s. |
+| An answer within 5 s | **Not shown** for a few requests | They took up to 5.9 s while the recorder itself stalled for 1.3 s. All others took 4.8 s at most. |
+
+`liana verify` at 09795ba kept 23 of 23 with `--survive node`, and 24 of 24 with `--survive region`. The audit found that `liana recover` waits on a follower that is cut off, and three
+statements in the documents that were too hopeful or too broad. Those are corrected, and the wait is a known limit.
+
+The auditor corrected the checker twice after seeing a verdict, and nobody has reviewed those changes. It had demanded that a restarted region refuse even the shards whose majority
+is inside it, and it had assumed that every fallback happens within 3 s.

@@ -462,3 +462,13 @@ its version. No survivor knows that version, so a fix would have to put the hist
 ## The simulator demanded an answer that promise 8 forbids
 
 In seed 4021819 a region was cut off a second after it restarted, while a follower still streamed from another region, and the simulator demanded an item that the connection had already read at a newer version than the region's replica held. The follower was right to refuse, so after a second loss the simulator now accepts `UNAVAILABLE` in the lost region, only for an item that the connection wrote or read at a version that no replica there has reached.
+
+## Damage seeds that still fail
+
+At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gave a wrong answer, and we have not yet traced them.
+
+| Seed | What the simulator saw |
+|---|---|
+| 51951 | A read that demanded a fresh copy got `UNAVAILABLE` with no cause. |
+| 53311 | A leader was left with a damaged copy of a shard. |
+| 55399 | A read got `UNAVAILABLE` because its link type was unknown and the catalog's shard was thought lost. |

@@ -472,3 +472,9 @@ At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gav
 | 51951 | A read that demanded a fresh copy got `UNAVAILABLE` with no cause. |
 | 53311 | A leader was left with a damaged copy of a shard. |
 | 55399 | A read got `UNAVAILABLE` because its link type was unknown and the catalog's shard was thought lost. |
+
+## A split vote after a heal kept a follower on a replica that was behind
+
+- **Symptom.** Seeds 5063238 and 5072135, against promise 4: five seconds after a heal, a read missed an acknowledged write. The copy was late, not stale for good.
+- **Cause.** Two of five voters had restarted, and two of the others stood at once and split the vote, so the election took nearly five seconds. No replica was current, so the follower stayed on its own region's, though it heard from others that had the write.
+- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The slow election is not fixed: candidates give way only once they know of a voter in doubt.

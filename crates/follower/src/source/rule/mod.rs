@@ -1,7 +1,8 @@
 //! The one rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have said.
 //!
 //! 1. Take the nearest current replica.
-//! 2. If none is current, take a replica that has come as far as the follower, the region's own first.
+//! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
+//!    has had its time, and while every replica answers promptly, take the furthest.
 //! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
 //!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
 
@@ -55,9 +56,13 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
     // The connections' records go down only to `stable`, so no promise could be kept below it.
     let is_fallback =
         |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;
-    let best = usable()
-        .filter(|replica| is_level(replica) || is_fallback(replica))
-        .min_by_key(|it| (!it.is_near(), Reverse(it.reported.version), is_other(it), it.distance()))?;
+    // Promise 4 runs from the heal, however long the election takes, and a far replica may have writes that ours lacks.
+    let wants_furthest = now.since(source.behind_since) >= MOVE_FAR_AFTER
+        && source.replicas.iter().all(|replica| replica.is_prompt(now));
+    let best = usable().filter(|replica| is_level(replica) || is_fallback(replica)).min_by_key(|it| {
+        let progress = Reverse(it.reported.version);
+        (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), it.distance())
+    })?;
     Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
 }
 

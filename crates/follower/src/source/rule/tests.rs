@@ -66,6 +66,17 @@ fn a_near_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
 }
 
 #[test]
+fn in_a_slow_election_it_takes_the_furthest_replica_but_only_if_it_hears_them_all() {
+    let heartbeats = [(NEAR, at(200), Behind), (FAR, at(300), Behind), (4, at(250), Behind)];
+    let far = Choice { node: FAR, at_least: 200 };
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&heartbeats).map(|it| it.0), Some(far));
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&heartbeats[..2]), None);
+
+    let all_level = heartbeats.map(|(node, _, health)| (node, at(200), health));
+    assert_eq!(Stage::streaming_from(NEAR).await_move(&all_level), None);
+}
+
+#[test]
 fn a_follower_returns_only_to_a_near_replica_that_keeps_up_with_it() {
     let returns_to = |version| {
         Stage::streaming_from(FAR).await_move(&[(NEAR, at(version), Current), (FAR, at(200), Current)])

@@ -479,14 +479,12 @@ At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gav
 - **Cause.** Two of five voters had restarted, and two of the others stood at once and split the vote, so the election took nearly five seconds. No replica was current, so the follower stayed on its own region's, though it heard from others that had the write.
 - **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The slow election is not fixed: candidates give way only once they know of a voter in doubt.
 
-## Open: a read went back
+## A read went back to before an object's creation
 
-Three of the 100,008 seeds from 7000000 fail at 2ce80ad. All three also fail at 4b2b165, so the last change to the rule did not cause them.
+In seeds 7071366 and 7096353 a connection saw an object, its follower fell back to a replica from before the object's creation, and the next read gave nil.
+A connection that has found an object absent may find it absent again, and its record kept only the newest sighting. In both traces an absent answer arrived just
+before the advance that created the object, so we infer that it was recorded with the later watermark and hid the sighting of the object.
+The record now counts an object as absent only if every sighting was. A late absent answer is also refused if the connection has seen the object.
+The price is that after a fallback, a connection is refused an object that it saw and then saw deleted. The 250,000 earlier seeds had not shown this.
 
-| Seed | What the simulator saw |
-|---|---|
-| 7071366, 7096353 | `NoGoingBack`: a read of an object gave nil, although the connection had already seen a version of it. **That is a wrong answer**, unless the check is at fault. Both pass at 18d568c, but schedules differ there, so that proves little. |
-| 7006419 | `ReadsOutliveTheWan`: one item of a read got "no copy that has caught up can be reached" with no cause. It fails at 18d568c too. |
-
-In 7071366 the read came half a second after a leader that had been cut off was reachable again, and a follower was refusing items as if it had fallen back. We have not traced further.
-The 250,000 seeds before these showed no read going back.
+Seed 7006419 still fails: one item of a read got "no copy that has caught up can be reached" with no cause. It fails at 18d568c too, and we have not traced it.

@@ -71,9 +71,9 @@ impl Record {
 
     pub fn note(&mut self, key: Key, seen: Seen) {
         if let Some(known) = self.items.get_mut(&key) {
-            if seen.version >= known.version {
-                *known = seen;
-            }
+            known.version = known.version.max(seen.version);
+            // Once the object has been seen, its absence on an older replica may date from before its creation.
+            known.is_absent &= seen.is_absent;
             return;
         }
         if self.items.len() >= self.limit {
@@ -148,6 +148,16 @@ mod tests {
             "the newest are exact"
         );
         assert_eq!(record.get(1, Key::object(0)).version, 0, "another shard has no floor");
+    }
+
+    #[test]
+    fn an_object_that_was_seen_never_counts_as_only_absent_whatever_the_order() {
+        let (present, absent) = (Seen::written(0, 7), Seen { version: 8, shard: 0, is_absent: true });
+        for order in [[present, absent], [absent, present]] {
+            let mut record = Record::new(CONNECTION_ITEMS);
+            order.into_iter().for_each(|seen| record.note(Key::object(1), seen));
+            assert_eq!(record.get(0, Key::object(1)), Seen::written(0, 8));
+        }
     }
 
     #[test]

@@ -69,7 +69,7 @@ impl Read {
         let (mark, mut size) = (uplink.answers.len(), 0);
         let watermark = uplink.source(self.shard).position().version;
         let seen = Seen::in_state(self.shard, self.key, state, watermark);
-        if self.seen.version > watermark && !seen.is_absent {
+        if self.seen.version > watermark && !(seen.is_absent && self.seen.is_absent) {
             self.refuse_older(uplink);
             return true;
         }

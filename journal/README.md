@@ -7,7 +7,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 ## How the promises are kept
 
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
-- [A voter that comes back](doubt.md): how a node whose disk may be old is kept from doing harm.
+- [A voter that comes back](recovering-voters.md): how a node whose disk may be old is kept from doing harm.
 - [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
 - [A torn write or a lost one](synced-position.md): recording how far the store was synced, without a second fsync.
 - [One bad block in one tree](damaged-tables.md): patching a table, and why shards do not get files of their own.
@@ -42,7 +42,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Batching by load](batching-by-load.md): what replaced those two, and the two waits that still pay.
 - [A leader on many cores](leader-workers.md): workers that share only the engine, and what happens when it stalls.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
-- [Which changes a follower hears](fan-out.md): routing, filters, holdings, who owns a slot, and why many followers cost packets.
+- [Which changes a follower hears](fan-out.md): routing, filters, subscriptions, who owns a slot, and why many followers cost packets.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.

@@ -11,7 +11,7 @@ recorder on real processes, and a review found five causes. None gave a wrong an
 
 ## A replica that lost power was behind its followers
 
-The log is synced, but not how much of it is committed, so a replica restarts a few hundred milliseconds behind what it had told its followers. Its group mends that at once. In a cut nobody
+The log is synced, but not how much of it is committed, so a replica restarts a few hundred milliseconds behind what it had told its followers. Its group fixes that at once. In a cut nobody
 did, and **every miss on those shards was refused, on every connection, until the heal.** All eight seeds were this.
 
 | Option | Verdict |
@@ -53,8 +53,8 @@ though a far one had what it owed. It now prefers that one.
 A follower with no stream looks for 1.5 s before it takes a replica that has just restarted. If its last stream had already stopped flowing, it had been looking all along,
 and reads that were waiting ran out of time: two seeds of 40,000, and seed 3238447. Now it takes that replica at once.
 
-While mending that, we had also made the trial read a random half of the objects. An independent check put them all back, and seed 3131148 failed: a far stream that never opened began the 1.5 s again.
-That is mended, and the trial reads every object.
+While fixing that, we had also made the trial read a random half of the objects. An independent check put them all back, and seed 3131148 failed: a far stream that never opened began the 1.5 s again.
+That is fixed, and the trial reads every object.
 
 ## What is left
 

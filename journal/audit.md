@@ -68,7 +68,7 @@ two cores kept every promise.
 
 ## Limits that remain
 
-- With round trips of 500 to 600 ms, a failover took up to 5.6 s. That missed promise 6, and [has since been mended](order-of-writes.md#how-soon-writes-resume).
+- With round trips of 500 to 600 ms, a failover took up to 5.6 s. That missed promise 6, and [has since been fixed](order-of-writes.md#how-soon-writes-resume).
 - 50,000 pipelined `FRESH` reads in a cut-off region took 9.4 s to fail, since those past 32,768 wait in the socket.
 - Of 200 pipelined cold reads of 1 MiB, 78 got `OVERLOADED` at `--max-replies`, though the client was reading.
 - Of 100 pipelined pages, by offset, of a million links, 22 got `OVERLOADED`. So do most of 70,000 pipelined `LINK.DEFINE`s.
@@ -81,7 +81,7 @@ most, and with the recorder's garbage collector off the same run had none.
 
 ## The second audit
 
-After priorities, `SLOTS`, holdings, the new write lanes and a leader's parting, the promises were listed afresh, and recorded with
+After priorities, `SLOTS`, subscriptions, the new write lanes and a leader's graceful shutdown, the promises were listed afresh, and recorded with
 stock Go and Python clients. The last change to the server that was audited is b6c9abe. To show that the recorder can fail, it was
 run against a server with *kept-release* planted, and reported 111,597 stale reads.
 
@@ -129,15 +129,15 @@ the audit did not prove the cause. It [was found later](changes-under-a-flood.md
 |---|---|---|
 | 0a2caba | The simulator excuses a follower with no link types, once the catalog's last copy is lost | The check was wrong: seed 503009 demanded types that nobody could supply. In 10,000 seeds the excuse applied once, to a follower that lacked them before the loss. Its writes of objects must still resume in 5 s. |
 | 0625c7b | A pausing leader gets a turn after 5 ms | It matches the real node; no check changed. |
-| 4735dca | Seeds draw how thrifty followers are | No check changed. Seeds never draw the real grace of 1 s; the recordings above had it. |
-| 79233d8, 4735dca, 58820cf | *overtaken-write*, *fill-ahead*, *unnoted-holding* and *ack-from-old-disk* were remade | The same defects, caught by seeds 182, 4, 0 and 17. |
+| 4735dca | Seeds draw how early followers unsubscribe | No check changed. Seeds never draw the real grace of 1 s; the recordings above had it. |
+| 79233d8, 4735dca, 58820cf | *overtaken-write*, *fill-ahead*, *unnoted-subscription* and *ack-from-old-disk* were remade | The same defects, caught by seeds 182, 4, 0 and 17. |
 | 33844ab | The unit test of shedding was replaced | Five tests of the new design cover its burst, flood and calm. |
 | 9e1e33e, b8d8930, 570eeaa | The simulator follows new interfaces | Mechanical. |
 | 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new defects, with those of 4735dca, are all caught. |
 
 ## The third audit
 
-After tickets and the mending of changes under a flood, the promises were listed afresh, and recorded at 27cdbdd and 5ed8bf1. No run
+After tickets and the fixing of changes under a flood, the promises were listed afresh, and recorded at 27cdbdd and 5ed8bf1. No run
 found a violation. `liana verify --demand-all` ran beside 3,000 routed renders a second, with 1 MiB caches. Each run had 23 kept and none
 untested, no render was wrong, the slowest answer took 4.65 s, and `liana check` found no difference.
 
@@ -176,7 +176,7 @@ served 86,000 on time, so its "twice" was under one and a half times what they c
 
 ## The last audits
 
-The promises were listed afresh and recorded at 7256b64. What that found was mended, and part of the check was repeated at 93e05b6. No run lost a
+The promises were listed afresh and recorded at 7256b64. What that found was fixed, and part of the check was repeated at 93e05b6. No run lost a
 write or gave a wrong answer. `liana verify --demand-all` ran for 390 s beside a render load, with tiny caches. No verdict was violated or untested, no
 render was wrong, and the slowest answer took 4.81 s.
 
@@ -230,7 +230,7 @@ the lag no longer passes on `None`. The story of an evicted item gained a reader
 
 ### Once more, on the final server
 
-A new recorder was written, whose checker caught all 34 lies that were planted. At 5e8d6cf it found [new connections refused in a cut](a-cut-after-a-fault.md). After the mends, 16 trials ran at 53c1cd9, and
+A new recorder was written, whose checker caught all 34 lies that were planted. At 5e8d6cf it found [new connections refused in a cut](a-cut-after-a-fault.md). After the fixes, 16 trials ran at 53c1cd9, and
 eleven of them again at 430e1e8. In none was a write lost, or a read wrong or older than its connection had seen. Only promise 7 was broken. Failovers took up to 4.1 s, copies were stale for up to
 3.4 s after a heal, and the slowest answer took 4.7 s. The two heavy trials, rebuilt from their descriptions with lighter reads, kept every promise.
 

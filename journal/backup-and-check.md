@@ -78,4 +78,4 @@ times, once with the whole cluster, and a leader died under the fourth. A backup
 All of it passed again with another seed at 252659d: 36 backups, 14 exports and 14 checks. `liana verify` found no violation in any
 run, but was told that the whole of each was a fault, so it judged answers and not how soon they recovered.
 
-Check does not compare what no read shows: `ONCE` keys, duties, and the index from a long list's ids to their times.
+Check does not compare what no read shows: `ONCE` keys, inverse writes, and the index from a long list's ids to their times.

@@ -25,13 +25,13 @@ found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that
 - **Fix.** A leader that has heard no majority for 0.7 s says nothing until it does. Stepping down that early would have
   been simpler, but would turn every short stall of the disks into an election.
 
-## Voters in doubt split the vote again and again
+## Recovering voters split the vote again and again
 
 - **Seeds** 4546 and 5164.
 - **Symptom.** After most voters restart, a shard has no leader 5 s later, and followers serve what an old disk holds.
-- **Cause.** With voters in doubt a winner needs every vote, so two candidates at once both lose. Timeouts are fixed by
+- **Cause.** With recovering voters a winner needs every vote, so two candidates at once both lose. Timeouts are fixed by
   rank, and a lost round took just the half second between two ranks, so the same two met every time.
-- **Fix.** While any voter is in doubt, a candidate gives way for half a second to one with a longer log or a better
+- **Fix.** While any voter is recovering, a candidate gives way for half a second to one with a longer log or a better
   rank. A voter with a longer log than a candidate's stands soon, and does not wait for its rank's turn.
 
 The fix took three tries. The first gave way only within one round, and the story that sweeps the voters' starting times
@@ -44,7 +44,7 @@ found the gap at once: a voter that grants first, and stands a moment later. The
 - **Symptom.** No leader 20 s after the last fault, at term 17.
 - **Cause.** Two of five voters had old disks. Their requests made the sound voters stand together, and those gave way
   only in a vote that needed all five. But this one needed just the three of them, and they split it each time.
-- **Fix.** Candidates give way whenever they have seen any doubt since they last had a leader.
+- **Fix.** Candidates give way whenever they have seen any recovering voter since they last had a leader.
 
 ## A sleeping shard waited for a replica that was known to be lost
 
@@ -75,7 +75,7 @@ Two failed, at a71dec3.
 
 - **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
   not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
-- **168290, a needless `UNKNOWN`.** During a handover, a later duty's answer overtook an earlier one's, which went by a relay. The earlier
+- **168290, a needless `UNKNOWN`.** During a handover, a later inverse write's answer overtook an earlier one's, which went by a relay. The earlier
   writer was given up 2 ms before its report came. It now waits for it.
 
 ## The third 100,000 seeds
@@ -131,8 +131,8 @@ left so, and a long run may fail in this way.
 
 # Bugs that a second reading found
 
-The code for doubt, changes of membership, streams, rosters, fills, sources and lanes was read again by someone who had not
-written it. That turned up the second of these. The third came from a later reading, of the commit path, lanes, holdings and shedding.
+The code for recovering voters, changes of membership, streams, Bloom filters, fills, sources and lanes was read again by someone who had not
+written it. That turned up the second of these. The third came from a later reading, of the commit path, lanes, subscriptions and shedding.
 The rest came from a reading of the whole repository; each has a test that failed before its fix, but for the refused flags.
 
 ## A late greeting displaced a good link
@@ -214,7 +214,7 @@ outside, with a preloaded library and a small tmpfs.
 - So is one with the index 2^64-1, which took 4.6 million inputs to find.
 - A snapshot of the catalog that named a later epoch than its shape's had that shape adopted, and announced, on every turn
   for ever. It now counts as damage. That took 8.1 million.
-- A snapshot with more duties settled than issued panicked a `clamp`.
+- A snapshot with more inverse writes settled than issued panicked a `clamp`.
 
 ## Small commands that rewrite a megabyte
 
@@ -238,7 +238,7 @@ outside, with a preloaded library and a small tmpfs.
   487 lines about damage, and a new folder each time, within the moment that the test lasted.
 - **Fix.** The node waits until the disk takes writes.
 
-Two more were mended from reading, before their tests first ran: a log line that could not be written, as on a full disk,
+Two more were fixed from reading, before their tests first ran: a log line that could not be written, as on a full disk,
 would have panicked; and a lone server now reads its tables for a second before it starts, so that it refuses to start on a
 small damaged store. In a large one, and in a cluster, damage in a table is noticed only when that block is read or compacted.
 
@@ -323,7 +323,7 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Seen on the way,** by reading only: a check that was overtaken by the catalog itself could have its answer taken for a later check's,
   and so call a new type undefined. Such an answer is now dropped.
 
-## Two doubts that proved right
+## Two suspicions that proved right
 
 - **A flood of reads delayed changes** by up to 2.2 s, against promise 4. [Misses starved the leader's log](changes-under-a-flood.md).
 - **A replica that was 20 s behind answered a miss** while a far stream was opening, with round trips of 450 ms.
@@ -334,7 +334,7 @@ These came from attacks on real processes. None gave a wrong answer.
 - **Symptom.** Seed 1659415, against promise 7. A follower took a far stream for a tenth of a second, and then the WAN failed. Its own region's
   replica was 0.3 s behind, and was not allowed to answer for a list that had not changed in nine seconds.
 - **Cause.** A detour forbade every id that it had noted, however far the replica had come since.
-- **Wrong guesses,** two. Keeping the newest version for each group of ids did not mend the seed, and nor did noting items in place of ids. Both
+- **Wrong guesses,** two. Keeping the newest version for each group of ids did not fix the seed, and nor did noting items in place of ids. Both
   are kept, since they forbid less. The id had been noted as the far end of a link with no inverse, where a write changes nothing.
 - **Fix.** A write is noted only on the shards that its token covers, and at that version.
 
@@ -378,7 +378,7 @@ Some 300,000 seeds had not: the simulator's clusters have little to catch up wit
 
 ## `liana verify --tickets` blamed a command that it had never sent
 
-Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. The first mend took a handshake with no reply
+Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. The first fix took a handshake with no reply
 for a failure to connect, which would have hidden a follower that hung only there. It is now recorded as a call of its own, and judged like any other.
 
 ## A replica that returned stalled the healthy leaders
@@ -389,7 +389,7 @@ for a failure to connect, which would have hidden a follower that hung only ther
 
 - **Symptom.** Found by reading. With `--client-memory 48MiB`, 200 bodies that stalled took a node from 54 MiB to 1,416 MiB.
 - **Cause.** Only answers were rationed, and the idle timeout covered only a request's head.
-- **Fix.** A body takes room as its route reads it, and is given up when it stalls. The first mend counted in units of 256 KiB, and 2,000 bodies just under that still took 800 MiB; now it is 16 KiB.
+- **Fix.** A body takes room as its route reads it, and is given up when it stalls. The first fix counted in units of 256 KiB, and 2,000 bodies just under that still took 800 MiB; now it is 16 KiB.
 
 ## A stream that opened again seemed younger than it was
 
@@ -477,7 +477,7 @@ At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gav
 
 - **Symptom.** Seeds 5063238 and 5072135, against promise 4: five seconds after a heal, a read missed an acknowledged write. The copy was late, not stale for good.
 - **Cause.** Two of five voters had restarted, and two of the others stood at once and split the vote, so the election took nearly five seconds. No replica was current, so the follower stayed on its own region's, though it heard from others that had the write.
-- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The slow election is not fixed: candidates give way only once they know of a voter in doubt.
+- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The slow election is not fixed: candidates give way only once they know of a recovering voter.
 
 ## A read went back to before an object's creation
 

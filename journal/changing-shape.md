@@ -1,7 +1,7 @@
 # Changing shape
 
 **Problem.** Placement was a pure function of the cluster file, so a cluster could never gain or lose a node. And the
-[rules for a voter that comes back](doubt.md) speak of "every voter", which means little to a node whose old disk
+[rules for a voter that comes back](recovering-voters.md) speak of "every voter", which means little to a node whose old disk
 remembers other voters.
 
 ## Two truths
@@ -22,7 +22,7 @@ These were settled by argument, before any code.
 | How voters change | One at a time. Adding first gives one region two votes of four, so its loss stops the shard. Removing first passes through two voters, and then "every voter" can be one that forgot and one that missed a write. | Raft's joint change: a majority of the old and of the new. "Every voter" is both sets. |
 | When a replica is deleted | When it sees itself removed. It may never be told, and its followers would lose their source at once. | When a shape no longer lists it. Until then it is a learner, and followers count it as a little farther than the new one. |
 | What a deleted replica remembers | A tombstone on its disk, which can be lost with the disk. | The shape records where the log stood. No candidate or leader from before that is heard. |
-| What an empty replica believes | A special state with no group. | It is a replica at the start of the log, with the first group, in doubt: just a very old disk. |
+| What an empty replica believes | A special state with no group. | It is a replica at the start of the log, with the first group, recovering: just a very old disk. |
 | Tokens and `ONCE` when a home moves | Ask the old shard first for five minutes. It needs a fence there, and a follower with an old shape breaks it. | Both are keyed by a shard's first home. The price: after a move, `OBJ.ADD ... ONCE` makes its object in the new home. |
 
 A change takes effect when it is applied, and this store does not save its commit index. So a replica that starts with
@@ -85,7 +85,7 @@ replies behind them on a connection wait. So all that can be done is to shorten 
 | 32 shards move at once, not four | | 6.1 to 6.4 |
 
 A move is mostly waiting for beats and round trips, so four at a time spared nobody; bytes are what is throttled. Of a restart,
-a second remains in which the replica catches up and leaves its doubt. None of this can reach 99.9%. Two copies do: all six changes were 100% on time in the published run, and 99.8% to 100% in an earlier one.
+a second remains in which the replica catches up and finishes recovering. None of this can reach 99.9%. Two copies do: all six changes were 100% on time in the published run, and 99.8% to 100% in an earlier one.
 
 Holding writes as soon as the lead had been passed on made some wait twice, 3.3 s in all, and four of 12,000 failed in each of two runs.
 Now the writes that waited for the handover get half a second to go out first. The slowest took 2.7 s, and none failed.
@@ -105,7 +105,7 @@ On a secure cluster made by `liana init`, under `liana verify`, with commands an
 ## Limits
 
 - A write can still fail while homes move: 2 of 14,700 did in one undraining. The benchmark does not retry, as the clients do.
-- Doubt assumes that only a minority of a shard's voters has lost its disk. Former voters count too, until they have heard
+- The rule for recovering voters assumes that only a minority of a shard's voters has lost its disk. Former voters count too, until they have heard
   of the shape that let them go.
 - Replicas are balanced by number, not by size or heat, and leadership only as it happens to fall.
 - A new replica starts with a cold leader cache. Followers keep theirs.

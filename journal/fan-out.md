@@ -39,7 +39,7 @@ to every follower. That is about half of the 20,000 descriptors that `liana dev`
 out is the likely cause, though it was not observed. So a large cluster's follower was made to try one far replica at a time ([now its search widens](real-machines.md#a-follower-and-its-leader-came-back-together)), and to close
 idle far links. An idle follower went from 5 links to 1, and the cluster took its load.
 
-## The third design: holdings
+## The third design: subscriptions
 
 A growth of 2.6 was far from the aim of 1.2, and the runs had been too short to show the worst of it. With 30 followers in each
 region and 22,000 renders a second, a follower's own share is about 20 changes a second. It got 62 after half a minute, and with
@@ -55,11 +55,11 @@ So each was removed.
 - *Clients spread an id only as far as it needs*: one more follower for each half of a follower's share. They are the owners of
   a fixed series of slots, so that all clients pick the same ones. On the same cluster, with the server below, the old rule gave 99
   changes a second, and the new one 34 straight afterwards, while the old one's copies were still being given up.
-- *Holdings replace filters.* A routed follower holds much of a few slots, and the odd hot item of the others. So the leader names
+- *Subscriptions replace filters.* A routed follower holds much of a few slots, and the odd hot item of the others. So the leader names
   up to 32 items of a slot exactly, and beyond that notes the whole slot. A whole slot costs its owner the changes to items that it
   has not cached, but that is one delivery for each write, at any size. The leader indexes followers by slot, so a change
   touches only those who may hold it.
-- *A follower gives up what it no longer serves*: a holding that has had two wasted changes in a row for each fill that made it,
+- *A follower gives up what it no longer serves*: a subscription that has had two wasted changes in a row for each fill that made it,
   over a second or more. A change is wasted if its entry is gone or unread. The follower only asks, and drops the entries when the
   leader says so on the stream, so a release cannot race with a fill. With the old clients, 211 fell to 99, though that cluster had been warmed by the new ones.
 
@@ -68,17 +68,17 @@ would stay stale for ever. Nor would it drop an item that has cooled but is stil
 
 | Changes a second at a follower | 50 followers | 400 followers | Growth |
 |---|---|---|---|
-| Holdings, after 14 s of warming, at 100 renders a second each | 9.5, 11.2 | 14.2, 14.7 | 1.4x |
-| Holdings, with full caches, at 60 | 7.8, 7.1, 7.9 | 9.5, 8.8, 8.5 | 1.13x |
+| Subscriptions, after 14 s of warming, at 100 renders a second each | 9.5, 11.2 | 14.2, 14.7 | 1.4x |
+| Subscriptions, with full caches, at 60 | 7.8, 7.1, 7.9 | 9.5, 8.8, 8.5 | 1.13x |
 
 The first row was unfair in the other direction. The small cluster's followers own eight times as many slots, so theirs had not yet
 become whole, as those of any cache of real size would at once.
 
-Holdings are worse than filters in one case. Clients that do not route soon make every slot whole, and then every follower hears
+Subscriptions are worse than filters in one case. Clients that do not route soon make every slot whole, and then every follower hears
 everything. Filters came to the same, but later.
 
 A story found that the follower's own audits counted as fills, and kept alive a slot that nobody read. The simulator catches four
-planted defects here (`kept-release`, `kept-slot`, `unlisted-holder`, `unnoted-holding`), each within two seeds.
+planted defects here (`kept-release`, `kept-slot`, `unlisted-holder`, `unnoted-subscription`), each within two seeds.
 
 ## Moving only one follower's share
 
@@ -123,7 +123,7 @@ servers, relay and generator filled the machine.
 | 400 followers, 20 leaders, 60,000 renders/s | On time | Servers' cores | Relay and generator | Links at a leader |
 |---|---|---|---|---|
 | Before | 89% | 17.3 | 8.3 | 419 |
-| Holdings, and no far links | 89% | 16.9 | 7.8 | 99 |
+| Subscriptions, and no far links | 89% | 16.9 | 7.8 | 99 |
 | And clients gather reads for 8 ms | 100% | 12.5 | 6.1 | 99 |
 | Before, with 4,096 shards | 43% | 18.2 | 6.6 | 99 |
 | After, with 4,096 shards | 100% | 15.4 | 6.4 | 99 |
@@ -173,4 +173,4 @@ a replica in the sender's own region, so they add no link outside it.
 Clusters of 420 nodes and 4,096 shards had been leaderless for 30 s on an overloaded machine. Their leaders need two cores when idle,
 since every shard commits three times a second. With the whole cluster confined to one core, over eight shards in ten had lost their leader
 after 13 s. Given its cores back, it had them all again within 5 s, three times of three. So it was starvation, and it does not feed on
-itself. Shards that stop committing when idle would mend it, but watermarks rest on those commits, and that was not tried.
+itself. Shards that stop committing when idle would fix it, but watermarks rest on those commits, and that was not tried.

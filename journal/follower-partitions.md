@@ -23,7 +23,7 @@ A session that finds a partition's view withdrawn treats the item as a miss, and
 path already existed, with all its checks. Its cost is the share of time for which a view is withdrawn, times the cost of a job. A
 thread that is descheduled in the middle of a change holds up only its own shards.
 
-The lock is hand-written, in safe Rust: one mutex for each reader and partition, each holding an `Arc` of the view. No library that we
+The lock is hand-written, in safe Rust: one mutex for each reader and partition, each subscription an `Arc` of the view. No library that we
 know lets a reader hold many locks across batches and learn cheaply that one is wanted.
 
 ## Who runs a partition

@@ -4,7 +4,7 @@
 leaders, in three different shards, removed 4,000 of 4,000 objects. Three decisions combined to do that:
 
 1. Any damage made a node discard its whole store.
-2. An empty voter looked the same as a new one. [That had been a deliberate simplification](doubt.md): the first start needed no
+2. An empty voter looked the same as a new one. [That had been a deliberate simplification](recovering-voters.md): the first start needed no
    protocol of its own.
 3. Nothing named the history that a version belonged to. Voters that all returned with old disks elected the same term again, and
    followers resumed their streams on top of a history that no replica had.

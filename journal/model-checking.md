@@ -1,6 +1,6 @@
 # Checking our changes to Raft in every state
 
-**Problem.** [The rule for a returning voter](doubt.md) and [the rules for histories](histories.md) are our own changes to Raft,
+**Problem.** [The rule for a returning voter](recovering-voters.md) and [the rules for histories](histories.md) are our own changes to Raft,
 so Raft's proof does not cover them. The simulator runs the real code, but it samples schedules, and a flaw that needs ten
 particular steps in order can escape it. We wanted every schedule tried, at least within small bounds.
 

@@ -26,11 +26,11 @@ So a read is now refused only when a far replica has answered a probe that was s
 
 ## Suspense
 
-In the third run a restarted follower heard no useful offer for 4.5 s: the far leader that it had reached fell silent. No rule about offers can mend that.
+In the third run a restarted follower heard no useful offer for 4.5 s: the far leader that it had reached fell silent. No rule about offers can fix that.
 
 | Option | Verdict |
 |---|---|
-| Refuse until some replica vouches for the copy | Not tried. A region that restarts during a cut would answer nothing. |
+| Refuse until some replica confirms the copy | Not tried. A region that restarts during a cut would answer nothing. |
 | Judge the copy's age by the wall clock | Not tried. It cannot tell a cut from a slow leader either. |
 | Make reads wait, once, for at most 4 s | Chosen (`suspense.rs`). |
 

@@ -37,7 +37,7 @@ hundred was enough to hold up a whole connection. With tickets it could work.
 ## Thirty minutes
 
 The first soak, on twelve cores, had 80% on time over 16 minutes: all for the first few, and then whole seconds with none, in every region
-at once, about every 15 s. We suspected the expiry of `ONCE` keys, the rebuilding of rosters, and a reader waiting for a lock that a
+at once, about every 15 s. We suspected the expiry of `ONCE` keys, the rebuilding of Bloom filters, and a reader waiting for a lock that a
 compaction held. We timed every turn, every read of the store and every miss in a shorter run that showed the same. No miss waited over
 0.4 s and no turn over 60 ms, while renders took 1.2 s. So the queue was most likely in the generator, one thread for each region on cores that were nine
 tenths full; as many writes a second with a third of the reads were 99.99% on time. We did not prove it.

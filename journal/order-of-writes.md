@@ -63,7 +63,7 @@ command from when it stopped reading, and so fail a long pipeline on a healthy c
 ## Inverses and `ONCE`
 
 **The inverse link** is ordered by one of its two shards, so the list that the client named is on the other half the
-time, and its version is known only there. The far shard reports it with the duty, and remembers it under the `ONCE`
+time, and its version is known only there. The far shard reports it with the inverse write, and remembers it under the `ONCE`
 key. Storing every report until it was confirmed would have avoided an `UNKNOWN` when that answer is lost, at the
 price of another row for each write.
 

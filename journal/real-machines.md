@@ -87,7 +87,7 @@ and two did nothing. Not tried: steadier machines, a second copy in each region 
 **How we knew.** `liana verify` kept every promise through the power cut of a tenth, but three generators had seen reads that were 18 s old, in a region that was never cut off. The history showed
 where: followers that had lost power with their leader. One served old copies until 4 s after the last restart, and promise 4 allows 5.
 
-- A new follower of a large cluster gave its near replica 2.3 s before it dialled a far one, so that a new cluster does not dial the world. But it took a doubtful replica as a last resort after 1.5 s.
+- A new follower of a large cluster gave its near replica 2.3 s before it dialled a far one, so that a new cluster does not dial the world. But it took a recovering replica as a last resort after 1.5 s.
   Now it looks further at once if that replica holds anything.
 - Far replicas then took turns of 2 s by the follower's own clock, so the first turn could be too short to be of use. We made them count from when the stream went wrong.
 
@@ -132,10 +132,10 @@ With the disks slowed to 10 operations a second, and the power cut to everything
 restart. Promise 4 allows 5. Nothing was lost. A trace of Raft's messages in a second run showed two wastes:
 
 - Every replica waited out the lease of a leader that it had never heard of, for a second.
-- Slow disks had left the logs unequal. A voter in doubt is credited only up to the commit index, so Raft sent it the rest of the log a
+- Slow disks had left the logs unequal. A recovering voter is credited only up to the commit index, so Raft sent it the rest of the log a
   second time, on connections that were still in TCP's slow start.
 
-Both are gone, and the same test gave 1.9 to 3.6 s in two runs, against 2.5 to 5.7. That is a margin, and not a guarantee: a follower whose replica is in doubt
+Both are gone, and the same test gave 1.9 to 3.6 s in two runs, against 2.5 to 5.7. That is a margin, and not a guarantee: a follower whose replica is recovering
 cannot tell a slow election from a cut, and goes on serving.
 
 ## A fast clock made every region late
@@ -150,7 +150,7 @@ One that does nothing, yes: 864 acknowledged writes were lost. One that merely c
 with every disk at 10 operations a second caught it. The lost writes were soon overwritten, so it was `FRESH`, `IFVERSION` and convergence that
 told, and not the check of promise 1.
 
-## Not mended
+## Not fixed
 
 - `liana bench` takes 6 s to give up on a follower whose machine has vanished, and starts late while one is away. That spoiled four trials.
 - `liana verify` cannot be told of a fault in a follower that it does not watch.

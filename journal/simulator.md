@@ -22,7 +22,7 @@ make defects                       # shows that it can fail
 
 The first replica to apply an entry fixes it, and every other must agree after each of its turns. So a lost write is
 caught when the logs part, whether or not anybody reads it. The model keeps every state of every item, in plain sorted
-vectors, with mirror duties of its own and `ONCE` keys that it never forgets. No two writes of a run are alike, which is
+vectors, with mirror inverse writes of its own and `ONCE` keys that it never forgets. No two writes of a run are alike, which is
 how it knows whose write a log holds. The price is that it must number versions as the store does.
 
 Each read must be exactly the state at the version that it reports, and no older than what its token, its connection,
@@ -48,7 +48,7 @@ Minutes cost nothing if every machine is paused for them, so that is how `ONCE` 
 The planted defects showed where it was weak. With faults at random times, 2,000 seeds never caught a leader that counts
 the acknowledgment of an old disk: that takes four faults in the right order. So one fault is now that whole plot, and
 seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at once. A third of the faults now wait in
-ambush for a node to win an election, leave doubt or install a snapshot.
+ambush for a node to win an election, finish recovering or install a snapshot.
 
 A refused write that is sent again after a later one was first caught at seed 1398. Making traffic surge as a fault
 strikes did not help: the next 2,000 seeds missed it. A story catches it, as stories do [the races of a move](changing-shape.md).
@@ -59,7 +59,7 @@ real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
 ## The long runs
 
 `liana sim --seeds A..B` was first run five times, on 100,000 new seeds each time. Each run had exactly two failures. Only one of the ten
-was a wrong state. Some 80,000 more seeds, on changing commits, found two more. [All are mended](bugs-found.md).
+was a wrong state. Some 80,000 more seeds, on changing commits, found two more. [All are fixed](bugs-found.md).
 
 | Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |
 |---|---|---|---|---|---|---|
@@ -67,25 +67,25 @@ was a wrong state. Some 80,000 more seeds, on changing commits, found two more. 
 | 800000..900000 | f538193 | 731 | 130 million | 31 million | 984,939 | none |
 | 900000..1000000 | 408d902 | 730 | 130 million | 31 million | 983,345 | none |
 | 1000000..1100000 | 252659d | 731 | 130 million | 31 million | 986,966 | none |
-| 1100000..1200000 | b6c9abe | 732 | 130 million | 31 million | 988,537 | one, [since mended](bugs-found.md#a-read-lost-its-time-to-the-commands-ahead-of-it) |
+| 1100000..1200000 | b6c9abe | 732 | 130 million | 31 million | 988,537 | one, [since fixed](bugs-found.md#a-read-lost-its-time-to-the-commands-ahead-of-it) |
 | 1200000..1300000 | just before fbf6bea, with its fix | 731 | 130 million | 31 million | 983,983 | none |
 | 1300000..1400000 | just before 92b6a00, with its fix | 731 | 131 million | 31 million | 988,223 | none |
 | 1400000..1500000 | 68acfec | 732 | 130 million | 31 million | 986,266 | none |
 | 1500000..1600000 | 8076fe8 | 733 | 131 million | 31 million | 987,582 | none |
-| 1600000..1700000 | 27cdbdd | 730 | 131 million | 31 million | 984,009 | two, [both mended](bugs-found.md#a-cut-off-region-refused-a-miss-that-its-replica-could-answer) |
-| 1700000..1800000 | ca0e284 | 730 | 131 million | 31 million | 983,781 | one, [mended](bugs-found.md#patience-after-a-cut-began-again-after-an-election) |
+| 1600000..1700000 | 27cdbdd | 730 | 131 million | 31 million | 984,009 | two, [both fixed](bugs-found.md#a-cut-off-region-refused-a-miss-that-its-replica-could-answer) |
+| 1700000..1800000 | ca0e284 | 730 | 131 million | 31 million | 983,781 | one, [fixed](bugs-found.md#patience-after-a-cut-began-again-after-an-election) |
 | 1800000..1900000 | 5ed8bf1 | 730 | 131 million | 31 million | 983,277 | none |
 
 The hours leave out three times as many in which every machine is paused. The next two runs of 100,000 had one failure each,
-[both mended](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none. The latest:
+[both fixed](bugs-found.md#a-write-did-not-outlast-its-mirrors-change-of-source), and the four that were finished after them had none. The latest:
 
 | Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |
 |---|---|---|---|---|---|---|
 | 2800000..2900000 | 7256b64 | 732 | 131 million | 31 million | 987,576 | none |
-| 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [mended](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
+| 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [fixed](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
 | 3000000..3100000 | 5e8d6cf | 732 | 131 million | 31 million | 989,446 | none |
 | 3100000..3200000 | c605ef4 | 885 | 166 million | 36 million | 1,177,417 | two, both the new trial's own fault: it asked a region whose last leader had been removed |
-| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [mended](a-cut-after-a-fault.md#looking-twice-for-a-better-replica) |
+| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [fixed](a-cut-after-a-fault.md#looking-twice-for-a-better-replica) |
 | 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
 | 3400000..3500000 | 430e1e8, in two parts | 883 | 167 million | 36 million | 1,182,226 | none |
 

@@ -30,7 +30,7 @@ These are 3,000 interleaved syncs of each kind, on a virtual disk and a machine 
 
 The lazy record costs nothing that we can measure. It is never ahead of the disk, so a power cut cannot raise a false alarm. It is
 exact after a crash of the process. **Its limit:** if a power cut and damage to the last second of the log come together, the loss
-looks like a torn end. In a cluster the rule for [a voter that comes back](doubt.md) covers that. A lone server has no such cover.
+looks like a torn end. In a cluster the rule for [a voter that comes back](recovering-voters.md) covers that. A lone server has no such cover.
 
 One lost file costs nothing, since there are two. If both are lost, the store is reported as rolled back: it keeps every row, but nothing
 shows that it has them all. The same files say whether a folder ever had a store, so a store that has vanished does not look new.

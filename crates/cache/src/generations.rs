@@ -1,7 +1,7 @@
 //! Lets a whole shard, or a whole slot, be distrusted at once. An entry counts only while its generation is the sum of
 //! its shard's and its slot's.
 
-use liana_graph::holdings::{SLOTS, Slot, slot_of};
+use liana_graph::subscriptions::{SLOTS, Slot, slot_of};
 use liana_graph::{Key, ShardId};
 
 /// So that no sum wraps round to an earlier one.

@@ -15,8 +15,8 @@ mod generations;
 mod index;
 
 use liana_graph::change::Change;
-use liana_graph::holdings::Holding;
 use liana_graph::list::Capacity;
+use liana_graph::subscriptions::Subscription;
 use liana_graph::{Key, ShardId};
 
 pub use crate::arena::Stay;
@@ -129,11 +129,11 @@ impl Cache {
     }
 
     /// Stops trusting one item's entry, or those of a whole slot.
-    pub fn release(&mut self, holding: Holding) {
-        match holding {
-            Holding::Item(key) => self.remove(key),
-            Holding::Whole(slot) if self.generations.raise_slot(slot) => {}
-            Holding::Whole(_) => self.empty(),
+    pub fn release(&mut self, subscription: Subscription) {
+        match subscription {
+            Subscription::Item(key) => self.remove(key),
+            Subscription::Whole(slot) if self.generations.raise_slot(slot) => {}
+            Subscription::Whole(_) => self.empty(),
         }
     }
 

@@ -162,7 +162,7 @@ impl MissWait {
     /// So few misses are no queue, however slow the disk is that they wait for.
     const FEW: usize = 64;
     /// The same for an answer from another region, since a busy follower has that many on the wire. With fewer, a slow one
-    /// is more likely the WAN's doing, which refusing hits would not mend.
+    /// is more likely the WAN's doing, which refusing hits would not fix.
     const FEW_FAR: usize = 4096;
     const LASTS: Millis = 100;
 

@@ -111,7 +111,12 @@ impl Uplink {
         for shard in std::mem::take(&mut self.to_poll) {
             let source = &mut self.sources[usize::from(shard)];
             if self.awake.contains(shard) {
-                source.poll(view.holdings(shard), &mut self.heartbeat_requests, &mut self.links, self.now);
+                source.poll(
+                    view.subscriptions(shard),
+                    &mut self.heartbeat_requests,
+                    &mut self.links,
+                    self.now,
+                );
             } else {
                 source.ask_while_asleep(&mut self.heartbeat_requests, &mut self.links, self.now);
             }

@@ -7,11 +7,11 @@ use liana_cache::Cache;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
 use liana_graph::cluster::Topology;
-use liana_graph::holdings::{Holding, Holdings};
+use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 
 use crate::source::Source;
-use crate::thrift::Thrift;
+use crate::unsubscribe_policy::UnsubscribePolicy;
 
 /// Every entry that the cache returns is its item's state at the shard's watermark.
 pub struct View {
@@ -24,8 +24,8 @@ pub struct View {
     pub(crate) has_new_schema: bool,
     shards: Vec<ShardView>,
     /// For each shard. Its source keeps the same, and a new source is handed these.
-    holdings: Vec<Holdings>,
-    pub(crate) thrift: Thrift,
+    subscriptions: Vec<Subscriptions>,
+    pub(crate) unsubscribe_policy: UnsubscribePolicy,
 }
 
 /// What a hit must know of its shard.
@@ -41,7 +41,13 @@ pub(crate) struct ShardView {
 }
 
 impl View {
-    pub fn new(topology: Arc<Topology>, me: NodeId, cache_bytes: usize, thrift: Thrift, seed: u64) -> View {
+    pub fn new(
+        topology: Arc<Topology>,
+        me: NodeId,
+        cache_bytes: usize,
+        unsubscribe_policy: UnsubscribePolicy,
+        seed: u64,
+    ) -> View {
         let shards = topology.shards().len();
         let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
         View {
@@ -51,8 +57,8 @@ impl View {
             catalog,
             has_new_schema: false,
             shards: vec![ShardView::default(); shards],
-            holdings: vec![Holdings::new(thrift.items_per_slot); shards],
-            thrift,
+            subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
+            unsubscribe_policy,
         }
     }
 
@@ -103,21 +109,21 @@ impl View {
 
     /// Must come with every fill of an item that the cache lacks.
     pub(crate) fn hold(&mut self, shard: ShardId, key: Key) {
-        self.holdings[usize::from(shard)].insert(key);
+        self.subscriptions[usize::from(shard)].insert(key);
     }
 
-    pub(crate) fn release(&mut self, shard: ShardId, holding: Holding) {
-        self.cache.release(holding);
-        self.holdings[usize::from(shard)].remove(holding);
+    pub(crate) fn release(&mut self, shard: ShardId, subscription: Subscription) {
+        self.cache.release(subscription);
+        self.subscriptions[usize::from(shard)].remove(subscription);
     }
 
     pub(crate) fn distrust(&mut self, shard: ShardId) {
         self.cache.distrust(shard);
-        self.holdings[usize::from(shard)].clear();
+        self.subscriptions[usize::from(shard)].clear();
     }
 
-    pub(crate) fn holdings(&self, shard: ShardId) -> &Holdings {
-        &self.holdings[usize::from(shard)]
+    pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {
+        &self.subscriptions[usize::from(shard)]
     }
 
     /// A follower that falls back keeps the newer catalog, since the link types of one history only grow.

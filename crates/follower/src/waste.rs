@@ -1,17 +1,17 @@
 //! Gives up what a follower hears about and no longer serves: an item that was hot and has cooled, one that was evicted,
 //! or a slot where it stood in for another follower.
 //!
-//! A change is *wasted* if its entry is gone, or has not been read since the change before. A holding goes when a run
+//! A change is *wasted* if its entry is gone, or has not been read since the change before. A subscription ends when a run
 //! of wasted changes has cost about as much as it would to fill it again. The follower only asks, and drops the entries
 //! when its source says so on the stream. So no release can race with a fill.
 
 use liana_graph::change::Change;
 use liana_graph::cluster::{Role, Topology};
-use liana_graph::holdings::Holding;
+use liana_graph::subscriptions::Subscription;
 use liana_graph::{Key, Map, Millis, NodeId, ShardId};
 use liana_wire::peer::Message;
 
-use crate::thrift::Thrift;
+use crate::unsubscribe_policy::UnsubscribePolicy;
 use crate::uplink::Uplink;
 use crate::view::View;
 
@@ -22,10 +22,10 @@ const LONGEST_RUN: u64 = 1 << 16;
 const MAX_RUNS: usize = 1 << 16;
 
 pub(crate) struct Waste {
-    thrift: Thrift,
+    unsubscribe_policy: UnsubscribePolicy,
     /// The region has enough followers for waste to be worth watching.
     matters: bool,
-    runs: Map<(ShardId, Holding), Run>,
+    runs: Map<(ShardId, Subscription), Run>,
 }
 
 /// Wasted changes, with no fill or useful change among them.
@@ -33,13 +33,14 @@ pub(crate) struct Waste {
 struct Run {
     began: Millis,
     changes: u64,
-    /// How many fills the holding had had when the run began.
+    /// How many fills the subscription had had when the run began.
     fills: u64,
 }
 
 impl Waste {
     pub fn new(view: &View) -> Waste {
-        let mut waste = Waste { thrift: view.thrift, matters: false, runs: Map::default() };
+        let mut waste =
+            Waste { unsubscribe_policy: view.unsubscribe_policy, matters: false, runs: Map::default() };
         waste.reshape(&view.topology, view.me);
         waste
     }
@@ -48,7 +49,7 @@ impl Waste {
         let region = &topology.node(me).region;
         let followers =
             topology.present_nodes().filter(|node| node.role == Role::Follower && node.region == *region);
-        self.matters = followers.count() > self.thrift.few_followers;
+        self.matters = followers.count() > self.unsubscribe_policy.few_followers;
     }
 
     /// To be called with the changes that a stream brings, before they are applied.
@@ -57,18 +58,18 @@ impl Waste {
             return;
         }
         for key in changes.iter().map(|change| change.key).filter(|&key| key != Key::CATALOG) {
-            let Some((holding, fills)) = view.holdings(shard).find(key) else { continue };
+            let Some((subscription, fills)) = view.subscriptions(shard).find(key) else { continue };
             if view.cache.take_reads(shard, key) {
-                self.runs.remove(&(shard, holding));
-            } else if self.ends_patience((shard, holding), fills, uplink.now.steady) {
-                self.runs.remove(&(shard, holding));
-                uplink.send(shard, &Message::Release { shard, holding });
+                self.runs.remove(&(shard, subscription));
+            } else if self.ends_patience((shard, subscription), fills, uplink.now.steady) {
+                self.runs.remove(&(shard, subscription));
+                uplink.send(shard, &Message::Release { shard, subscription });
             }
         }
     }
 
-    /// Counts a wasted change, and returns whether the holding should now go.
-    fn ends_patience(&mut self, of: (ShardId, Holding), fills: u64, now: Millis) -> bool {
+    /// Counts a wasted change, and returns whether the subscription should now go.
+    fn ends_patience(&mut self, of: (ShardId, Subscription), fills: u64, now: Millis) -> bool {
         if self.runs.len() >= MAX_RUNS {
             self.runs.clear();
         }
@@ -79,6 +80,6 @@ impl Waste {
         }
         run.changes += 1;
         run.changes >= fills.saturating_mul(CHANGES_PER_FILL).min(LONGEST_RUN)
-            && now >= run.began + self.thrift.grace
+            && now >= run.began + self.unsubscribe_policy.grace
     }
 }

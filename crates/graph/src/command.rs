@@ -62,9 +62,9 @@ pub enum Operation {
         name: String,
         inverse: Option<String>,
     },
-    Chore {
+    AdminCommand {
         shard: ShardId,
-        chore: Chore,
+        admin_command: AdminCommand,
     },
     /// Makes this the cluster's shape, if its epoch is the next.
     Reshape {
@@ -74,7 +74,7 @@ pub enum Operation {
 
 /// What the tools that copy and check a cluster ask of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Chore {
+pub enum AdminCommand {
     /// Every replica keeps its state as of this entry, to be scanned. The result names the pin.
     Pin,
     /// Is answered once that shard has applied every inverse write in this one's outbox.
@@ -170,7 +170,7 @@ pub enum Refusal {
     Expired,
 }
 
-impl Chore {
+impl AdminCommand {
     /// Leaves more ids to hand out than anyone can use.
     pub const MAX_RESERVED: Id = 1 << 62;
 }

@@ -10,7 +10,6 @@ pub mod cluster;
 pub mod command;
 pub mod filter;
 pub mod history;
-pub mod holdings;
 pub mod json;
 pub mod list;
 pub mod name;
@@ -19,6 +18,7 @@ pub mod owners;
 pub mod query;
 pub mod recovery;
 pub mod scan;
+pub mod subscriptions;
 pub mod token;
 
 mod clock;

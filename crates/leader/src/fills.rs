@@ -15,10 +15,10 @@ use liana_graph::{Key, Map, NodeId, ShardId};
 use liana_wire::peer::Links;
 use smallvec::SmallVec;
 
+use crate::list_filters::{ListFilters, Stretch};
 use crate::queue::ReadQueue;
 use crate::reads::{ItemsFound, Job, Task};
 use crate::replies::Replies;
-use crate::rosters::{Rosters, Stretch};
 use crate::streams::Streams;
 
 /// A fill that falls this many changes behind is given up.
@@ -40,7 +40,7 @@ struct Pending {
 
 pub struct Fills {
     pub cache: Cache,
-    pub rosters: Rosters,
+    pub list_filters: ListFilters,
     pub reads: ReadQueue,
     pending: Map<Key, Pending>,
     pub asked: u64,
@@ -50,7 +50,7 @@ impl Fills {
     pub fn new(cache_bytes: usize, shards: usize, heat: u64, seed: u64) -> Fills {
         Fills {
             cache: Cache::new(cache_bytes, shards, seed),
-            rosters: Rosters::new(heat),
+            list_filters: ListFilters::new(heat),
             reads: ReadQueue::default(),
             pending: Map::default(),
             asked: 0,
@@ -78,29 +78,29 @@ impl Fills {
         self.asked += 1;
         let shard = replies.shard;
         let list = self.cache.get(shard, key).map(List::decode);
-        if let states @ Some(_) = list.and_then(|list| self.rosters.answer(key, &list, &queries)) {
+        if let states @ Some(_) = list.and_then(|list| self.list_filters.answer(key, &list, &queries)) {
             return replies.answer(follower, (key, request), states, &self.cache);
         }
-        if self.rosters.deserves(key, &queries) || (list.is_none() && self.rosters.has(key)) {
-            self.begin_roster(shard, key);
+        if self.list_filters.deserves(key, &queries) || (list.is_none() && self.list_filters.has(key)) {
+            self.begin_list_filter(shard, key);
         }
         if !self.reads.push(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
             replies.shed(follower, key, Some(request));
         }
     }
 
-    /// A long list that is both read and much written will soon be asked about, and its roster is slow to make.
+    /// A long list that is both read and much written will soon be asked about, and its Bloom filter is slow to make.
     pub fn note_hot(&mut self, shard: ShardId, key: Key) {
         self.keep_cached(shard, key);
         let list = self.cache.peek(shard, key).filter(|_| !key.is_object()).map(List::decode);
-        if list.is_some_and(|list| self.rosters.foresee(key, list.count)) {
-            self.begin_roster(shard, key);
+        if list.is_some_and(|list| self.list_filters.foresee(key, list.count)) {
+            self.begin_list_filter(shard, key);
         }
     }
 
     pub fn apply(&mut self, shard: ShardId, change: &Change) {
         self.cache.apply(shard, change);
-        self.rosters.apply(change);
+        self.list_filters.apply(change);
         let Some(pending) = self.pending.get_mut(&change.key) else { return };
         if change.key.is_object() {
             pending.missed.clear();
@@ -113,7 +113,7 @@ impl Fills {
     /// The shard's state was replaced. Its followers will ask again on their new streams.
     pub fn distrust(&mut self, shard: ShardId) {
         self.cache.distrust(shard);
-        self.rosters.distrust(shard);
+        self.list_filters.distrust(shard);
         self.pending.retain(|_, pending| pending.shard != shard);
     }
 
@@ -130,15 +130,16 @@ impl Fills {
                     replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
                 }
                 Task::Answer { .. } => {}
-                Task::Roster(stretch) => {
-                    let next = self.rosters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));
+                Task::ListFilter(stretch) => {
+                    let next =
+                        self.list_filters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));
                     self.walk(shard, key, next)
                 }
             }
         }
     }
 
-    /// Merged changes and rosters need the item's state, though no follower may be missing it.
+    /// Merged changes and Bloom filters need the item's state, though no follower may be missing it.
     fn keep_cached(&mut self, shard: ShardId, key: Key) {
         if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
             self.begin_fill(shard, key, 2 * FIRST_PAGE);
@@ -163,17 +164,17 @@ impl Fills {
             .then(|| self.pending.entry(key).or_insert(pending))
     }
 
-    fn begin_roster(&mut self, shard: ShardId, key: Key) {
+    fn begin_list_filter(&mut self, shard: ShardId, key: Key) {
         let Some(state) = self.cache.peek(shard, key) else { return self.keep_cached(shard, key) };
-        let first = self.rosters.begin(shard, key, &List::decode(state), self.reads.taken);
+        let first = self.list_filters.begin(shard, key, &List::decode(state), self.reads.taken);
         self.walk(shard, key, first);
     }
 
     fn walk(&mut self, shard: ShardId, key: Key, stretch: Option<Stretch>) {
         if let Some(stretch) = stretch
-            && !self.reads.push(Job { shard, key, task: Task::Roster(stretch) })
+            && !self.reads.push(Job { shard, key, task: Task::ListFilter(stretch) })
         {
-            self.rosters.walked(key, stretch, None);
+            self.list_filters.walked(key, stretch, None);
         }
     }
 

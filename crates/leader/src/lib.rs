@@ -3,11 +3,11 @@
 //! - `streams`: tells each follower of watermarks, and of the changes to what it holds, in order.
 //! - `fills`: answers misses from the leader cache or the store, on those same streams.
 //! - `queue` and `reads`: ration the reads of the store, and run them on other threads.
-//! - `rosters`: spares the store when a hot list is asked for links that it does not have.
+//! - `list_filters`: spares the store when a hot list is asked for links that it does not have.
 //! - `routing`: carries proposals to the replica that leads, and outcomes back.
 //! - `delivery`: delivers the other half of each write that has an inverse.
 //! - `scans`: reads whole shards for export, backup and check.
-//! - `parting`: hands over, and finishes what it has begun, before the node stops.
+//! - `shutdown`: hands over, and finishes what it has begun, before the node stops.
 //! - `workers`: divides a node's shards among several [`Leader`]s, so that each can have a thread.
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
@@ -15,15 +15,15 @@
 mod delivery;
 mod fills;
 mod leader;
-mod parting;
+mod list_filters;
 mod queue;
 mod reads;
 mod replies;
 mod report;
-mod rosters;
 mod routing;
 mod scans;
 mod settings;
+mod shutdown;
 mod streams;
 mod workers;
 

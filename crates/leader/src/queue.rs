@@ -87,7 +87,8 @@ impl ReadQueue {
     }
 
     fn ration_slow_answers(&mut self, now: Now) {
-        let slow = self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::Roster(_)));
+        let slow =
+            self.queued.extract_if(.., |job| job.is_slow() && !matches!(job.task, Task::ListFilter(_)));
         self.held_back.extend(slow.map(|job| (now.steady, job)));
         let [_, unfinished] = &mut self.reading;
         while *unfinished - self.held_back.len() < SLOW_AT_ONCE {

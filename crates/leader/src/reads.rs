@@ -7,7 +7,7 @@ use liana_store::disk::{Area, DiskError, Result};
 use liana_store::{ChunkRead, ChunksFound, Item, PrefetchRead, PrefetchResults, Reader};
 use smallvec::{SmallVec, smallvec};
 
-use crate::rosters::Stretch;
+use crate::list_filters::Stretch;
 use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
@@ -38,7 +38,7 @@ pub(crate) struct Job {
 pub(crate) enum Task {
     Fill { number: u64, depth: u64 },
     Answer { follower: NodeId, request: u64, queries: Vec<Query> },
-    Roster(Stretch),
+    ListFilter(Stretch),
 }
 
 pub struct ItemReads {
@@ -65,14 +65,14 @@ impl Job {
         match &self.task {
             Task::Fill { .. } => false,
             Task::Answer { queries, .. } => queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK,
-            Task::Roster(_) => true,
+            Task::ListFilter(_) => true,
         }
     }
 
     fn run(&self, item: Item) -> Result<States> {
         Ok(match &self.task {
             Task::Fill { depth, .. } => smallvec![item.fill(*depth)?],
-            Task::Roster(Stretch { from, limit, .. }) => {
+            Task::ListFilter(Stretch { from, limit, .. }) => {
                 smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
             }
             Task::Answer { queries, .. } => item.answer(queries)?.into(),

@@ -56,7 +56,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
         group: topology.group(shard).replicas().count(),
         condition: match replica.health(now) {
             Health::Current => Condition::Current,
-            Health::Behind | Health::InDoubt => Condition::CatchingUp,
+            Health::Behind | Health::Recovering => Condition::CatchingUp,
             Health::Lost => replica.loss(now).map_or(Condition::CatchingUp, Condition::Lost),
             Health::ReadOnly => Condition::ReadOnly,
         },

@@ -7,7 +7,7 @@
 //! - [`disk`]: the engine, and where everything lies in it.
 //! - `copies`: the live copy of each shard, and the damaged or superseded ones that are set aside.
 //! - `machine`: applies committed entries, and has their rows read ahead on other threads.
-//! - `replica`: Raft, and what must be added to it: doubt, ticks, handover, snapshots and regrouping.
+//! - `replica`: Raft, and what must be added to it: recovering voters, ticks, handover, snapshots and regrouping.
 
 pub mod disk;
 

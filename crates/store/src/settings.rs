@@ -25,8 +25,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     /// A node cannot tell from its own disk that the disk is old.
-    InDoubt,
-    /// The operator vouches for the disk. If it is old after all, acknowledged writes can be lost.
+    Recovering,
+    /// The operator says that the disk is not old. If it is old after all, acknowledged writes can be lost.
     Trusted,
     /// The disk cannot be written. The replicas answer reads, and take no part in their groups.
     ReadOnly,
@@ -44,7 +44,7 @@ impl Default for Settings {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
-            start: Start::InDoubt,
+            start: Start::Recovering,
         }
     }
 }

@@ -16,7 +16,7 @@ const NOW: Now = Now { steady: 0, wall_us: 0 };
 fn message(kind: Kind, term: u64) -> RaftMessage {
     RaftMessage {
         kind,
-        doubt: None,
+        recovery_nonce: None,
         rebuilding: false,
         history: HistoryId(7),
         stamp: None,

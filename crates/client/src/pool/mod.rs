@@ -172,10 +172,10 @@ fn harmless(error: Error) -> Error {
 }
 
 /// Ends once the pool is dropped.
-async fn every<F: Future<Output = ()>>(period: Duration, pool: Weak<Pool>, chore: fn(Arc<Pool>) -> F) {
+async fn every<F: Future<Output = ()>>(period: Duration, pool: Weak<Pool>, task: fn(Arc<Pool>) -> F) {
     loop {
         sleep(period).await;
         let Some(pool) = pool.upgrade() else { return };
-        chore(pool).await;
+        task(pool).await;
     }
 }

@@ -90,7 +90,7 @@ async fn settle(
 fn verdict(looks: &[Look]) -> Verdict {
     let values = |look: &Look| look.clone().map(|(_, link)| link.map(|link| (link.time, link.data)));
     let (first, last) = (values(&looks[0]), values(&looks[looks.len() - 1]));
-    // A write sets both sides, so one that has touched this very link has also mended it.
+    // A write sets both sides, so one that has touched this very link has also fixed it.
     if last[0] == last[1] || last != first {
         return Verdict::Sound;
     }

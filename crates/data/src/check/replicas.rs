@@ -113,14 +113,14 @@ impl<'a> Comparison<'a> {
 
 /// Two pages that differ may end at different items, so only the one with the lowest id is sure.
 fn first_difference(ours: &Page, theirs: &Page) -> Option<String> {
-    let objects = parting(&ours.objects, &theirs.objects).map(|(id, _)| (*id, format!("the object {id}")));
-    let lists = parting(&ours.lists, &theirs.lists)
+    let objects = differing(&ours.objects, &theirs.objects).map(|(id, _)| (*id, format!("the object {id}")));
+    let lists = differing(&ours.lists, &theirs.lists)
         .map(|list| (list.id, format!("the list ({}, {})", list.id, list.kind.name)));
     objects.chain(lists).min().map(|(_, what)| what)
 }
 
 /// What each has at the first place where they part.
-fn parting<'t, T: PartialEq>(ours: &'t [T], theirs: &'t [T]) -> impl Iterator<Item = &'t T> {
+fn differing<'t, T: PartialEq>(ours: &'t [T], theirs: &'t [T]) -> impl Iterator<Item = &'t T> {
     let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
     ours.get(shared).into_iter().chain(theirs.get(shared))
 }

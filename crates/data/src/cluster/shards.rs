@@ -73,17 +73,17 @@ impl Cluster {
     }
 
     pub async fn pin(&self, shard: Shard) -> Result<Pin> {
-        Ok(Pin { shard, index: self.chore(cmd("SHARD.PIN").arg(shard)).await? })
+        Ok(Pin { shard, index: self.admin_command(cmd("SHARD.PIN").arg(shard)).await? })
     }
 
     /// Returns once `to` has the other half of every link that `from` has written.
     pub async fn drain(&self, from: Shard, to: Shard) -> Result<()> {
-        self.chore(cmd("SHARD.DRAIN").arg(from).arg(to)).await.map(drop)
+        self.admin_command(cmd("SHARD.DRAIN").arg(from).arg(to)).await.map(drop)
     }
 
     /// The shard will hand out no id up to this one. Returns the highest that is now spoken for.
     pub async fn reserve(&self, shard: Shard, id: Id) -> Result<Id> {
-        self.chore(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
+        self.admin_command(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
     }
 
     pub async fn shard_of(&self, id: Id) -> Result<Shard> {
@@ -137,7 +137,7 @@ impl Cluster {
         select_ok(replicas.into_iter().map(|node| Box::pin(ask(node)))).await.ok().map(|(first, _)| first)
     }
 
-    async fn chore(&self, command: &mut redis::Cmd) -> Result<u64> {
+    async fn admin_command(&self, command: &mut redis::Cmd) -> Result<u64> {
         Ok(self.client.call::<(u64, Value, Value)>(command).await?.0)
     }
 }

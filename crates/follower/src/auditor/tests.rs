@@ -30,7 +30,8 @@ impl Stage {
         let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
         let (topology, settings) = (Arc::new(topology), Settings::for_one_thread(1 << 20));
         let shared = Shared::new(topology.clone(), 1, Layout::from_table(&[0, 0]), settings);
-        let (view, now) = (View::new(topology, 1, settings.cache_bytes, settings.thrift, 1), Now::default());
+        let (view, now) =
+            (View::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1), Now::default());
         let mut stage = Stage { follower: Follower::new(&view, shared, 0, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
         stage.hear(LinkEvent::Up);

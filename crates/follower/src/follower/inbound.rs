@@ -147,7 +147,7 @@ impl Follower {
                 let asked_at = self.misses.answered(request, &states, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
-            StreamEvent::Released(holding) => view.release(shard, holding),
+            StreamEvent::Released(subscription) => view.release(shard, subscription),
             StreamEvent::Busy { key, request } => self.misses.shed(key, request),
         }
     }

@@ -21,7 +21,8 @@ fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
     let settings = Settings { interest: Interest::fitting(&topology), ..Settings::for_one_thread(1 << 20) };
     let shared =
         Shared::new(topology.clone(), LEADERS_PER_REGION, Layout::balanced(&topology, 1, 0), settings);
-    let mut view = View::new(topology, LEADERS_PER_REGION, settings.cache_bytes, settings.thrift, 1);
+    let mut view =
+        View::new(topology, LEADERS_PER_REGION, settings.cache_bytes, settings.unsubscribe_policy, 1);
     let (mut follower, mut dialled) = (Follower::new(&view, shared, 0, 1, Now::default()), BTreeSet::new());
     for now in (0..10_000).step_by(TICK as usize).map(|steady| Now { steady, wall_us: 0 }) {
         follower.tick(&view, now);

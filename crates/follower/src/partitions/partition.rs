@@ -28,7 +28,7 @@ impl Partition {
     pub fn new(shared: &Arc<Shared>, number: usize, nonce: u64, now: Now) -> Partition {
         let cache_bytes = shared.settings.cache_bytes / shared.partitions();
         let topology = shared.schema().topology.clone();
-        let view = View::new(topology, shared.me, cache_bytes, shared.settings.thrift, nonce);
+        let view = View::new(topology, shared.me, cache_bytes, shared.settings.unsubscribe_policy, nonce);
         let mut partition = Partition {
             shared: shared.clone(),
             number,

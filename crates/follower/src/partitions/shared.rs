@@ -15,7 +15,7 @@ use super::usage::{Totals, Use};
 use crate::interest::Interest;
 use crate::job::{Job, Work};
 use crate::report::Status;
-use crate::thrift::Thrift;
+use crate::unsubscribe_policy::UnsubscribePolicy;
 use crate::view::View;
 use crate::writes::{Outage, Window};
 
@@ -26,12 +26,17 @@ pub struct Settings {
     /// How many threads run sessions.
     pub readers: usize,
     pub interest: Interest,
-    pub thrift: Thrift,
+    pub unsubscribe_policy: UnsubscribePolicy,
 }
 
 impl Settings {
     pub fn for_one_thread(cache_bytes: usize) -> Settings {
-        Settings { cache_bytes, readers: 1, interest: Interest::Everything, thrift: Thrift::default() }
+        Settings {
+            cache_bytes,
+            readers: 1,
+            interest: Interest::Everything,
+            unsubscribe_policy: UnsubscribePolicy::default(),
+        }
     }
 }
 

@@ -18,7 +18,7 @@ mod timing;
 
 use liana_graph::cluster::Topology;
 use liana_graph::history::{HistoryId, Position};
-use liana_graph::holdings::Holdings;
+use liana_graph::subscriptions::Subscriptions;
 use liana_graph::{Millis, NodeId, Now, ShardId, Version};
 use liana_wire::peer::{Health, Lead, Links, Message};
 
@@ -115,10 +115,10 @@ impl Source {
     }
 
     /// Asks for the heartbeats that are due, and moves the stream if the rule says so. To be called on each tick, and
-    /// after anything that the rule depends on. `holdings` names what the follower's cache may hold.
+    /// after anything that the rule depends on. `subscriptions` names what the follower's cache may hold.
     pub fn poll(
         &mut self,
-        holdings: &Holdings,
+        subscriptions: &Subscriptions,
         requests: &mut HeartbeatRequests,
         links: &mut Links,
         now: Now,
@@ -131,7 +131,7 @@ impl Source {
             (None, _) => {}
             (Some(choice), Stream::Open { from }) if choice.node == from => {}
             (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
-            (Some(choice), _) => self.subscribe(choice, holdings.clone(), links),
+            (Some(choice), _) => self.subscribe(choice, subscriptions.clone(), links),
         }
     }
 
@@ -227,13 +227,13 @@ impl Source {
         self.stable = self.stable.max(lowest);
     }
 
-    fn subscribe(&mut self, choice: Choice, holdings: Holdings, links: &mut Links) {
+    fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, links: &mut Links) {
         self.close(links);
         self.streams_opened += 1;
         let (shard, stream, Choice { node, at_least }) = (self.shard, self.streams_opened, choice);
         self.stream = Stream::Opening { choice, number: stream };
         self.tell_furthest(node, links);
-        links.send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, holdings });
+        links.send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, subscriptions });
     }
 
     pub fn close(&mut self, links: &mut Links) {

@@ -53,7 +53,7 @@ impl Pending {
             Operation::Link { id1, id2, .. } => Subject::Link(client, id1.min(id2), id1.max(id2)),
             Operation::Add { .. }
             | Operation::Define { .. }
-            | Operation::Chore { .. }
+            | Operation::AdminCommand { .. }
             | Operation::Reshape { .. } => Subject::Alone(client, self.turn()),
         }
     }
@@ -89,7 +89,9 @@ impl Pending {
                 }
                 lists
             }
-            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. } => SmallVec::new(),
+            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reshape { .. } => {
+                SmallVec::new()
+            }
         }
     }
 

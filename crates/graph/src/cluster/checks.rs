@@ -10,7 +10,7 @@ const MAX_REGIONS: usize = 32;
 const MAX_SHARDS: u16 = 16_384;
 const MAX_NODES: usize = 16_384;
 
-/// What is wrong with a cluster file, and how to mend it.
+/// What is wrong with a cluster file, and how to fix it.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct InvalidCluster(pub(super) String);

@@ -81,10 +81,10 @@ fn a_regions_only_leader_can_be_replaced_but_not_removed_and_its_name_is_spent()
     let topology = regions(3, 1);
     let old = Edit::Remove(topology.find_node("r2-leader-1").unwrap());
     assert!(topology.edited(std::slice::from_ref(&old)).unwrap_err().to_string().contains("needs 1"));
-    let (mended, _) = carry_out(&topology, &[old, leader("new", "r2")]);
-    assert_eq!((load(&mended, "new"), load(&mended, "r2-leader-1")), (31, 0));
-    assert!(mended.present_nodes().all(|node| node.name != "r2-leader-1"));
-    assert!(mended.edited(&[leader("r2-leader-1", "r2")]).is_err());
+    let (repaired, _) = carry_out(&topology, &[old, leader("new", "r2")]);
+    assert_eq!((load(&repaired, "new"), load(&repaired, "r2-leader-1")), (31, 0));
+    assert!(repaired.present_nodes().all(|node| node.name != "r2-leader-1"));
+    assert!(repaired.edited(&[leader("r2-leader-1", "r2")]).is_err());
 }
 
 #[test]

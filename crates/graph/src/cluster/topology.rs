@@ -7,7 +7,7 @@ use super::checks::InvalidCluster;
 use super::group::Group;
 use super::placement;
 use super::spec::{ClusterSpec, NodeSpec};
-use crate::command::{Chore, Operation};
+use crate::command::{AdminCommand, Operation};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
 #[derive(Debug)]
@@ -194,8 +194,8 @@ impl Topology {
         Some(match *operation {
             Operation::Add { .. } => return None,
             Operation::Define { .. } | Operation::Reshape { .. } => (self.catalog_shard(), None),
-            Operation::Chore { shard, chore: Chore::Drain(to) } => (shard, Some(to)),
-            Operation::Chore { shard, .. } => (shard, None),
+            Operation::AdminCommand { shard, admin_command: AdminCommand::Drain(to) } => (shard, Some(to)),
+            Operation::AdminCommand { shard, .. } => (shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
             Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),
             Operation::Link { id1, id2, .. } => {

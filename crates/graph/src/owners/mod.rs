@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::{Role, Topology, scramble};
-use crate::holdings::{SLOTS, Slot};
+use crate::subscriptions::{SLOTS, Slot};
 use crate::{NodeId, RegionId, ShardId};
 
 /// To keep a newcomer's slots on one leader, shares may come to differ by one part in this many.

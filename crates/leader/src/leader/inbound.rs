@@ -32,17 +32,20 @@ impl Leader {
             Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
             Message::Remind { shard, reported } => store.remind(shard, reported),
             Message::Observe { shard, position } => store.observe(shard, position)?,
-            Message::Subscribe { shard, stream, from: position, at_least, holdings } => {
-                let applicant = Applicant { number: stream, from: position, at_least, holdings };
+            Message::Subscribe { shard, stream, from: position, at_least, subscriptions } => {
+                let applicant = Applicant { number: stream, from: position, at_least, subscriptions };
                 self.streams.subscribe(shard, from, applicant);
                 self.admit_subscribers(shard, now);
             }
             Message::Await { shard, version } => {
                 self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
             }
-            Message::Release { shard, holding } => {
-                self.streams.release(shard, from, holding, &mut Outlet { links, cache: &self.fills.cache })
-            }
+            Message::Release { shard, subscription } => self.streams.release(
+                shard,
+                from,
+                subscription,
+                &mut Outlet { links, cache: &self.fills.cache },
+            ),
             Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
             Message::Fetch { key, depth } => {
                 self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
@@ -70,11 +73,11 @@ impl Leader {
     fn send_heartbeat(&mut self, follower: NodeId, stamp: Millis, shards: &[ShardId], now: Now) {
         let status = |&shard: &ShardId| {
             let replica = self.router.store.replica(shard);
-            let replica = replica.filter(|replica| !self.parting.dismisses(replica, &self.router));
+            let replica = replica.filter(|replica| !self.shutdown.dismisses(replica, &self.router));
             HeartbeatEntry {
                 shard,
                 position: replica.map(Replica::position).unwrap_or_default(),
-                health: replica.map_or(Health::InDoubt, |replica| replica.health(now)),
+                health: replica.map_or(Health::Recovering, |replica| replica.health(now)),
                 may_answer: replica.is_some_and(|replica| replica.may_answer(now)),
             }
         };

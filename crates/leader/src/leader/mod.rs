@@ -13,12 +13,12 @@ use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
 use crate::delivery::Delivery;
 use crate::fills::Fills;
-use crate::parting::Parting;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::report::{self, Stats};
 use crate::routing::Router;
 use crate::scans::Scans;
 use crate::settings::Settings;
+use crate::shutdown::Shutdown;
 use crate::streams::{Outlet, Streams};
 use crate::workers::{Input, Output};
 
@@ -37,7 +37,7 @@ pub struct Leader {
     fills: Fills,
     delivery: Delivery,
     scans: Scans,
-    parting: Parting,
+    shutdown: Shutdown,
 }
 
 impl Leader {
@@ -61,7 +61,7 @@ impl Leader {
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
             delivery: Delivery::default(),
             scans: Scans::default(),
-            parting: Parting::NotAsked,
+            shutdown: Shutdown::NotAsked,
             router: Router::new(me, topology.clone(), store),
             topology,
         })
@@ -91,12 +91,12 @@ impl Leader {
     /// From now on it works towards [`Leader::has_parted`].
     pub fn begin_stopping(&mut self) {
         self.router.store.begin_stopping();
-        self.part(Parting::HandingOver);
+        self.part(Shutdown::HandingOver);
     }
 
     /// Whether the node can stop, with no election and no write left unanswered.
     pub fn has_parted(&self) -> bool {
-        self.parting == Parting::Done
+        self.shutdown == Shutdown::Done
     }
 
     /// A hint that the input will be handled soon. Given for a turn's inputs first, their waits for memory overlap.
@@ -137,8 +137,8 @@ impl Leader {
         self.deletion_due |= beat && self.router.store.has_replica_to_delete();
         self.delivery.tick(beat, &mut self.router, now);
         self.scans.tick(now);
-        self.part(self.parting.next(&self.router, now));
-        self.fills.rosters.tick();
+        self.part(self.shutdown.next(&self.router, now));
+        self.fills.list_filters.tick();
         let (streams, mut out) = self.streams();
         for key in streams.tick(beat, &mut out) {
             self.fills.note_hot(self.topology.shard_of(key.id), key);
@@ -229,8 +229,8 @@ impl Leader {
         self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
     }
 
-    fn part(&mut self, next: Parting) {
-        if std::mem::replace(&mut self.parting, next) == next {
+    fn part(&mut self, next: Shutdown) {
+        if std::mem::replace(&mut self.shutdown, next) == next {
             return;
         }
         let router = &mut self.router;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_graph::holdings::{Holding, Holdings, Slot, slot_of};
+use liana_graph::subscriptions::{Slot, Subscription, Subscriptions, slot_of};
 use liana_graph::{Key, Map, NodeId, Version};
 use liana_wire::peer::StreamEvent;
 use smallvec::SmallVec;
@@ -22,7 +22,7 @@ pub struct Subscriber {
     /// They go after the next telling.
     pub answers: Vec<StreamEvent>,
     /// Has every item that it was filled with, and has not been told to drop.
-    holdings: Holdings,
+    subscriptions: Subscriptions,
     /// If it has a change to be told of, a version before the first, and no lower than `told`.
     concerned_after: Option<Version>,
 }
@@ -50,20 +50,26 @@ impl Audience {
 
     pub fn holds(&self, key: Key) -> bool {
         let holders = self.holders.get(&slot_of(key.id));
-        holders.into_iter().flatten().any(|follower| self.subscribers[follower].holdings.has(key))
+        holders.into_iter().flatten().any(|follower| self.subscribers[follower].subscriptions.has(key))
     }
 
     /// The follower must not be one already.
-    pub fn add(&mut self, follower: NodeId, told: Version, holdings: Holdings) {
-        holdings.slots().for_each(|slot| self.holders.entry(slot).or_default().push(follower));
-        let subscriber =
-            Subscriber { told, awaits: 0, depth: 0, answers: Vec::new(), holdings, concerned_after: None };
+    pub fn add(&mut self, follower: NodeId, told: Version, subscriptions: Subscriptions) {
+        subscriptions.slots().for_each(|slot| self.holders.entry(slot).or_default().push(follower));
+        let subscriber = Subscriber {
+            told,
+            awaits: 0,
+            depth: 0,
+            answers: Vec::new(),
+            subscriptions,
+            concerned_after: None,
+        };
         self.subscribers.insert(follower, subscriber);
     }
 
     pub fn remove(&mut self, follower: NodeId) {
         let Some(subscriber) = self.subscribers.remove(&follower) else { return };
-        subscriber.holdings.slots().for_each(|slot| self.unlist(follower, slot));
+        subscriber.subscriptions.slots().for_each(|slot| self.unlist(follower, slot));
     }
 
     /// Makes it due, since the caller is about to give it a reason.
@@ -75,7 +81,7 @@ impl Audience {
     pub fn concern(&mut self, key: Key, after: Version) {
         for follower in self.holders.get(&slot_of(key.id)).into_iter().flatten() {
             let subscriber = self.subscribers.get_mut(follower).expect("holders are subscribers");
-            if subscriber.concerned_after.is_none() && subscriber.holdings.has(key) {
+            if subscriber.concerned_after.is_none() && subscriber.subscriptions.has(key) {
                 subscriber.concerned_after = Some(after);
                 self.due.insert(*follower);
             }
@@ -93,18 +99,18 @@ impl Audience {
     ) -> Option<&mut Subscriber> {
         let subscriber = self.subscribers.get_mut(&follower)?;
         subscriber.tell(follower, past, out);
-        if subscriber.holdings.insert(key) {
+        if subscriber.subscriptions.insert(key) {
             self.holders.entry(slot_of(key.id)).or_default().push(follower);
         }
         Some(subscriber)
     }
 
-    pub fn release(&mut self, follower: NodeId, holding: Holding, past: &Past, out: &mut Outlet) {
+    pub fn release(&mut self, follower: NodeId, subscription: Subscription, past: &Past, out: &mut Outlet) {
         let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
-        subscriber.holdings.remove(holding);
-        past.send(follower, StreamEvent::Released(holding), out.links);
-        if !subscriber.holdings.touches(holding.slot()) {
-            self.unlist(follower, holding.slot());
+        subscriber.subscriptions.remove(subscription);
+        past.send(follower, StreamEvent::Released(subscription), out.links);
+        if !subscriber.subscriptions.touches(subscription.slot()) {
+            self.unlist(follower, subscription.slot());
         }
     }
 
@@ -151,7 +157,7 @@ impl Subscriber {
     pub fn tell(&mut self, follower: NodeId, past: &Past, out: &mut Outlet) {
         let Past { watermark, applied, health, .. } = *past;
         if self.told < watermark.version {
-            let merged = |after| past.merged(after, &self.holdings, self.depth, out.cache);
+            let merged = |after| past.merged(after, &self.subscriptions, self.depth, out.cache);
             let changes = self.concerned_after.take().map(merged).unwrap_or_default();
             let advance = StreamEvent::Advance { follows: self.told, watermark, applied, changes, health };
             past.send(follower, advance, out.links);

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_cache::Cache;
 use liana_graph::change::Change;
-use liana_graph::holdings::Holding;
+use liana_graph::subscriptions::Subscription;
 use liana_graph::{Key, NodeId, Now, ShardId, Version};
 use liana_store::{Replica, Store};
 use liana_wire::peer::{Lead, Links, StreamEvent};
@@ -99,8 +99,14 @@ impl Streams {
         self.streams.get_mut(&shard).into_iter().for_each(|stream| stream.fill(follower, fill, out));
     }
 
-    pub fn release(&mut self, shard: ShardId, follower: NodeId, holding: Holding, out: &mut Outlet) {
-        self.with(shard, |stream| stream.release(follower, holding, out));
+    pub fn release(
+        &mut self,
+        shard: ShardId,
+        follower: NodeId,
+        subscription: Subscription,
+        out: &mut Outlet,
+    ) {
+        self.with(shard, |stream| stream.release(follower, subscription, out));
     }
 
     pub fn answer(

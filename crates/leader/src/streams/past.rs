@@ -9,8 +9,8 @@ use bytes::Bytes;
 use liana_cache::Cache;
 use liana_graph::change::{Change, Effect};
 use liana_graph::history::Position;
-use liana_graph::holdings::Holdings;
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
+use liana_graph::subscriptions::Subscriptions;
 use liana_graph::{Key, Map, NodeId, ShardId, Version, Watermark};
 use liana_store::Replica;
 use liana_wire::peer::{Health, Links, Message, StreamEvent};
@@ -64,9 +64,15 @@ impl Past {
 
     /// The changes after a version to the items that are held, merged. `depth` is how many of a hot list's links the
     /// follower has asked for.
-    pub fn merged(&self, version: Version, holdings: &Holdings, depth: u64, cache: &Cache) -> Vec<Change> {
+    pub fn merged(
+        &self,
+        version: Version,
+        subscriptions: &Subscriptions,
+        depth: u64,
+        cache: &Cache,
+    ) -> Vec<Change> {
         let first = self.changes.partition_point(|change| change.version <= version);
-        let changes = self.changes.range(first..).filter(|change| holdings.has(change.key));
+        let changes = self.changes.range(first..).filter(|change| subscriptions.has(change.key));
         if changes.clone().nth(self.heat as usize).is_none() {
             return changes.cloned().collect();
         }

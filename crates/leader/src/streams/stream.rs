@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use liana_graph::change::Change;
 use liana_graph::history::{Position, Relation};
-use liana_graph::holdings::{Holding, Holdings};
+use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Map, Millis, NodeId, Now, Version};
 use liana_store::Replica;
 use liana_wire::peer::{Lead, Links, Message, StreamEvent};
@@ -27,7 +27,7 @@ pub struct Applicant {
     pub number: u64,
     pub from: Position,
     pub at_least: Version,
-    pub holdings: Holdings,
+    pub subscriptions: Subscriptions,
 }
 
 pub struct Stream {
@@ -103,18 +103,18 @@ impl Stream {
                 self.applicants.insert(follower, applicant);
                 continue;
             }
-            let Applicant { number, from, mut holdings, .. } = applicant;
+            let Applicant { number, from, mut subscriptions, .. } = applicant;
             let resumes = past.reaches(from.version) && replica.relation(&from) == Relation::Reached;
-            let missed = resumes.then(|| past.merged(from.version, &holdings, 0, out.cache));
+            let missed = resumes.then(|| past.merged(from.version, &subscriptions, 0, out.cache));
             let missed = missed.filter(|changes| replays.admit(follower, changes));
             if missed.is_none() {
-                holdings.clear();
+                subscriptions.clear();
             }
             let opened =
                 StreamEvent::Opened { stream: number, watermark, applied: past.applied, missed, health };
             past.send(follower, opened, out.links);
             past.send(follower, StreamEvent::Lead(lead), out.links);
-            self.audience.add(follower, watermark.version, holdings);
+            self.audience.add(follower, watermark.version, subscriptions);
         }
     }
 
@@ -166,8 +166,8 @@ impl Stream {
         self.past.send(follower, StreamEvent::Fill { key, depth, state: page(key, state, depth) }, out.links);
     }
 
-    pub fn release(&mut self, follower: NodeId, holding: Holding, out: &mut Outlet) {
-        self.audience.release(follower, holding, &self.past, out);
+    pub fn release(&mut self, follower: NodeId, subscription: Subscription, out: &mut Outlet) {
+        self.audience.release(follower, subscription, &self.past, out);
     }
 
     pub fn answer(&mut self, follower: NodeId, key: Key, answer: StreamEvent, out: &mut Outlet) {

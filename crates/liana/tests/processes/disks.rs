@@ -8,7 +8,7 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, Dev, Ledger, Site, break_disk, eventually, lose_unsynced, mend_disk, note_syncs, obtain, scrape,
+    Client, Dev, Ledger, Site, break_disk, eventually, lose_unsynced, note_syncs, obtain, repair_disk, scrape,
 };
 
 /// Writes until one is refused with the reason, and then some more. None may be acknowledged.
@@ -19,7 +19,7 @@ fn comes_to_refuse(ledger: &mut Ledger, db: &mut Client) {
     (0..5).for_each(|_| eventually("a clear refusal", &mut is_told_why));
 }
 
-fn a_lone_server_refuses_writes_until_the_disk_is_mended(fault: &str) {
+fn a_lone_server_refuses_writes_until_the_disk_is_repaired(fault: &str) {
     let (site, mut ledger) = (Site::with_shim(), Ledger::default());
     fs::create_dir(site.path("data")).unwrap();
     let (mut server, mut db) = (site.serve(""), Client::connect(&site.address()));
@@ -30,7 +30,7 @@ fn a_lone_server_refuses_writes_until_the_disk_is_mended(fault: &str) {
     ledger.audit(&mut db).expect("reads go on");
     assert!(server.output().contains("takes no writes until"));
 
-    mend_disk(&site.path("data"), fault);
+    repair_disk(&site.path("data"), fault);
     ledger.add(&mut db, 50);
     server.stop(Signal::KILL);
     let _server = site.serve("");
@@ -39,12 +39,12 @@ fn a_lone_server_refuses_writes_until_the_disk_is_mended(fault: &str) {
 
 #[test]
 fn a_full_disk_ends_in_clear_refusals() {
-    a_lone_server_refuses_writes_until_the_disk_is_mended("full");
+    a_lone_server_refuses_writes_until_the_disk_is_repaired("full");
 }
 
 #[test]
 fn a_failed_sync_ends_in_clear_refusals() {
-    a_lone_server_refuses_writes_until_the_disk_is_mended("nosync");
+    a_lone_server_refuses_writes_until_the_disk_is_repaired("nosync");
 }
 
 /// Each round writes more than the Raft log's buffer holds, and the megabytes at its end leave flushes or a compaction under way.
@@ -121,8 +121,8 @@ fn writes_outlive_one_failed_disk_of_three_and_are_refused_with_two() {
     break_disk(&two, "full");
     comes_to_refuse(&mut ledger, &mut db);
 
-    mend_disk(&one, "nosync");
-    mend_disk(&two, "full");
+    repair_disk(&one, "nosync");
+    repair_disk(&two, "full");
     ledger.add(&mut db, 50);
     ledger.audit(&mut db).unwrap();
 }
@@ -139,7 +139,7 @@ fn a_new_disk_that_takes_no_writes_is_waited_for() {
     eventually("it says so", || dev.log("a-leader-1").contains("takes no writes until"));
     Ledger::default().add(&mut dev.client("a"), 50);
 
-    mend_disk(&data, "full");
+    repair_disk(&data, "full");
     dev.await_ready("a-leader-1");
     let log = dev.log("a-leader-1");
     assert!(log.contains("the store is missing") && !log.contains("the store is damaged"));

@@ -6,7 +6,7 @@ use crate::harness::{Dev, Ledger, Process, Site, eventually};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 
-/// `c-leader-1` dies and the others restart, so that none can vouch for another.
+/// `c-leader-1` dies and the others restart, so that all of them are recovering.
 fn lose_the_majority(dev: &Dev, ledger: &mut Ledger) {
     ledger.add(&mut dev.client("a"), 40);
     dev.fault("kill c-leader-1");

@@ -70,7 +70,7 @@ impl Identity {
     fn other_format(folder: &Path) -> Option<i64> {
         let mut table: toml::Table = fs::read_to_string(folder.join(IDENTITY)).ok()?.parse().ok()?;
         let format = table.insert("format".into(), FORMAT.into())?.as_integer()?;
-        let is_ours = table.try_into().is_ok_and(|mended: Identity| mended.checksum == mended.sum());
+        let is_ours = table.try_into().is_ok_and(|repaired: Identity| repaired.checksum == repaired.sum());
         (format != i64::from(FORMAT) && !is_ours).then_some(format)
     }
 

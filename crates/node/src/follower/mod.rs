@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use liana_follower::{Interest, Layout, Settings, Shared, Tally, Thrift};
+use liana_follower::{Interest, Layout, Settings, Shared, Tally, UnsubscribePolicy};
 use mio::Poll;
 
 use self::hub::Hub;
@@ -52,8 +52,8 @@ impl<'a> Node<'a> {
         let (topology, cache_bytes, threads) = (&plan.topology, plan.options.memory, polls.len());
         let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
         let layout = Layout::balanced(topology, serving.len(), cache_bytes);
-        let (interest, thrift) = (Interest::fitting(topology), Thrift::default());
-        let settings = Settings { cache_bytes, readers: threads, interest, thrift };
+        let (interest, unsubscribe_policy) = (Interest::fitting(topology), UnsubscribePolicy::default());
+        let settings = Settings { cache_bytes, readers: threads, interest, unsubscribe_policy };
         let shared = Shared::new(topology.clone(), plan.me, layout, settings);
         let owners = (0..shared.partitions()).zip(serving.clone());
         let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();

@@ -22,7 +22,7 @@ use crate::disk::DataFolder;
 use crate::plan::Plan;
 
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
-    let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::InDoubt };
+    let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::Recovering };
     if start == Start::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
@@ -31,7 +31,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
         let stop = assembly::run(plan, folder, listener, start);
         plan.metrics.tier(Role::Leader).ready.set(0);
         start = match stop {
-            Ok(()) => Start::InDoubt,
+            Ok(()) => Start::Recovering,
             Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
                 bail!(
                     "{error}. Nothing was changed; run the release that wrote {}",
@@ -52,7 +52,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
             // The store is new or needs a repair, and either way must be written to before it can be read.
             Err(Stop::Disk(DiskError::Damaged(_))) if start == Start::ReadOnly => {
                 std::thread::sleep(Duration::from_secs(1));
-                if folder.takes_writes() { Start::InDoubt } else { Start::ReadOnly }
+                if folder.takes_writes() { Start::Recovering } else { Start::ReadOnly }
             }
             Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
                 bail!("{error}. Nothing was deleted from {}", plan.options.data.display())

@@ -1,10 +1,10 @@
-//! The model's links. It keeps its own duties, and takes from the log only when they are done.
+//! The model's links. It keeps its own inverse writes, and takes from the log only when they are done.
 
 use liana_graph::catalog::LinkType;
 use liana_graph::command::{Assignment, InverseWrite, LinkEdit};
 use liana_graph::{Id, Key, ShardId, Version};
 
-use super::duties::{Half, Owed};
+use super::inverse_writes::{Half, Owed};
 use super::items::Link;
 use super::ledger::{Effect, WriteId};
 use super::model::Model;
@@ -13,7 +13,9 @@ use crate::violation::{Checked, Promise, demand};
 impl Model {
     /// Whether every link with an inverse is in both of its lists, or in neither.
     pub fn owes_nothing(&self) -> bool {
-        self.duties.values().all(|duties| duties.done.max(duties.waived) >= duties.last)
+        self.inverse_writes
+            .values()
+            .all(|inverse_writes| inverse_writes.done.max(inverse_writes.waived) >= inverse_writes.last)
     }
 
     pub(super) fn edit_link(
@@ -57,7 +59,7 @@ impl Model {
 
     fn owe(&mut self, from: ShardId, to: ShardId, owed: Owed) {
         let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
-        self.duties.entry((from, to)).or_default().issue(owed, last_sequence);
+        self.inverse_writes.entry((from, to)).or_default().issue(owed, last_sequence);
     }
 
     /// The shard `to` has committed the inverse writes `sent`, numbered from `first`. Their sender believes that
@@ -68,23 +70,24 @@ impl Model {
         (confirmed, first): (u64, u64),
         sent: Vec<InverseWrite>,
     ) -> Checked {
-        let duties = self.duties.entry((from, to)).or_default();
+        let inverse_writes = self.inverse_writes.entry((from, to)).or_default();
         demand!(
             (first..)
                 .take(sent.len())
-                .all(|number| number <= duties.base || duties.issued.contains_key(&number)),
+                .all(|number| number <= inverse_writes.base || inverse_writes.issued.contains_key(&number)),
             Promise::Inverses,
-            "shard {to} was sent a duty that shard {from} never committed"
+            "shard {to} was sent an inverse write that shard {from} never committed"
         );
-        let (done, base) = (duties.done.max(confirmed.min(duties.skippable())), duties.base);
+        let (done, base) =
+            (inverse_writes.done.max(confirmed.min(inverse_writes.skippable())), inverse_writes.base);
         if first > done + 1 {
             return Ok(());
         }
-        if done > duties.done {
-            duties.done_before_jump = duties.done;
+        if done > inverse_writes.done {
+            inverse_writes.done_before_jump = inverse_writes.done;
         }
-        duties.done = done.max(first - 1 + sent.len() as u64);
-        let before_jump = duties.done_before_jump;
+        inverse_writes.done = done.max(first - 1 + sent.len() as u64);
+        let before_jump = inverse_writes.done_before_jump;
         let is_new = |(number, logged): &(u64, InverseWrite)| {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
@@ -92,8 +95,11 @@ impl Model {
             let version = self.next_version(to);
             if number <= base {
                 self.perform_logged(logged, version)?;
-            } else if let Some((write, named, halves)) = self.duties[&(from, to)].issued[&number].clone() {
-                let mut effect = self.ledger.writes[write].effect.take().expect("it issued the duty");
+            } else if let Some((write, named, halves)) =
+                self.inverse_writes[&(from, to)].issued[&number].clone()
+            {
+                let mut effect =
+                    self.ledger.writes[write].effect.take().expect("it issued the inverse write");
                 self.perform(&halves, named, version, &mut effect);
                 self.ledger.writes[write].effect = Some(Effect { owed: false, ..effect });
             }

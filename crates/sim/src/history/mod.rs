@@ -4,7 +4,7 @@
 //! for ever. A naive model runs those entries, and keeps every state that each item has had. It shares no
 //! code with the store's state machine, but must number the writes as that does.
 
-mod duties;
+mod inverse_writes;
 mod items;
 mod ledger;
 mod links;

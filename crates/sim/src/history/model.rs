@@ -9,7 +9,7 @@ use liana_graph::history::HistoryId;
 use liana_graph::{Id, Key, Millis, ShardId, Version};
 use liana_store::Entry;
 
-use super::duties::Duties;
+use super::inverse_writes::InverseWrites;
 use super::items::{Items, Value};
 use super::ledger::{Effect, Ledger, WriteId};
 use super::losses::Losses;
@@ -37,7 +37,7 @@ pub struct Model {
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<Shard>,
     /// By the shard that owes them, and the shard that is owed.
-    pub(super) duties: BTreeMap<(ShardId, ShardId), Duties>,
+    pub(super) inverse_writes: BTreeMap<(ShardId, ShardId), InverseWrites>,
     pub(super) now: Micros,
     types: BTreeSet<String>,
     effects: u64,
@@ -45,9 +45,9 @@ pub struct Model {
 
 impl Model {
     pub fn new(topology: Arc<Topology>) -> Model {
-        let (items, ledger, losses, former, duties, types) = Default::default();
+        let (items, ledger, losses, former, inverse_writes, types) = Default::default();
         let shards = vec![Shard::default(); topology.shards().len()];
-        Model { items, ledger, losses, former, topology, shards, duties, now: 0, types, effects: 0 }
+        Model { items, ledger, losses, former, topology, shards, inverse_writes, now: 0, types, effects: 0 }
     }
 
     pub(super) fn apply(&mut self, shard: ShardId, entry: Entry, now: Micros) -> Checked {
@@ -59,7 +59,7 @@ impl Model {
         for command in entry.commands {
             match command {
                 Command::Write(Write {
-                    operation: Operation::Chore { .. } | Operation::Reshape { .. },
+                    operation: Operation::AdminCommand { .. } | Operation::Reshape { .. },
                     ..
                 }) => {}
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
@@ -69,7 +69,7 @@ impl Model {
                     self.mirror((from, shard), (confirmed, first), writes)?
                 }
                 Command::Settle { to, through } => {
-                    self.duties.entry((shard, to)).or_default().settle(through)
+                    self.inverse_writes.entry((shard, to)).or_default().settle(through)
                 }
                 _ => {}
             }
@@ -90,7 +90,7 @@ impl Model {
     pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
         self.losses.forked.insert(shard, index);
         for to in self.topology.shards() {
-            self.duties.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
+            self.inverse_writes.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
         }
     }
 
@@ -113,7 +113,7 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
-            Operation::Chore { .. } | Operation::Reshape { .. } => unreachable!("it changes no item"),
+            Operation::AdminCommand { .. } | Operation::Reshape { .. } => unreachable!("it changes no item"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

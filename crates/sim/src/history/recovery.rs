@@ -132,9 +132,9 @@ impl Model {
         let had_forked = self.losses.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
             let Backlog { settled, issued } = replica.backlog(other);
-            self.duties.entry((shard, other)).or_default().restart(settled, issued);
+            self.inverse_writes.entry((shard, other)).or_default().restart(settled, issued);
             let cursor = replica.cursor(reader, other).expect("a recovered shard is readable");
-            let incoming = self.duties.entry((other, shard)).or_default();
+            let incoming = self.inverse_writes.entry((other, shard)).or_default();
             incoming.waived = incoming.waived.max(if had_forked { incoming.last } else { incoming.done });
             (incoming.done, incoming.done_before_jump) = (cursor.received, cursor.received_before_jump);
         }

@@ -40,7 +40,7 @@ impl Amnesia {
         let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
         // A former voter has caught up once it knows that it is one, and has deleted its replica.
         let is_unsure = |node, shard| match cluster.health(node, shard) {
-            Some(health) => health <= Health::InDoubt,
+            Some(health) => health <= Health::Recovering,
             // A node with an empty disk that is also full runs without any replica.
             None if topology.group(shard).has(node) => true,
             None => world.shape_at(node).is_none_or(|shape| shape.epoch() < topology.epoch()),

@@ -98,10 +98,10 @@ impl Strike {
                 each.for_each(|node| world.set_pace(node, world.plan().pace))
             }
             Fault::Pause => each.for_each(|node| world.resume(node)),
-            Fault::OneWayCut => world.mend(&self.victims, &self.others),
+            Fault::OneWayCut => world.reconnect(&self.victims, &self.others),
             Fault::Partition | Fault::Zombie => {
-                world.mend(&self.victims, &self.others);
-                world.mend(&self.others, &self.victims);
+                world.reconnect(&self.victims, &self.others);
+                world.reconnect(&self.others, &self.victims);
             }
             Fault::Congestion => each.for_each(|node| world.congest(node, None)),
             Fault::Loss => world.set_weather(Weather::default()),
@@ -144,7 +144,7 @@ fn raise_zombie(amnesia: &mut Amnesia, stage: &mut Stage) -> Checked<Vec<NodeId>
         side.push(voter);
     }
     cluster.world.isolate(&side);
-    cluster.world.mend(&side, &side);
+    cluster.world.reconnect(&side, &side);
     cluster.world.resume(zombie);
     Ok(side)
 }

@@ -70,7 +70,7 @@ impl Operator {
         let ask = |shard: ShardId| {
             let number = shard.to_string();
             let words = [b"SHARD.ARRIVED", number.as_bytes(), epoch.as_bytes()];
-            let receipt = cluster.clients.chore(client, &words, &mut cluster.world);
+            let receipt = cluster.clients.admin_command(client, &words, &mut cluster.world);
             (shard, cluster.keep(receipt))
         };
         let receipts = shape.moving().map(ask).collect();
@@ -93,7 +93,11 @@ impl Operator {
         let edited = shape.edited(whim.as_ref().unwrap_or(&self.orders)).ok().flatten();
         self.whims -= u64::from(whim.is_some() && edited.is_some());
         if let Some(next) = edited.or_else(|| shape.next_step(&arrivals, self.at_once)) {
-            cluster.clients.chore(inquiry.client, &[b"SHAPE.SET", &next.encode()], &mut cluster.world);
+            cluster.clients.admin_command(
+                inquiry.client,
+                &[b"SHAPE.SET", &next.encode()],
+                &mut cluster.world,
+            );
         }
     }
 

@@ -37,7 +37,7 @@ pub fn reshape(stage: &mut Stage) -> Checked {
     }
     finish(stage)?;
     stage.check_convergence()?;
-    check_holdings(stage)
+    check_subscriptions(stage)
 }
 
 pub(super) fn finish(stage: &mut Stage) -> Checked {
@@ -56,7 +56,7 @@ pub(super) fn finish(stage: &mut Stage) -> Checked {
 }
 
 /// Every group is its target, and no node keeps a replica besides.
-pub(super) fn check_holdings(stage: &Stage) -> Checked {
+pub(super) fn check_subscriptions(stage: &Stage) -> Checked {
     let (world, shape) = (&stage.cluster.world, stage.cluster.world.topology());
     for node in world.tier(Role::Leader) {
         for replica in world.store(node).into_iter().flat_map(|store| store.replicas()) {

@@ -1,6 +1,6 @@
 //! Draws a cluster. Limits are tiny, so that a few seconds reach what takes a real node hours.
 
-use liana_follower::{Interest, Thrift};
+use liana_follower::{Interest, UnsubscribePolicy};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::dice::Dice;
@@ -36,14 +36,14 @@ pub fn draw(dice: &mut Dice) -> Plan {
     if plan.interest == Interest::Everything && dice.one_in(4) {
         plan.interest = Interest::Sparing;
     }
-    plan.thrift = thrift(dice);
+    plan.unsubscribe_policy = unsubscribe_policy(dice);
     plan.leader.store.prefetch_bytes = dice.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
     plan
 }
 
-fn thrift(dice: &mut Dice) -> Thrift {
+fn unsubscribe_policy(dice: &mut Dice) -> UnsubscribePolicy {
     let (items_per_slot, grace) = (dice.pick(&[0, 1, 2, 32]), dice.pick(&[0, 0, 300]));
-    Thrift { items_per_slot, grace, few_followers: dice.pick(&[0, 4]) }
+    UnsubscribePolicy { items_per_slot, grace, few_followers: dice.pick(&[0, 4]) }
 }
 
 fn spec(dice: &mut Dice) -> ClusterSpec {

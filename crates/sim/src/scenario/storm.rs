@@ -62,7 +62,7 @@ impl Storm {
         stage.run_for(end - stage.cluster.world.now())
     }
 
-    /// Waits for a node to win or lose a shard, come out of doubt or install a snapshot, and returns it.
+    /// Waits for a node to win or lose a shard, finish recovering or install a snapshot, and returns it.
     /// Such moments are the most delicate, and too brief to be hit by chance.
     fn ambush(&mut self, stage: &mut Stage) -> Checked<Option<NodeId>> {
         let leaders = stage.cluster.world.tier(Role::Leader);
@@ -87,7 +87,7 @@ fn standing(node: NodeId, cluster: &Cluster) -> Vec<(bool, bool, Area)> {
         cluster.world.clocks(node),
     );
     replicas
-        .map(|replica| (replica.leads(), replica.health(now) == Health::InDoubt, replica.area()))
+        .map(|replica| (replica.leads(), replica.health(now) == Health::Recovering, replica.area()))
         .collect()
 }
 

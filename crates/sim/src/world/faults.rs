@@ -20,7 +20,7 @@ impl World {
     pub fn start(&mut self, node: NodeId) -> Checked {
         match self.is_running(node) || self.machine(node).scrapped {
             true => Ok(()),
-            false => self.machines[usize::from(node)].start(Start::InDoubt, &self.plan, &mut self.outside),
+            false => self.machines[usize::from(node)].start(Start::Recovering, &self.plan, &mut self.outside),
         }
     }
 
@@ -112,15 +112,15 @@ impl World {
         }
     }
 
-    pub fn mend(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+    pub fn reconnect(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
         for &from in senders {
             self.trace(from, format_args!("can reach {receivers:?}"));
-            receivers.iter().for_each(|&to| self.outside.mend(from, to));
+            receivers.iter().for_each(|&to| self.outside.reconnect(from, to));
         }
     }
 
-    pub fn mend_all(&mut self) {
-        self.outside.reconnect(|_, _| true);
+    pub fn reconnect_all(&mut self) {
+        self.outside.reconnect_where(|_, _| true);
     }
 
     /// From now on every proposal is heard twice, though no real link would do that.
@@ -189,7 +189,7 @@ impl World {
     /// The same, but the nodes that are `away` are cut off from the others.
     pub fn heal_apart_from(&mut self, away: &[NodeId]) -> Checked {
         self.set_weather(Weather::default());
-        self.outside.reconnect(|from, to| away.contains(&from) == away.contains(&to));
+        self.outside.reconnect_where(|from, to| away.contains(&from) == away.contains(&to));
         self.isolate(away);
         for node in self.nodes() {
             self.machines[usize::from(node)].pace = self.plan.pace;

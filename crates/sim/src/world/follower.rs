@@ -55,7 +55,7 @@ impl FollowerProcess {
         let table: Vec<_> = topology.shards().map(|_| dice.roll(..plan.workers) as u16).collect();
         let settings = Settings {
             interest: plan.interest,
-            thrift: plan.thrift,
+            unsubscribe_policy: plan.unsubscribe_policy,
             ..Settings::for_one_thread(plan.follower_cache_bytes)
         };
         let shared = Shared::new(topology, me, Layout::from_table(&table), settings);

@@ -1,5 +1,5 @@
 //! All that lies outside a machine: time, chance, and a network that behaves as TCP does. A connection
-//! keeps its order, so loss shows as a retransmission's delay, and a cut holds packets until it is mended.
+//! keeps its order, so loss shows as a retransmission's delay, and a cut holds packets until it is fixed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -162,7 +162,7 @@ impl Outside {
     }
 
     /// The longer a packet was held, the longer its sender may have backed off.
-    pub fn mend(&mut self, from: NodeId, to: NodeId) {
+    pub fn reconnect(&mut self, from: NodeId, to: NodeId) {
         self.cuts.remove(&(from, to));
         for (sent_at, packet) in self.held.remove(&(from, to)).unwrap_or_default() {
             let backoff = self.dice.skewed((self.now() - sent_at).min(LONGEST_BACKOFF));
@@ -171,9 +171,9 @@ impl Outside {
     }
 
     /// Ends each cut, from a sender to a receiver, for which `is_wanted` is true.
-    pub fn reconnect(&mut self, is_wanted: impl Fn(NodeId, NodeId) -> bool) {
+    pub fn reconnect_where(&mut self, is_wanted: impl Fn(NodeId, NodeId) -> bool) {
         let cuts: Vec<_> = self.cuts.iter().copied().filter(|&(from, to)| is_wanted(from, to)).collect();
-        cuts.into_iter().for_each(|(from, to)| self.mend(from, to));
+        cuts.into_iter().for_each(|(from, to)| self.reconnect(from, to));
     }
 
     /// Drops all that is on the connection. Each end is told at its own time, or left to notice the silence.

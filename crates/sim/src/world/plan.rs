@@ -1,6 +1,6 @@
 //! What a world is built from.
 
-use liana_follower::{Interest, Thrift};
+use liana_follower::{Interest, UnsubscribePolicy};
 use liana_graph::cluster::{ClusterSpec, Survive};
 
 use crate::time::{MS, Micros};
@@ -13,7 +13,7 @@ pub struct Plan {
     pub workers: u64,
     pub follower_cache_bytes: usize,
     pub interest: Interest,
-    pub thrift: Thrift,
+    pub unsubscribe_policy: UnsubscribePolicy,
     /// That of a machine with nothing wrong.
     pub pace: Pace,
 }
@@ -42,7 +42,7 @@ impl Plan {
             workers: 1,
             follower_cache_bytes: 1 << 20,
             interest: Interest::Everything,
-            thrift: Thrift::default(),
+            unsubscribe_policy: UnsubscribePolicy::default(),
             pace: Pace { turn: 0, sync: 2 * MS, read: MS },
         }
     }

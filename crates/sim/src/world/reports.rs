@@ -78,7 +78,7 @@ impl World {
             !was_known_nearby || !told.any(|told| told <= version)
         };
         let mut restarted =
-            self.store(node)?.replicas().filter(|it| it.health(self.clocks(node)) <= Health::InDoubt);
+            self.store(node)?.replicas().filter(|it| it.health(self.clocks(node)) <= Health::Recovering);
         let found = restarted.find(|replica| {
             let is_sole_voter = replica.members().is_quorum(|voter| voter == node);
             replica.may_answer(self.clocks(node))
@@ -104,7 +104,7 @@ impl World {
         };
         let is_unproven = |&node: &NodeId| {
             let replica = self.store(node)?.replica(shard)?;
-            Some(replica.health(self.clocks(node)) == Health::InDoubt && !is_known(node))
+            Some(replica.health(self.clocks(node)) == Health::Recovering && !is_known(node))
         };
         region.iter().filter_map(is_unproven).reduce(|all, this| all && this).unwrap_or(false)
     }

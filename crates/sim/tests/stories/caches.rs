@@ -116,7 +116,7 @@ fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Ch
 
     let client = cluster.connect(FAR.follower);
     let list_types = |cluster: &mut Cluster| {
-        let receipt = cluster.clients.chore(client, &[b"LINK.TYPES"], &mut cluster.world);
+        let receipt = cluster.clients.admin_command(client, &[b"LINK.TYPES"], &mut cluster.world);
         cluster.reply(receipt)
     };
     assert_eq!(gist(list_types(&mut cluster)?), "UNAVAILABLE");

@@ -25,7 +25,7 @@ fn a_flipped_bit_on_every_node_loses_nothing_if_each_is_in_another_shard() -> Ch
 
     VOTERS.into_iter().zip(ids).for_each(|(node, id)| flip_bit_in_object(&mut cluster, node, id));
     let others_leave = cluster.run_until(5 * SECOND, |cluster| {
-        let counts = |node, shard| cluster.health(node, shard) > Some(Health::InDoubt);
+        let counts = |node, shard| cluster.health(node, shard) > Some(Health::Recovering);
         (0..).zip(VOTERS).any(|(damaged, node)| (0..3).any(|it: ShardId| it != damaged && !counts(node, it)))
     })?;
     assert!(!others_leave);
@@ -71,17 +71,17 @@ fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was
     cluster.world.cut(&[NEAR.leader], &[FAR.leader]);
     flip_bit_in_object(&mut cluster, FAR.leader, id);
     cluster.run_for(200 * MS)?;
-    cluster.world.mend(&[HOME.leader], &[FAR.leader]);
-    cluster.world.mend(&[FAR.leader], &[HOME.leader]);
+    cluster.world.reconnect(&[HOME.leader], &[FAR.leader]);
+    cluster.world.reconnect(&[FAR.leader], &[HOME.leader]);
     cluster.world.resume(HOME.leader);
     let log_end = |cluster: &Cluster, node| Some(cluster.world.store(node)?.replica(SHARD)?.log_span().end);
     assert!(
         cluster.run_until(SECOND, |cluster| log_end(cluster, FAR.leader) > log_end(cluster, NEAR.leader))?
     );
 
-    cluster.world.mend(&[NEAR.leader], &[FAR.leader]);
+    cluster.world.reconnect(&[NEAR.leader], &[FAR.leader]);
     cluster.run_for(2 * SECOND)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     cluster.await_well()?;
     cluster.audit()
 }
@@ -96,7 +96,7 @@ fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -
     cluster.world.damage(HOME.leader, BadBlock::between(Space::Log, &log[1], &log[log.len() - 3]));
 
     // The peer that returns needs the old entries.
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     let (writer, reader) = (cluster.connect(HOME.follower), cluster.connect(HOME.follower));
     for _ in 0..300 {
         send(&mut cluster, writer, id);
@@ -135,7 +135,7 @@ fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_re
     let right_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
 
     wipe(&mut cluster, &[HOME.leader, NEAR.leader])?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
 
     put_back(&mut cluster, right_disks)?;
@@ -203,7 +203,7 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
     cluster.run_for(5 * SECOND)?;
     go_back_unnoticed(&mut cluster, old_disks)?;
     restart_followers(&mut cluster)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
 
     recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;
@@ -244,7 +244,7 @@ fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_ref
     assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     save(&mut cluster, HOME.follower, put(id, "on a fork"))?;
 
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
     assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only on the learner");

@@ -17,7 +17,7 @@ fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
     cluster.world.cut_power(HOME.leader);
     cluster.world.swap_disk(NEAR.leader, old_disk);
     cluster.world.start(NEAR.leader)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     cluster.run_for(20 * SECOND)?;
     assert_eq!(cluster.world.leader_of(SHARD), None);
     assert_eq!(gist(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");

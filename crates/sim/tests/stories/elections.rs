@@ -21,7 +21,7 @@ fn a_leader_that_can_speak_but_not_hear_is_soon_replaced_and_later_gets_its_shar
 
 /// Home's timeout is the shortest, so if it starts late by just the difference, two stand at once.
 #[test]
-fn voters_in_doubt_do_not_split_the_vote_whenever_they_start() -> Checked {
+fn recovering_voters_do_not_split_the_vote_whenever_they_start() -> Checked {
     for lateness in (300..700).step_by(5) {
         let (mut cluster, _) = begin(three_regions())?;
         [HOME, NEAR, FAR].into_iter().for_each(|region| cluster.world.kill(region.leader));

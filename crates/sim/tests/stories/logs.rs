@@ -183,7 +183,7 @@ fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() 
 
 /// Raft is told of only part of what they acknowledge, which must not leave the window full for good.
 #[test]
-fn voters_in_doubt_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
+fn recovering_voters_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
     let mut plan = three_regions();
     plan.leader.store.append_bytes = 1 << 10;
     let (mut cluster, id) = begin(plan)?;

@@ -36,7 +36,7 @@ fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_wor
     cluster.run_for(5 * SECOND)?;
 
     wipe(&mut cluster, &[HOME.leader])?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
 
@@ -59,7 +59,7 @@ fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Che
 
     wipe(&mut cluster, &[HOME.leader, FAR.leader])?;
     cluster.run_for(5 * SECOND)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
     assert!(cluster.world.copies(NEAR.leader, SHARD)?[0].unapplied > 0);
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
@@ -213,7 +213,7 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
     cluster.world.isolate(&[HOME.leader]);
     put_back(&mut cluster, old_disk)?;
     cluster.run_for(5 * SECOND)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     cluster.await_well()?;
     assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "in the new history");
     cluster.audit()

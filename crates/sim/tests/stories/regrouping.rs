@@ -64,15 +64,15 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in
         cluster.world.isolate(&comrades);
 
         cluster.world.set_pace(laggard, Pace { turn: 100 * MS, ..cluster.world.plan().pace });
-        cluster.world.mend(&NEW, &[laggard]);
-        cluster.world.mend(&[laggard], &NEW);
+        cluster.world.reconnect(&NEW, &[laggard]);
+        cluster.world.reconnect(&[laggard], &NEW);
         let log_end = |cluster: &Cluster, node| replica(cluster, node).map(|it| it.log_span().end);
         let longest = comrades.map(|node| log_end(&cluster, node)).into_iter().max().flatten();
         wait_until(&mut cluster, |cluster| log_end(cluster, laggard) > longest)?;
         assert!(has_voters(&cluster, laggard, OLD));
 
         cluster.world.isolate(&OLD);
-        cluster.world.mend(&OLD, &OLD);
+        cluster.world.reconnect(&OLD, &OLD);
         if restarts {
             cluster.world.kill(laggard);
             cluster.world.start(laggard)?;
@@ -102,7 +102,7 @@ fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
     let mut operator = Operator::new(0, &cluster);
     operator.act(&mut cluster)?;
     cluster.run_for(SECOND)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     wait_until(&mut cluster, |cluster| has_voters(cluster, unaware, NEW))?;
     cluster.run_for(2 * SECOND)?;
     aware.into_iter().for_each(|node| cluster.world.warn(node));

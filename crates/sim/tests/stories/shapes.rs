@@ -25,7 +25,7 @@ fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_gro
             cluster.world.kill(sleeper);
             cluster.world.start(sleeper)?;
         }
-        cluster.world.mend(&[0, 1, 2], &[0, 1, 2]);
+        cluster.world.reconnect(&[0, 1, 2], &[0, 1, 2]);
         cluster.world.resume(sleeper);
         cluster.run_for(15 * SECOND)?;
 

@@ -44,7 +44,7 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     cluster.world.congest(FAR.leader, None);
     let third = send(&mut cluster, "third");
     cluster.run_for(5 * MS)?;
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
 
     assert_eq!(cluster.reply(third)?.code(), None);
     assert_eq!(gist(cluster.reply(second)?), "UNAVAILABLE");
@@ -91,7 +91,7 @@ fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failo
     cluster.world.cut(&[NEAR.leader], &[NEAR.follower]);
     cluster.run_for(4 * SECOND)?;
 
-    cluster.world.mend_all();
+    cluster.world.reconnect_all();
     cluster.world.pause(FAR.leader);
     let write = unfriend(&mut cluster);
     assert_eq!(cluster.reply(write)?.code(), None);

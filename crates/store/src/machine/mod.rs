@@ -2,7 +2,7 @@
 //!
 //! It depends on nothing but the log, so every replica gives each write the same version.
 
-mod chores;
+mod admin_commands;
 mod ids;
 mod links;
 mod lists;
@@ -26,7 +26,7 @@ use liana_graph::history::{FailoverLog, HistoryId, Position};
 use liana_graph::{Id, Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
-pub use self::chores::is_pin;
+pub use self::admin_commands::is_pin;
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
@@ -53,8 +53,8 @@ pub struct Entry {
     pub wall_us: u64,
     /// The steady time since the proposer's last entry of this term.
     pub passed: Millis,
-    /// The boot nonces of the replicas that the proposer knew to be in doubt.
-    pub vouches: Vec<u64>,
+    /// The boot nonces of the replicas that the proposer knew to be recovering.
+    pub recovery_nonces: Vec<u64>,
     pub commands: Vec<Command>,
 }
 
@@ -221,7 +221,7 @@ impl Writer<'_> {
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.
         let fits_catalog = matches!(
             operation,
-            Operation::Define { .. } | Operation::Chore { .. } | Operation::Reshape { .. }
+            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reshape { .. }
         );
         if shard != self.area.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
@@ -234,7 +234,7 @@ impl Writer<'_> {
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
             Operation::Reshape { shape } => self.reshape(shape).into(),
-            Operation::Chore { chore, .. } => self.chore(chore),
+            Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };
         if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict

@@ -8,7 +8,7 @@ use liana_graph::history::HistoryId;
 use liana_wire::peer::raft::RaftMessage;
 use raft::StateRole;
 
-use super::doubt::Ballot;
+use super::recovering::Ballot;
 use super::state::{LEASE_TICKS, Replica};
 
 /// Each rank waits this much longer to stand, which is time enough for the one before it to win.
@@ -37,7 +37,7 @@ impl Replica {
             self.ballot = Ballot::default();
         }
         self.rivalry.giving_way = self.rivalry.giving_way.saturating_sub(1);
-        self.rivalry.doubt &= self.lead().is_none();
+        self.rivalry.any_recovering &= self.lead().is_none();
         self.note_role();
         if let Some(office) = &mut self.office {
             office.hearing.tick(self.host.me, self.machine.members());
@@ -60,22 +60,22 @@ impl Replica {
     /// Fixed timeouts can bring two candidates together again and again, so the worse one gives way. And a
     /// voter with a longer log than a candidate's stands soon, since that candidate cannot win.
     pub(super) fn meet_rival(&mut self, rival: NodeId, request: &RaftMessage) {
-        self.rivalry.doubt |= self.in_doubt || request.doubt.is_some();
+        self.rivalry.any_recovering |= self.recovering || request.recovery_nonce.is_some();
         let log = &self.raft.raft.raft_log;
         let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
         let outranked = self.rank_of(rival) < self.rank();
         if theirs > mine || (theirs == mine && outranked) {
             self.rivalry.giving_way = TICKS_PER_RANK;
-        } else if theirs < mine && self.rivalry.doubt {
+        } else if theirs < mine && self.rivalry.any_recovering {
             self.stand_soon();
         }
     }
 
-    /// Whether to pass over a pre-vote that was granted. With no voter in doubt nobody gives way, because the
+    /// Whether to pass over a pre-vote that was granted. With no recovering voter nobody gives way, because the
     /// better candidate may be the deaf leader that has to be replaced.
     pub(super) fn gives_way(&mut self, grant: &RaftMessage) -> bool {
-        self.rivalry.doubt |= self.in_doubt || grant.doubt.is_some();
-        self.rivalry.doubt && self.rivalry.giving_way > 0
+        self.rivalry.any_recovering |= self.recovering || grant.recovery_nonce.is_some();
+        self.rivalry.any_recovering && self.rivalry.giving_way > 0
     }
 
     /// A voter that could not be asked for its vote can be now.

@@ -46,7 +46,7 @@ pub fn typed(mut entry: Entry) -> Entry {
 pub struct Sender {
     pub history: HistoryId,
     pub rebuilding: bool,
-    pub doubt: Option<u64>,
+    pub recovery_nonce: Option<u64>,
     pub replicated: u64,
 }
 
@@ -59,10 +59,10 @@ pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<Raft
     let Message { term, log_term, index, commit, commit_term, .. } = message;
     let reject = message.reject.then_some(message.reject_hint);
     let entries = message.entries.into_iter().map(|entry| (entry.term, entry.data)).collect();
-    let Sender { history, rebuilding, doubt, replicated } = sender;
+    let Sender { history, rebuilding, recovery_nonce, replicated } = sender;
     Some(RaftMessage {
         kind,
-        doubt,
+        recovery_nonce,
         rebuilding,
         history,
         stamp,

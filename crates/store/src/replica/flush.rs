@@ -71,7 +71,7 @@ impl Replica {
             self.inventory.save(draft);
             self.trusted_after = Some(sync);
         } else if self.trusted_after.is_none() {
-            self.in_doubt = false;
+            self.recovering = false;
         }
     }
 
@@ -104,8 +104,8 @@ impl Replica {
         is_prepared && !lookahead.is_waiting() && !self.inventory.diverged
     }
 
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        self.in_doubt
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.recovering
     }
 
     /// Returns whether it still waits for a later sync.
@@ -117,9 +117,9 @@ impl Replica {
             self.send_synced(messages, links);
         }
         if self.trusted_after.take_if(|needed| *needed <= sync).is_some() {
-            self.in_doubt = false;
+            self.recovering = false;
         }
-        self.credit_doubted();
+        self.credit_recovering_peers();
         self.awaits_sync()
     }
 
@@ -151,7 +151,7 @@ impl Replica {
             follows: office.follows,
             wall_us: now.wall_us,
             passed: office.last_entry_at.map_or(0, |at| now.since(at)),
-            vouches: office.doubted.nonces(),
+            recovery_nonces: office.recovering_peers.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
         if self
@@ -175,7 +175,7 @@ impl Replica {
 
     fn handle_ready(&mut self, sync: u64, context: &mut Context) -> Result<bool> {
         let mut ready = self.raft.ready();
-        // Wrapped first, so that they carry the doubt in which they were made.
+        // The messages are wrapped first, so that each says whether the replica was recovering when it was made.
         let mut at_once = self.wrap(ready.take_messages(), context);
         let mut messages = self.wrap(ready.take_persisted_messages(), context);
         // A sole voter leads before its term is on disk. Were it to send entries and then lose power, it would
@@ -223,9 +223,9 @@ impl Replica {
     }
 
     fn wrap(&mut self, messages: Vec<eraftpb::Message>, context: &mut Context) -> Vec<(NodeId, RaftMessage)> {
-        let doubt = self.in_doubt.then_some(self.nonce);
+        let recovery_nonce = self.recovering.then_some(self.nonce);
         let (history, rebuilding) = (self.history(), self.is_rebuilding());
-        let sender = Sender { history, rebuilding, doubt, replicated: self.replicated };
+        let sender = Sender { history, rebuilding, recovery_nonce, replicated: self.replicated };
         let mut wrapped = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(to) = node_id(message.to) else { continue };
@@ -274,7 +274,8 @@ impl Replica {
                 self.diverge();
                 break;
             }
-            let carries_nonce = entry.as_ref().is_some_and(|entry| entry.vouches.contains(&self.nonce));
+            let carries_nonce =
+                entry.as_ref().is_some_and(|entry| entry.recovery_nonces.contains(&self.nonce));
             let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
             let former = Entry::regroups(&data).then(|| self.members().clone());
             let verdicts =

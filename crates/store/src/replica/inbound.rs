@@ -124,7 +124,7 @@ impl Replica {
                 recent_active: progress.recent_active,
                 ..Progress::new(next, MAX_APPENDS_IN_FLIGHT)
             };
-            office.doubted.forget(peer);
+            office.recovering_peers.forget(peer);
             office.snapshot_orders.remove(&peer);
         }
     }
@@ -148,7 +148,7 @@ impl Replica {
             }
     }
 
-    /// Applies the rules of [`super::doubt`] before Raft sees the message.
+    /// Applies the rules of [`super::recovering`] before Raft sees the message.
     fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
         let (term, granted) = (self.raft.raft.term, message.reject.is_none());
         match message.kind {
@@ -168,8 +168,8 @@ impl Replica {
                 };
                 office.hearing.hear(from);
                 office.stamps.extend(message.stamp.map(|stamp| (from, stamp)));
-                office.tick_due |= office.doubted.hear(from, &message);
-                if message.doubt.is_some() && message.kind == Kind::AppendResponse && granted {
+                office.tick_due |= office.recovering_peers.hear(from, &message);
+                if message.recovery_nonce.is_some() && message.kind == Kind::AppendResponse && granted {
                     self.send_on_from(from, std::mem::take(&mut message.index));
                 }
             }
@@ -177,7 +177,7 @@ impl Replica {
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
-            Kind::TimeoutNow if self.in_doubt || self.host.stopping || self.would_win_unsynced() => return,
+            Kind::TimeoutNow if self.recovering || self.host.stopping || self.would_win_unsynced() => return,
             Kind::Append if message.term >= term => {
                 self.replicated = message.replicated;
                 message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
@@ -185,10 +185,10 @@ impl Replica {
             _ => {}
         }
         self.step(envelope::unwrap(message, from, self.host.me));
-        self.credit_doubted();
+        self.credit_recovering_peers();
     }
 
-    /// Raft is told of only part of a doubted peer's acknowledgment, and would send it the rest a second time.
+    /// Raft is told of only part of a recovering peer's acknowledgment, and would send it the rest a second time.
     fn send_on_from(&mut self, peer: NodeId, acknowledged: u64) {
         let progress = self.raft.raft.mut_prs().get_mut(raft_id(peer));
         if let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Probe) {
@@ -203,16 +203,17 @@ impl Replica {
         if grant.term == term && self.members().votes(from) {
             let (must_be_intact, rebuilding) = (self.must_be_intact(), self.is_rebuilding());
             let members = (self.machine.members(), &must_be_intact);
-            for (from, grant) in self.ballot.cast((from, grant), members, rebuilding, self.in_doubt) {
+            for (from, grant) in self.ballot.cast((from, grant), members, rebuilding, self.recovering) {
                 self.step(envelope::unwrap(grant, from, self.host.me));
             }
         }
     }
 
-    /// A peer that falls into doubt while its link lasts has deleted its replica, and begun another.
+    /// A peer that begins to recover while its connection lasts has deleted its replica, and begun another.
     fn has_relapsed(&self, peer: NodeId, message: &RaftMessage) -> bool {
-        let is_news = |nonce| self.office.as_ref().is_some_and(|office| office.doubted.is_news(peer, nonce));
-        message.doubt.is_some_and(is_news)
+        let is_news =
+            |nonce| self.office.as_ref().is_some_and(|office| office.recovering_peers.is_news(peer, nonce));
+        message.recovery_nonce.is_some_and(is_news)
             && self.raft.raft.prs().get(raft_id(peer)).is_some_and(|peer| peer.matched > 0)
     }
 
@@ -222,12 +223,14 @@ impl Replica {
         raft.msgs.push(Message { msg_type, to, term: raft.term, reject: true, ..Message::default() });
     }
 
-    /// Tells Raft of as much of the doubted peers' acknowledgments as is safe.
-    pub(super) fn credit_doubted(&mut self) {
-        let Some(office) = self.office.as_ref().filter(|office| !office.doubted.is_empty()) else { return };
+    /// Tells Raft of as much of the recovering peers' acknowledgments as is safe.
+    pub(super) fn credit_recovering_peers(&mut self) {
+        let Some(office) = self.office.as_ref().filter(|office| !office.recovering_peers.is_empty()) else {
+            return;
+        };
         let raft = &self.raft.raft;
         let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        let mut credits = office.doubted.credits(
+        let mut credits = office.recovering_peers.credits(
             raft.raft_log.committed,
             (self.members(), &self.must_be_intact()),
             matched,

@@ -88,7 +88,7 @@ impl Replica {
     pub(crate) fn distrust_unfinished_recovery(&mut self) {
         let wants_others = self.host.topology.group(self.shard).voters != [self.host.me];
         if self.members().awaits_voters && self.members().votes(self.host.me) && wants_others {
-            (self.inventory.rebuilding, self.in_doubt) = (true, true);
+            (self.inventory.rebuilding, self.recovering) = (true, true);
         }
     }
 

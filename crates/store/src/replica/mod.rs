@@ -3,7 +3,6 @@
 mod catch_up;
 mod chunk_read;
 mod currency;
-mod doubt;
 mod elections;
 mod envelope;
 mod evidence;
@@ -18,6 +17,7 @@ mod membership;
 mod outline;
 mod prefetch;
 mod proposals;
+mod recovering;
 mod regroup;
 mod restart;
 mod retention;

@@ -75,7 +75,7 @@ impl Replica {
 
     /// Whether the peer's word counts, and it has nearly all of this leader's log.
     pub(super) fn keeps_up(&self, node: NodeId) -> bool {
-        let is_trusted = self.office.as_ref().is_some_and(|office| !office.doubted.has(node));
+        let is_trusted = self.office.as_ref().is_some_and(|office| !office.recovering_peers.has(node));
         is_trusted && (node == self.host.me || self.is_level(node))
     }
 
@@ -98,7 +98,7 @@ impl Replica {
         if let Some(office) = &mut self.office {
             tracing::info!(self.shard, ?members, "regrouped");
             for gone in old.all().filter(|&node| !members.has(node)) {
-                office.doubted.forget(gone);
+                office.recovering_peers.forget(gone);
                 office.snapshot_orders.remove(&gone);
             }
             if !members.votes(self.host.me) {

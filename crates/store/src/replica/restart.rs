@@ -3,7 +3,7 @@
 //! A replica cannot tell from its own disk that the disk is an old copy. So after a restart it answers nothing until one
 //! of these is true:
 //!
-//! - It has applied an entry that was proposed after it started, which also makes its [vote](super::doubt) count again.
+//! - It has applied an entry that was proposed after it started, which also makes its [vote](super::recovering) count again.
 //! - It has reached the position that it had last reported to a follower of its region, before the restart.
 //! - It is the shard's only voter, so no other disk can hold more.
 
@@ -17,7 +17,7 @@ impl Replica {
     pub fn may_answer(&self, now: Now) -> bool {
         let is_intact = self.watermark().version > 0 && !self.is_rebuilding() && self.loss(now).is_none();
         let is_sole_voter = || self.members().is_quorum(|voter| voter == self.host.me);
-        is_intact && (!self.in_doubt || self.holds_what_it_reported() || is_sole_voter())
+        is_intact && (!self.recovering || self.holds_what_it_reported() || is_sole_voter())
     }
 
     pub(crate) fn note_reported(&mut self, reported: Position) {

@@ -12,13 +12,13 @@ use raft::eraftpb::Entry;
 use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
-use super::doubt::{Ballot, Doubted};
 use super::envelope::{node_id, raft_id};
 use super::evidence::Evidence;
 use super::hearing::Hearing;
 use super::log::Log;
 use super::membership;
 use super::proposals::Proposals;
+use super::recovering::{Ballot, RecoveringPeers};
 use super::snapshot::Incoming;
 use super::snapshot_orders::Ordered;
 use super::transfer::Outgoing;
@@ -61,7 +61,7 @@ pub struct Office {
     pub nonce: u32,
     /// The nonce in the last entry of the log.
     pub follows: u32,
-    pub doubted: Doubted,
+    pub recovering_peers: RecoveringPeers,
     pub hearing: Hearing,
     /// The last stamp from each peer, to be sent back to it.
     pub stamps: BTreeMap<NodeId, Millis>,
@@ -88,8 +88,8 @@ pub struct Office {
 /// What a voter has seen of the other candidates, since it last had a leader.
 #[derive(Default)]
 pub struct Rivalry {
-    /// Some voter is in doubt, so a winner may need every other vote, and two candidates at once both lose.
-    pub doubt: bool,
+    /// Some voter is recovering, so a winner may need every other vote, and two candidates at once both lose.
+    pub any_recovering: bool,
     /// For how many more ticks a better candidate is given the chance to win.
     pub giving_way: usize,
 }
@@ -113,7 +113,7 @@ pub struct Replica {
     /// The inventory has changed since the last flush.
     pub(super) inventory_changed: bool,
     pub(super) evidence: Evidence,
-    pub(super) in_doubt: bool,
+    pub(super) recovering: bool,
     /// The replica has been rebuilt, and its word counts once this sync has saved that fact.
     pub(super) trusted_after: Option<u64>,
     /// What a follower says that this replica had reported before it restarted.
@@ -172,7 +172,7 @@ impl Replica {
         Ok(Replica {
             shard,
             raft,
-            in_doubt: host.settings.start != Start::Trusted
+            recovering: host.settings.start != Start::Trusted
                 || machine.applied().0 == 0
                 || inventory.rebuilding,
             trusted_after: None,
@@ -233,7 +233,7 @@ impl Replica {
         match self.host.settings.start {
             _ if self.loss(now).is_some() => Health::Lost,
             Start::ReadOnly => Health::ReadOnly,
-            _ if self.in_doubt => Health::InDoubt,
+            _ if self.recovering => Health::Recovering,
             _ if self.currency.is_current(now) => Health::Current,
             _ => Health::Behind,
         }
@@ -297,9 +297,9 @@ impl Replica {
                 commits,
                 ..Office::default()
             });
-            // One in doubt can only have won every vote, so no voter knows of anything that it lacks.
+            // One that is recovering can only have won every vote, so no voter knows of anything that it lacks.
             // If it was rebuilding, the next flush records that first.
-            self.in_doubt &= term.is_none() || self.is_rebuilding();
+            self.recovering &= term.is_none() || self.is_rebuilding();
         }
     }
 }

@@ -274,10 +274,10 @@ impl Store {
         !self.touched.is_empty() || !self.chunks.is_empty()
     }
 
-    /// Whether a flush has left work that followers may be waiting for. A replica in doubt has
+    /// Whether a flush has left work that followers may be waiting for. A recovering replica has
     /// just started, and they will not turn to it until it has caught up.
     pub fn has_backlog(&self) -> bool {
-        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(|it| !it.is_in_doubt())
+        self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(|it| !it.is_recovering())
     }
 
     /// While the engine is behind with its writes, a flush leaves the replicas' work for later, and so gives it

@@ -1,7 +1,7 @@
 //! The grammar of the `SHARD` commands, with which tools copy, check and reshape a cluster.
 
 use liana_graph::cluster::Topology;
-use liana_graph::command::{Chore, Operation};
+use liana_graph::command::{AdminCommand, Operation};
 use liana_graph::scan::{Cursor, Scan};
 use liana_graph::{NodeId, ShardId};
 
@@ -22,15 +22,15 @@ pub(super) fn shard(arguments: &mut Arguments) -> Parsed<ShardId> {
     shard.ok_or_else(|| invalid(format!("the shard must be from 0 to {last}")))
 }
 
-pub(super) fn chore(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
+pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let this = shard(arguments)?;
-    let chore = match name {
-        b"SHARD.PIN" => Chore::Pin,
-        b"SHARD.DRAIN" => Chore::Drain(shard(arguments)?),
-        b"SHARD.ARRIVED" => Chore::Arrived(arguments.number("the epoch")?),
-        _ => Chore::Reserve(arguments.number("the id")?),
+    let admin_command = match name {
+        b"SHARD.PIN" => AdminCommand::Pin,
+        b"SHARD.DRAIN" => AdminCommand::Drain(shard(arguments)?),
+        b"SHARD.ARRIVED" => AdminCommand::Arrived(arguments.number("the epoch")?),
+        _ => AdminCommand::Reserve(arguments.number("the id")?),
     };
-    arguments.end().map(|()| Operation::Chore { shard: this, chore })
+    arguments.end().map(|()| Operation::AdminCommand { shard: this, admin_command })
 }
 
 pub(super) fn reshape(arguments: &mut Arguments) -> Parsed<Operation> {

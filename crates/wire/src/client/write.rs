@@ -36,7 +36,9 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
-        b"SHARD.PIN" | b"SHARD.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => shard::chore(name, arguments)?,
+        b"SHARD.PIN" | b"SHARD.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
+            shard::admin_command(name, arguments)?
+        }
         b"SHAPE.SET" => shard::reshape(arguments)?,
         _ => return Ok(None),
     };

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use liana_graph::change::Change;
 use liana_graph::command::{Command, Outcome};
 use liana_graph::history::Position;
-use liana_graph::holdings::{Holding, Holdings};
 use liana_graph::query::Query;
 use liana_graph::scan::{NoPage, Page, Scan};
+use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Millis, NodeId, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -29,14 +29,14 @@ pub enum Message {
     },
 
     /// Asks for the shard's stream, continuing after `from` if it can. The stream opens once the replica has reached
-    /// the version `at_least`. `holdings` has every item of the shard that the follower may hold, and it is sent only
+    /// the version `at_least`. `subscriptions` has every item of the shard that the follower may hold, and it is sent only
     /// their changes.
     Subscribe {
         shard: ShardId,
         stream: u64,
         from: Position,
         at_least: Version,
-        holdings: Holdings,
+        subscriptions: Subscriptions,
     },
     /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
     Await {
@@ -99,7 +99,7 @@ pub enum Message {
     /// Asks to hear no more of these items.
     Release {
         shard: ShardId,
-        holding: Holding,
+        subscription: Subscription,
     },
 
     /// Tells a restarted replica how far it had said that it had come. It may have forgotten that so much was committed,
@@ -165,7 +165,7 @@ pub enum StreamEvent {
     },
     Closed,
     /// No more of these items' changes will come, so their entries must go.
-    Released(Holding),
+    Released(Subscription),
 }
 
 /// How good a source a replica is, from worst to best.
@@ -176,7 +176,7 @@ pub enum Health {
     /// Its node cannot write to its disk, and takes no part in the group.
     ReadOnly,
     /// It has not caught up since it started, so its disk may be old.
-    InDoubt,
+    Recovering,
     /// It is not known to have what the group committed a moment ago.
     Behind,
     Current,

@@ -54,7 +54,7 @@ pub struct RaftMessage {
     pub kind: Kind,
     /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
     /// a promise.
-    pub doubt: Option<u64>,
+    pub recovery_nonce: Option<u64>,
     /// The sender knows that it has lost data, and has not caught up since.
     pub rebuilding: bool,
     pub history: HistoryId,

@@ -144,7 +144,7 @@ fn a_follower_that_catches_up_only_in_steps_holds_its_reads_after_three_seconds_
 
 #[test]
 fn every_far_replica_is_asked_as_soon_as_the_near_one_is_not_current_though_its_stream_advances() {
-    for health in [Current, Behind, Health::InDoubt] {
+    for health in [Current, Behind, Health::Recovering] {
         let mut stage = Stage::streaming_from(NEAR);
         stage.now.steady += 1500;
         stage.hear(NEAR, at(210), health);

@@ -17,7 +17,7 @@ pub use dev::Dev;
 pub use ledger::Ledger;
 pub use metrics::{reads, scrape, store_reads};
 pub use process::{Process, exists};
-pub use shim::{break_disk, lose_unsynced, mend_disk, note_syncs, shift_clock};
+pub use shim::{break_disk, lose_unsynced, note_syncs, repair_disk, shift_clock};
 pub use site::Site;
 
 /// For what should take a moment. It is generous because these tests judge outcomes, not speed.

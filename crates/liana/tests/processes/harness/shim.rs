@@ -33,7 +33,7 @@ pub fn break_disk(data: &Path, fault: &str) {
     fs::write(data.with_extension(fault), "").unwrap();
 }
 
-pub fn mend_disk(data: &Path, fault: &str) {
+pub fn repair_disk(data: &Path, fault: &str) {
     fs::remove_file(data.with_extension(fault)).unwrap();
 }
 

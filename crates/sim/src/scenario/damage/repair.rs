@@ -78,7 +78,7 @@ pub fn in_a_storm(stage: &mut Stage) -> Checked {
     stage.recover()?;
     discard_left_behind(&mut stage.cluster)?;
     if reshapes {
-        reshaping::check_holdings(stage)?;
+        reshaping::check_subscriptions(stage)?;
     }
     check_repaired(&stage.cluster)
 }

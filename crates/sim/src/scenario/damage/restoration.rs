@@ -73,7 +73,7 @@ pub fn restore(
     discard_superseded(stage)?;
     discard_left_behind(&mut stage.cluster)?;
     if has_reshaped {
-        reshaping::check_holdings(stage)?;
+        reshaping::check_subscriptions(stage)?;
     }
     check_repaired(&stage.cluster).map(|()| true)
 }

@@ -66,7 +66,7 @@ impl ReadSet<'_> {
                     self.add_local_sides((id1, new, id2));
                 }
             }
-            Operation::Chore { .. } | Operation::Reshape { .. } => {}
+            Operation::AdminCommand { .. } | Operation::Reshape { .. } => {}
         }
     }
 

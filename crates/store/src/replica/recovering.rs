@@ -1,8 +1,8 @@
 //! Keeps a voter that may have lost its memory from doing harm.
 //!
-//! A replica that starts is *in doubt*: its disk may be old or empty, so it may have forgotten a vote or
+//! A replica that starts is *recovering*: its disk may be old or empty, so it may have forgotten a vote or
 //! an acknowledgment, and it cannot tell. It follows the log like any other, but says in each message
-//! that it is in doubt. Its word then counts only when **every** voter says the same, for then the
+//! that it is recovering. Its word then counts only when **every** voter says the same, for then the
 //! voters that forgot nothing, a majority, have said so too. That is also how a cluster comes back from
 //! a power cut.
 //!
@@ -10,7 +10,7 @@
 //! back knows that it has, and says that it is *rebuilding*. Unless the voters that are not rebuilding form a
 //! majority, the assumption is known to be false, and not even unanimity counts.
 //!
-//! Doubt ends when the replica applies an entry that carries its boot nonce. That entry was proposed
+//! The replica has recovered when it applies an entry that carries its boot nonce. That entry was proposed
 //! after it started, and committed without relying on it, so it now holds all that it ever promised.
 //!
 //! While the voters are being changed, "every voter" means those of both sets.
@@ -32,14 +32,14 @@ pub struct Ballot {
 }
 
 impl Ballot {
-    /// Takes a grant from another voter, and returns those that Raft may now count. `rebuilding` and `in_doubt`
+    /// Takes a grant from another voter, and returns those that Raft may now count. `rebuilding` and `recovering`
     /// describe the candidate.
     pub fn cast(
         &mut self,
         (from, grant): (NodeId, RaftMessage),
         (members, must_be_intact): (&Members, &Members),
         rebuilding: bool,
-        in_doubt: bool,
+        recovering: bool,
     ) -> Vec<(NodeId, RaftMessage)> {
         if self.round.replace((grant.kind, grant.term)) != self.round {
             self.grants.clear();
@@ -50,14 +50,14 @@ impl Ballot {
         if is_unanimous && must_be_intact.is_quorum(is_intact) {
             return self.grants.clone().into_iter().collect();
         }
-        // Raft always counts the candidate's own vote, so one in doubt may be shown no other.
-        (!in_doubt && grant.doubt.is_none()).then_some((from, grant)).into_iter().collect()
+        // Raft always counts the candidate's own vote, so one that is recovering may be shown no other.
+        (!recovering && grant.recovery_nonce.is_none()).then_some((from, grant)).into_iter().collect()
     }
 }
 
-/// What a leader knows, in this term, of the peers that are in doubt.
+/// What a leader knows, in this term, of the peers that are recovering.
 #[derive(Default)]
-pub struct Doubted {
+pub struct RecoveringPeers {
     peers: BTreeMap<NodeId, Claim>,
 }
 
@@ -69,10 +69,10 @@ struct Claim {
     acknowledged: u64,
 }
 
-impl Doubted {
-    /// Returns whether the peer's doubt is news.
+impl RecoveringPeers {
+    /// Returns whether the message is the first to say that this run of the peer is recovering.
     pub fn hear(&mut self, from: NodeId, message: &RaftMessage) -> bool {
-        let Some(nonce) = message.doubt else {
+        let Some(nonce) = message.recovery_nonce else {
             self.forget(from);
             return false;
         };
@@ -104,7 +104,7 @@ impl Doubted {
         self.peers.values().map(|claim| claim.nonce).collect()
     }
 
-    /// How far Raft may take each peer in doubt to have acknowledged: no further than what is committed
+    /// How far Raft may take each recovering peer to have acknowledged: no further than what is committed
     /// already, or what every voter has. `matched` gives the index that Raft holds for a voter.
     pub fn credits(
         &self,

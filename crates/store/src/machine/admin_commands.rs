@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use liana_graph::cluster::Topology;
-use liana_graph::command::{Chore, Command, InverseWrite, Operation, Outcome};
+use liana_graph::command::{AdminCommand, Command, InverseWrite, Operation, Outcome};
 use smallvec::SmallVec;
 
 use super::writer::{Verdict, Writer};
 
 pub fn is_pin(command: &Command) -> bool {
-    matches!(command, Command::Write(write) if matches!(write.operation, Operation::Chore { chore: Chore::Pin, .. }))
+    matches!(command, Command::Write(write) if matches!(write.operation, Operation::AdminCommand { admin_command: AdminCommand::Pin, .. }))
 }
 
 impl Writer<'_> {
@@ -29,25 +29,25 @@ impl Writer<'_> {
         }
     }
 
-    pub fn chore(&mut self, chore: Chore) -> Verdict {
+    pub fn admin_command(&mut self, admin_command: AdminCommand) -> Verdict {
         let version = self.progress.watermark.version;
-        match chore {
-            Chore::Pin => self.receipt(self.progress.index, version).into(),
-            Chore::Arrived(epoch) if self.members.arrived && self.members.epoch == epoch => {
+        match admin_command {
+            AdminCommand::Pin => self.receipt(self.progress.index, version).into(),
+            AdminCommand::Arrived(epoch) if self.members.arrived && self.members.epoch == epoch => {
                 self.receipt(self.progress.index, self.progress.term).into()
             }
-            Chore::Arrived(_) => self.receipt(0, 0).into(),
-            Chore::Drain(to) if to == self.area.shard || !self.topology.shards().contains(&to) => {
+            AdminCommand::Arrived(_) => self.receipt(0, 0).into(),
+            AdminCommand::Drain(to) if to == self.area.shard || !self.topology.shards().contains(&to) => {
                 Outcome::Invalid("there is no such other shard".into()).into()
             }
-            Chore::Reserve(id) if id > Chore::MAX_RESERVED => {
+            AdminCommand::Reserve(id) if id > AdminCommand::MAX_RESERVED => {
                 Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
             }
-            Chore::Drain(to) => {
+            AdminCommand::Drain(to) => {
                 let empty = InverseWrite { assignments: SmallVec::new(), report: None, first_number: None };
                 self.issue(to, empty, self.receipt(0, version))
             }
-            Chore::Reserve(id) => {
+            AdminCommand::Reserve(id) => {
                 self.progress.last_id = self.progress.last_id.max(id);
                 self.receipt(self.progress.last_id, version).into()
             }

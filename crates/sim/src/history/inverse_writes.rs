@@ -21,7 +21,7 @@ pub struct Half {
 pub type Owed = Option<(WriteId, Key, Vec<Half>)>;
 
 #[derive(Default)]
-pub struct Duties {
+pub struct InverseWrites {
     /// By number.
     pub issued: BTreeMap<u64, Owed>,
     /// The number of the last one that was issued, and of the last that the source has settled.
@@ -38,7 +38,7 @@ pub struct Duties {
     pub waived: u64,
 }
 
-impl Duties {
+impl InverseWrites {
     /// When none is unsettled, the numbers go on from the highest that the source has given to any destination.
     pub fn issue(&mut self, owed: Owed, last_sequence: &mut u64) {
         if self.settled == self.last {

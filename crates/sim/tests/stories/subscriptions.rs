@@ -1,4 +1,4 @@
-use liana_follower::{Interest, Thrift};
+use liana_follower::{Interest, UnsubscribePolicy};
 use liana_graph::Id;
 use liana_sim::world::Plan;
 use liana_sim::{Checked, Cluster, MS, SECOND};
@@ -23,8 +23,8 @@ fn is_heard(cluster: &mut Cluster, id: Id, data: usize) -> Checked<bool> {
 fn a_follower_hears_of_an_item_only_while_it_is_read() -> Checked {
     // With no room for single items, it is a whole slot that is held.
     for items_per_slot in [32, 0] {
-        let thrift = Thrift { items_per_slot, grace: 500, few_followers: 0 };
-        let (mut cluster, id) = begin(Plan { thrift, ..three_regions() })?;
+        let unsubscribe_policy = UnsubscribePolicy { items_per_slot, grace: 500, few_followers: 0 };
+        let (mut cluster, id) = begin(Plan { unsubscribe_policy, ..three_regions() })?;
         assert!(!is_heard(&mut cluster, id, 0)?);
 
         for data in 1..10 {

@@ -14,7 +14,7 @@ const SETTLE: Millis = 500;
 const LINGER: Millis = 1500;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Parting {
+pub enum Shutdown {
     NotAsked,
     HandingOver,
     Settling { since: Millis },
@@ -22,24 +22,24 @@ pub enum Parting {
     Done,
 }
 
-impl Parting {
-    pub fn next(self, router: &Router, now: Now) -> Parting {
+impl Shutdown {
+    pub fn next(self, router: &Router, now: Now) -> Shutdown {
         match self {
-            Parting::HandingOver if !router.store.has_lead_to_pass() => {
-                Parting::Settling { since: now.steady }
+            Shutdown::HandingOver if !router.store.has_lead_to_pass() => {
+                Shutdown::Settling { since: now.steady }
             }
-            Parting::Settling { since } if now.since(since) >= SETTLE => {
-                Parting::Draining { since: now.steady }
+            Shutdown::Settling { since } if now.since(since) >= SETTLE => {
+                Shutdown::Draining { since: now.steady }
             }
-            Parting::Draining { since } if router.unanswered == 0 || now.since(since) >= LINGER => {
-                Parting::Done
+            Shutdown::Draining { since } if router.unanswered == 0 || now.since(since) >= LINGER => {
+                Shutdown::Done
             }
             same => same,
         }
     }
 
     pub fn refuses_writes(self) -> bool {
-        matches!(self, Parting::Draining { .. } | Parting::Done)
+        matches!(self, Shutdown::Draining { .. } | Shutdown::Done)
     }
 
     /// Whether the replica's followers should have another source by now.
@@ -47,8 +47,8 @@ impl Parting {
         let mut others = replica.members().all().filter(|&node| router.links.is_up(node));
         let region = |node| router.topology.region_of(node);
         match self {
-            Parting::NotAsked => false,
-            Parting::Done => others.next().is_some(),
+            Shutdown::NotAsked => false,
+            Shutdown::Done => others.next().is_some(),
             _ => others.any(|node| region(node) == region(router.me)),
         }
     }

@@ -9,14 +9,14 @@ rolled back and the leader down, a committed entry was seen to be overwritten.
   cluster that restarts has no majority to make them.
 - *Withhold votes until a heartbeat is heard.* Not enough. The heartbeat may be a deposed leader's, and the
   forgetful voter's acknowledgment would help it commit.
-- *Filter the responses.* A starting voter is in doubt, and says so in each message. Its votes and acknowledgments
-  count only if every voter agrees. Doubt ends when it applies an entry that carries its boot nonce.
+- *Filter the responses.* A starting voter is recovering, and says so in each message. Its votes and acknowledgments
+  count only if every voter agrees. It has recovered when it applies an entry that carries its boot nonce.
 
 **Chosen:** the filter. Unanimity is safe, because a majority of the voters forgot nothing, and every earlier
 majority includes one of them. It also makes the first start and the power cut the same case as any other, with
 no protocol for comparing logs.
 
-raft-rs has no way to follow a peer without counting it. So the leader reports a doubted peer's acknowledgment only
+raft-rs has no way to follow a peer without counting it. So the leader reports a recovering peer's acknowledgment only
 up to the commit index, or the index that all voters have. That keeps entries flowing, and can commit nothing new.
 
 **Found while reasoning it through.** raft-rs grants a pre-vote for its present term to the node that it voted for.

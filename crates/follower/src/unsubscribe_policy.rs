@@ -3,8 +3,8 @@
 use liana_graph::Millis;
 
 #[derive(Clone, Copy, Debug)]
-pub struct Thrift {
-    /// See [`liana_graph::holdings`].
+pub struct UnsubscribePolicy {
+    /// See [`liana_graph::subscriptions`].
     pub items_per_slot: u8,
     /// A run of wasted changes must last this long. They may come in bursts, with no time for a read between.
     pub grace: Millis,
@@ -12,8 +12,8 @@ pub struct Thrift {
     pub few_followers: usize,
 }
 
-impl Default for Thrift {
-    fn default() -> Thrift {
-        Thrift { items_per_slot: 32, grace: 1000, few_followers: 4 }
+impl Default for UnsubscribePolicy {
+    fn default() -> UnsubscribePolicy {
+        UnsubscribePolicy { items_per_slot: 32, grace: 1000, few_followers: 4 }
     }
 }

@@ -22,13 +22,13 @@ pub fn slot_of(id: Id) -> Slot {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Holding {
+pub enum Subscription {
     Item(Key),
     Whole(Slot),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holdings {
+pub struct Subscriptions {
     slots: Map<Slot, Held>,
     /// One more makes a slot whole.
     most_items: u8,
@@ -43,18 +43,18 @@ enum Held {
     },
 }
 
-impl Holding {
+impl Subscription {
     pub fn slot(self) -> Slot {
         match self {
-            Holding::Item(key) => slot_of(key.id),
-            Holding::Whole(slot) => slot,
+            Subscription::Item(key) => slot_of(key.id),
+            Subscription::Whole(slot) => slot,
         }
     }
 }
 
-impl Holdings {
-    pub fn new(most_items: u8) -> Holdings {
-        Holdings { slots: Map::default(), most_items }
+impl Subscriptions {
+    pub fn new(most_items: u8) -> Subscriptions {
+        Subscriptions { slots: Map::default(), most_items }
     }
 
     /// Notes a fill. Returns whether nothing of its slot was held before.
@@ -72,17 +72,17 @@ impl Holdings {
     }
 
     /// An item cannot be taken out of a whole slot, and stays held.
-    pub fn remove(&mut self, holding: Holding) {
-        let is_gone = match (holding, self.slots.get_mut(&holding.slot())) {
-            (Holding::Whole(_), _) => true,
-            (Holding::Item(key), Some(Held::Items(items))) => {
+    pub fn remove(&mut self, subscription: Subscription) {
+        let is_gone = match (subscription, self.slots.get_mut(&subscription.slot())) {
+            (Subscription::Whole(_), _) => true,
+            (Subscription::Item(key), Some(Held::Items(items))) => {
                 items.retain(|&item| item != key);
                 items.is_empty()
             }
-            (Holding::Item(_), _) => false,
+            (Subscription::Item(_), _) => false,
         };
         if is_gone {
-            self.slots.remove(&holding.slot());
+            self.slots.remove(&subscription.slot());
         }
     }
 
@@ -90,13 +90,13 @@ impl Holdings {
         self.slots = Map::default();
     }
 
-    /// The holding that the item is part of, and how many fills went into that.
+    /// The subscription that the item is part of, and how many fills went into that.
     #[inline]
-    pub fn find(&self, key: Key) -> Option<(Holding, u64)> {
+    pub fn find(&self, key: Key) -> Option<(Subscription, u64)> {
         let slot = slot_of(key.id);
         match self.slots.get(&slot)? {
-            Held::Whole { fills } => Some((Holding::Whole(slot), *fills)),
-            Held::Items(items) => items.contains(&key).then_some((Holding::Item(key), 1)),
+            Held::Whole { fills } => Some((Subscription::Whole(slot), *fills)),
+            Held::Items(items) => items.contains(&key).then_some((Subscription::Item(key), 1)),
         }
     }
 
@@ -121,18 +121,18 @@ mod tests {
 
     #[test]
     fn items_are_held_one_by_one_until_their_slot_has_too_many() {
-        let (mut holdings, [first, second, third, fourth]) =
-            (Holdings::new(2), [1, 2, 3, 4].map(|kind| Key::list(7, kind)));
-        assert_eq!([first, second, first].map(|key| holdings.insert(key)), [true, false, false]);
-        holdings.remove(Holding::Item(first));
-        assert_eq!([first, second, third].map(|key| holdings.has(key)), [false, true, false]);
+        let (mut subscriptions, [first, second, third, fourth]) =
+            (Subscriptions::new(2), [1, 2, 3, 4].map(|kind| Key::list(7, kind)));
+        assert_eq!([first, second, first].map(|key| subscriptions.insert(key)), [true, false, false]);
+        subscriptions.remove(Subscription::Item(first));
+        assert_eq!([first, second, third].map(|key| subscriptions.has(key)), [false, true, false]);
 
-        [first, third].into_iter().for_each(|key| _ = holdings.insert(key));
-        holdings.remove(Holding::Item(fourth));
-        assert_eq!(holdings.find(fourth), Some((Holding::Whole(slot_of(7)), 3)));
-        assert!(!holdings.has(Key::object(8)));
+        [first, third].into_iter().for_each(|key| _ = subscriptions.insert(key));
+        subscriptions.remove(Subscription::Item(fourth));
+        assert_eq!(subscriptions.find(fourth), Some((Subscription::Whole(slot_of(7)), 3)));
+        assert!(!subscriptions.has(Key::object(8)));
 
-        holdings.remove(Holding::Whole(slot_of(7)));
-        assert_eq!(holdings, Holdings::new(2));
+        subscriptions.remove(Subscription::Whole(slot_of(7)));
+        assert_eq!(subscriptions, Subscriptions::new(2));
     }
 }

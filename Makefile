@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test defects fuzz trials model-check bench bench-disk
+.PHONY: build demo test defects fuzz trials model-check bench bench-disk bench-stalls
 
 build:
 	@scripts/install.sh build
@@ -47,6 +47,11 @@ bench: build
 
 bench-disk: build
 	@scripts/bench-disk.sh
+
+# ROWS="follower-stall replay" chooses rows. All of them take about an hour and a quarter.
+bench-stalls: build
+	@scripts/install.sh stalls
+	@scripts/bench-stalls.sh
 
 # measure-writes, measure-faults and the others in scripts/measure
 measure-%: build

@@ -69,12 +69,15 @@ browser)
 disk)
     has fio || install "fio (to measure the disk)" fio fio fio
     ;;
+stalls)
+    has curl || install curl curl curl curl
+    ;;
 compare)
     has redis-server || install Redis redis-server redis redis
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|compare"
+    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|stalls|compare"
     ;;
 esac

@@ -18,6 +18,15 @@ def rate(report):
     return round(sum(s["renders"] for seconds in regions(report) for s in seconds) / report["seconds"])
 
 
+def worst_region(report):
+    return f"{min(map(share, regions(report))):.6f}"
+
+
+def cores(report, node, fraction):
+    """That fraction of the cores that a node used."""
+    return f"{report['servers'][node]['cpu_seconds'] / report['seconds'] * float(fraction):.4f}"
+
+
 def on_time(report):
     windows = [seconds[i : i + WINDOW] for seconds in regions(report) for i in range(len(seconds) - WINDOW + 1)]
     worst, window = min(map(share, regions(report))), min(map(share, windows))
@@ -36,5 +45,12 @@ def recovery(report):
 
 figure, path, *more = sys.argv[1:]
 with open(path) as file:
-    figures = {"rate": rate, "on-time": on_time, "useful": useful, "recovery": recovery}
+    figures = {
+        "rate": rate,
+        "worst-region": worst_region,
+        "cores": cores,
+        "on-time": on_time,
+        "useful": useful,
+        "recovery": recovery,
+    }
     print(figures[figure](json.load(file), *more))

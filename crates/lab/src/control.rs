@@ -5,7 +5,7 @@
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -45,7 +45,46 @@ pub enum Action {
         #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
         loss: f64,
     },
-    /// End every isolate, cut and degrade
+    /// Stop the target's nodes for a moment, one at a time, again and again
+    Stall {
+        target: String,
+        /// Only the nodes with this role
+        #[arg(long, value_name = "leader|follower")]
+        role: Option<Role>,
+        /// How long each stall lasts
+        #[arg(long, value_name = "N", default_value_t = 200)]
+        ms: u32,
+        /// The time from the start of one stall to the start of the next
+        #[arg(long, value_name = "N", default_value_t = 2000)]
+        every_ms: u32,
+    },
+    /// Hold each of the target's nodes to a CPU quota
+    Starve {
+        target: String,
+        /// The share of one core that a node may use
+        #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
+        cores: f64,
+        /// A node that has used its quota stops until the next period of this length
+        #[arg(long, value_name = "N", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+        period_ms: u32,
+    },
+    /// Make each disk read and sync of the target's leaders take longer. It needs `liana dev --disk-faults`
+    SlowDisk {
+        target: String,
+        #[arg(long, value_name = "N", default_value_t = 50)]
+        ms: u16,
+    },
+    /// Stop a region's nodes as real machines were once stopped
+    Replay {
+        region: String,
+        /// CSV with the columns machine,start_ms,length_ms. The machine follower-3 is the region's third follower
+        #[arg(value_parser = parse_path)]
+        file: PathBuf,
+        /// Start this far into the recording
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        from_second: u32,
+    },
+    /// End every isolate, cut, degrade, stall, starve, slow-disk and replay
     Heal,
     /// Add the region's next leader or follower, and start it. `liana reshape resume` then moves the replicas
     Add {
@@ -60,6 +99,11 @@ pub enum Action {
 
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {
     text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("it must be a number from 0 to 1")
+}
+
+/// `liana dev` opens the file, and may have another working directory.
+fn parse_path(text: &str) -> io::Result<PathBuf> {
+    fs::canonicalize(text)
 }
 
 /// Where one run of `liana dev` listens. The key keeps an old file from striking the port's next owner.

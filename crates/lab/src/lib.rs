@@ -12,3 +12,4 @@ pub mod fault;
 pub mod init;
 mod relay;
 mod shape;
+mod stalls;

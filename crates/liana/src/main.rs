@@ -33,7 +33,7 @@ enum Command {
     Keys(liana_keys::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
     Dev(liana_lab::dev::Args),
-    /// Strike a running `liana dev`: kill, pause, isolate, cut, degrade or heal; or add a node to it
+    /// Strike a running `liana dev`: kill, pause, stall, starve, isolate, cut or heal; or add a node to it
     Fault(liana_lab::fault::Args),
     /// Load objects or links from CSV or JSON lines
     Import(liana_data::import::Args),

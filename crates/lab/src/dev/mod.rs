@@ -6,12 +6,14 @@ mod plan;
 mod processes;
 mod ready;
 mod sizes;
+mod slow_disk;
 
+use std::fs::File;
 use std::io::{self, Write};
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use liana_graph::cluster::{ClusterSpec, Role};
@@ -21,10 +23,12 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::control::{self, Action};
 use crate::relay::{self, Degradation, Faults, Relay, Target};
+use crate::stalls::{Quota, Rotation, Schedule, Stalls, Trace};
 use folder::Folder;
 use plan::{Layout, Plan};
 use processes::Processes;
 use sizes::Sizes;
+use slow_disk::SlowDisk;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -38,6 +42,9 @@ pub struct Args {
     /// Use TLS and passwords, as a real cluster does. `. DIR/client.env` lets this program's commands in
     #[arg(long)]
     secure: bool,
+    /// Allow `liana fault slow-disk`. Leaders then read as if the graph were larger than memory. It needs Linux and cc
+    #[arg(long)]
+    disk_faults: bool,
 }
 
 /// Runs the cluster until SIGINT or SIGTERM.
@@ -80,16 +87,26 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
             .chain(keys.iter().map(|keys| format!("--keys={}", keys.0.display())))
             .collect()
     };
-    let mut processes = Processes::new()?;
+    let mut processes = Processes::new(args.disk_faults.then(|| SlowDisk::compile(&args.dir)).transpose()?)?;
     processes.enlist(folder, cluster, flags)?;
     let present = present(cluster);
     processes.start(&present)?;
-    let keys = keys.as_ref();
-    let mut lab =
-        Lab { plan, folder, keys, flags: &flags, cluster: cluster.clone(), relay, processes, ready: false };
+    let (keys, stalls) = (keys.as_ref(), Stalls::default());
+    let mut lab = Lab {
+        plan,
+        folder,
+        keys,
+        flags: &flags,
+        cluster: cluster.clone(),
+        relay,
+        processes,
+        stalls,
+        ready: false,
+    };
 
     let mut readiness = std::pin::pin!(ready::bring_up(cluster, folder, &pass));
     loop {
+        let next_change = lab.apply_stalls();
         tokio::select! {
             biased;
             _ = interrupt.recv() => return Ok(()),
@@ -101,9 +118,18 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
             }
             Some(request) = requests.recv() => {
                 let outcome = lab.strike(&request.action);
+                lab.apply_stalls();
                 request.answer(outcome);
             }
+            () = sleep_until(next_change) => {}
         }
+    }
+}
+
+async fn sleep_until(moment: Option<Instant>) {
+    match moment {
+        Some(moment) => tokio::time::sleep_until(moment.into()).await,
+        None => std::future::pending().await,
     }
 }
 
@@ -123,6 +149,7 @@ struct Lab<'a> {
     cluster: ClusterSpec,
     relay: Arc<Relay>,
     processes: Processes,
+    stalls: Stalls,
     ready: bool,
 }
 
@@ -167,12 +194,56 @@ impl Lab<'_> {
                 self.relay.change(|faults| _ = faults.cuts.insert(cut));
             }
             &Action::Degrade { jitter_ms, loss } => {
-                let jitter = Duration::from_millis(jitter_ms.into());
+                let jitter = millis(jitter_ms);
                 self.relay.change(|faults| faults.degradation = Degradation { jitter, loss });
             }
-            Action::Heal => self.relay.change(|faults| *faults = Faults::default()),
+            Action::Stall { target, role, ms, every_ms } => {
+                let mut nodes = Vec::from_iter(self.target(target)?);
+                nodes.retain(|&node| role.is_none_or(|role| self.cluster.nodes[node].role == role));
+                let rotation = Rotation::new(nodes, millis(*ms), millis(*every_ms))?;
+                self.stalls.add(Schedule::Rotation(rotation), Instant::now());
+            }
+            Action::Starve { target, cores, period_ms } => self.starve(target, *cores, millis(*period_ms))?,
+            Action::SlowDisk { target, ms } => {
+                self.processes.slow_disks(&self.target(target)?, millis(*ms))?
+            }
+            Action::Replay { region, file, from_second } => self.replay(region, file, *from_second)?,
+            Action::Heal => {
+                self.relay.change(|faults| *faults = Faults::default());
+                self.stalls = Stalls::default();
+                self.processes.restore_disks()?;
+            }
             Action::Add { region, role, replace } => self.add(region, *role, replace.as_deref())?,
         }
+        Ok(())
+    }
+
+    /// Stops the nodes that a schedule names now. Returns when to call again.
+    fn apply_stalls(&mut self) -> Option<Instant> {
+        let (stalled, next_change) =
+            self.stalls.advance(Instant::now(), |node| self.processes.cpu_time(node));
+        self.processes.stall_only(&stalled);
+        next_change
+    }
+
+    fn starve(&mut self, target: &str, cores: f64, period: Duration) -> Result<()> {
+        ensure!(Path::new("/proc/self/schedstat").exists(), "starve needs Linux's /proc/PID/schedstat");
+        for node in self.target(target)? {
+            let quota = Quota::new(node, cores, period, self.processes.cpu_time(node));
+            self.stalls.add(Schedule::Quota(quota), Instant::now());
+        }
+        Ok(())
+    }
+
+    fn replay(&mut self, region: &str, file: &Path, from_second: u32) -> Result<()> {
+        let target = self.target(region)?;
+        let node_of = |machine: &str| {
+            let name = format!("{region}-{machine}");
+            target.iter().copied().find(|&node| self.cluster.nodes[node].name == name)
+        };
+        let read = || Trace::parse(File::open(file)?, Duration::from_secs(from_second.into()), node_of);
+        let trace = read().with_context(|| format!("cannot replay {}", file.display()))?;
+        self.stalls.add(Schedule::Trace(trace), Instant::now());
         Ok(())
     }
 
@@ -196,6 +267,10 @@ impl Lab<'_> {
         }
         Ok(target)
     }
+}
+
+fn millis(count: impl Into<u64>) -> Duration {
+    Duration::from_millis(count.into())
 }
 
 /// Tells the operator. A cluster goes on running if nobody is reading.

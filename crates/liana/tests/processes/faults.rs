@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::harness::{Dev, Site, eventually, exists, timed};
 
@@ -107,4 +107,46 @@ fn degraded_links_slow_writes_between_regions_until_they_are_healed() {
     dev.fault("heal");
     eventually("writes are quick again", || ten_writes() < Duration::from_secs(2));
     dev.client("a").comes_to_see(post, "10");
+}
+
+/// The longest of the round trips to a follower during one second.
+fn slowest_ping(dev: &Dev, follower: &str) -> Duration {
+    let (mut client, began) = (dev.client_of(follower), Instant::now());
+    let pings = std::iter::repeat_with(|| timed(|| _ = client.call::<String>("PING")));
+    pings.take_while(|_| began.elapsed() < Duration::from_secs(1)).max().unwrap_or(began.elapsed())
+}
+
+#[test]
+fn stalls_a_quota_and_a_recording_each_hold_up_a_follower_until_it_is_healed() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
+    let rows = (0..100).map(|n| format!("follower-1,{},300\n", 400 * n));
+    std::fs::write(
+        site.path("stalls.csv"),
+        format!("machine,start_ms,length_ms\n{}", rows.collect::<String>()),
+    )
+    .unwrap();
+    let held_up = || slowest_ping(&dev, "a-follower-1") > Duration::from_millis(200);
+    for fault in [
+        "stall a --role follower --ms 300 --every-ms 400",
+        "starve a-follower-1 --cores 0.01 --period-ms 400",
+        "replay a stalls.csv",
+    ] {
+        dev.fault(fault);
+        eventually(fault, held_up);
+        dev.fault("heal");
+        eventually("it answers promptly again", || !held_up());
+    }
+}
+
+#[test]
+fn a_slow_disk_delays_each_write_until_it_is_healed() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
+    let mut db = dev.client("a");
+    let mut write = || timed(|| _ = db.insist("OBJ.PUT 1 post text"));
+    dev.fault("slow-disk a --ms 300");
+    assert!(write() >= Duration::from_millis(300));
+    dev.fault("heal");
+    eventually("writes are quick again", || write() < Duration::from_millis(300));
 }

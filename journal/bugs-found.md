@@ -483,8 +483,16 @@ At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gav
 
 In seeds 7071366 and 7096353 a connection saw an object, its follower fell back to a replica from before the object's creation, and the next read gave nil.
 A connection that has found an object absent may find it absent again, and its record kept only the newest sighting. In both traces an absent answer arrived just
-before the advance that created the object, so we infer that it was recorded with the later watermark and hid the sighting of the object.
+before the advance that created the object, and it was recorded with the later watermark, which hid the sighting of the object.
 The record now counts an object as absent only if every sighting was. A late absent answer is also refused if the connection has seen the object.
 The price is that after a fallback, a connection is refused an object that it saw and then saw deleted. The 250,000 earlier seeds had not shown this.
 
-Seed 7006419 still fails: one item of a read got "no copy that has caught up can be reached" with no cause. It fails at 18d568c too, and we have not traced it.
+That made the record safe, and left the cause. A follower answers a turn's fills after it has handled all of the turn's messages, and it took the
+watermark at that later moment. A special case answered fills at once after a fallback, which treated one symptom of the same mistake. Now every state
+travels with the version at which it is true, the special case is gone, and a unit test sends a fill and an advance in one turn.
+
+## A replica reported a snapshot before it was synced
+
+- **Symptom.** Seed 7006419, against promise 7: a region that was cut off refused reads, although its follower had known the replica before it restarted.
+- **Cause.** The replica installed a snapshot, reported the new position, and lost power 6 ms later, before the sync. It came back five entries behind its own report, which is just what an old disk looks like, so the follower was right to refuse it.
+- **Fix.** The class of the bug is any report of more than the disk would keep. A replica now may not answer while it has applied more than it has synced, for whatever reason. A leader also looks at its waiting subscribers on each tick, since a sync can now make a replica ready.

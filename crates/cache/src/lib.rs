@@ -151,6 +151,13 @@ impl Cache {
         (entry.generation == self.generations.of(shard, key)).then_some(entry.state)
     }
 
+    /// Like [`Cache::get`], but it also returns an entry that is no longer trusted. Such an entry was once the item's state.
+    pub fn get_even_if_distrusted(&self, key: Key) -> Option<&[u8]> {
+        let (slot, entry) = self.index.find(key, &self.arena)?;
+        slot.set_reads(slot.reads() + 1);
+        Some(entry.state)
+    }
+
     /// A key chosen by `random`. Its entry may be dead, or no longer trusted.
     pub fn any_key(&self, random: u64) -> Option<Key> {
         self.arena.any_entry(random).map(|entry| entry.key)

@@ -10,6 +10,8 @@ use liana_graph::cluster::Topology;
 use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 
+use crate::reads::State;
+use crate::record::Seen;
 use crate::source::Source;
 use crate::unsubscribe_policy::UnsubscribePolicy;
 
@@ -26,6 +28,15 @@ pub struct View {
     /// For each shard. Its source keeps the same, and a new source is handed these.
     subscriptions: Vec<Subscriptions>,
     pub(crate) unsubscribe_policy: UnsubscribePolicy,
+    /// For each shard, the versions that it streamed before it fell back and that are known to be of its present history.
+    before_fallback: Vec<StreamedVersions>,
+}
+
+/// The versions above `after`, up to and including `through`.
+#[derive(Clone, Copy, Default)]
+struct StreamedVersions {
+    after: Version,
+    through: Version,
 }
 
 /// What a hit must know of its shard.
@@ -59,6 +70,7 @@ impl View {
             shards: vec![ShardView::default(); shards],
             subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
             unsubscribe_policy,
+            before_fallback: vec![StreamedVersions::default(); shards],
         }
     }
 
@@ -103,7 +115,9 @@ impl View {
     }
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
-        self.cache.insert(shard, key, state);
+        if !self.shard(shard).has_fallen_back || self.newer_state(shard, key).is_none() {
+            self.cache.insert(shard, key, state);
+        }
         self.note_catalog(key, state);
     }
 
@@ -117,9 +131,31 @@ impl View {
         self.subscriptions[usize::from(shard)].remove(subscription);
     }
 
+    /// Nothing that the cache holds of the shard is used again.
     pub(crate) fn distrust(&mut self, shard: ShardId) {
+        self.fall_back(shard);
+        let versions = &mut self.before_fallback[usize::from(shard)];
+        versions.after = versions.through;
+    }
+
+    /// The watermark is about to fall within one history. The shard's entries are of use only to [`View::newer_state`].
+    pub(crate) fn fall_back(&mut self, shard: ShardId) {
+        let watermark = self.watermark(shard).version;
+        let versions = &mut self.before_fallback[usize::from(shard)];
+        versions.through = versions.through.max(watermark);
         self.cache.distrust(shard);
         self.subscriptions[usize::from(shard)].clear();
+    }
+
+    /// The item's entry from before the shard fell back, if that is newer than the watermark. No stream keeps it up to date,
+    /// but it was committed, and it is newer than anything that the present source has.
+    pub(crate) fn newer_state(&self, shard: ShardId, key: Key) -> Option<State<'_>> {
+        let bytes = self.cache.get_even_if_distrusted(key)?;
+        // An absent object has no version, so nothing shows how new its entry is.
+        let version = Seen::in_state(shard, key, bytes, 0).version;
+        let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];
+        let is_newer = version > after.max(self.watermark(shard).version) && version <= through;
+        is_newer.then_some(State { bytes, true_at: version })
     }
 
     pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {

@@ -7,11 +7,12 @@ use liana_graph::change::Change;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Outcome;
 use liana_graph::history::Position;
-use liana_graph::{Key, Millis, NodeId, Now, ShardId, Watermark};
+use liana_graph::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent};
 
 use super::Follower;
 use crate::job::shard_is_lost;
+use crate::reads::State;
 use crate::view::View;
 
 pub(super) struct Fill {
@@ -19,6 +20,8 @@ pub(super) struct Fill {
     key: Key,
     depth: u64,
     state: Bytes,
+    /// The shard's watermark when the fill came. The stream may have advanced by the time that the readers are answered.
+    true_at: Version,
 }
 
 impl Follower {
@@ -26,8 +29,8 @@ impl Follower {
     /// A stream may advance meanwhile: the readers were all waiting when the fill came, so it is new enough for them.
     pub fn answer_fills(&mut self, view: &View) {
         let mut fills = std::mem::take(&mut self.fills);
-        for Fill { from, key, depth, state } in fills.drain(..) {
-            let asked_at = self.misses.filled(key, depth, &state, &mut self.uplink);
+        for Fill { from, key, depth, state, true_at } in fills.drain(..) {
+            let asked_at = self.misses.filled(key, depth, State { bytes: &state, true_at }, &mut self.uplink);
             self.note_miss_wait(from, asked_at, view, self.uplink.now);
         }
         self.fills = fills;
@@ -137,14 +140,10 @@ impl Follower {
                 }
                 view.fill(shard, key, &state);
                 self.lacks_catalog &= key != Key::CATALOG;
-                self.fills.push(Fill { from, key, depth, state });
-                // After a fallback, a reader's record must be judged against the watermark of the fill itself.
-                if view.shard(shard).has_fallen_back {
-                    self.answer_fills(view);
-                }
+                self.fills.push(Fill { from, key, depth, state, true_at: have.version });
             }
             StreamEvent::Answer { request, states } => {
-                let asked_at = self.misses.answered(request, &states, &mut self.uplink);
+                let asked_at = self.misses.answered(request, &states, have.version, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::Released(subscription) => view.release(shard, subscription),
@@ -182,7 +181,10 @@ impl Follower {
         } else {
             tracing::debug!(shard, from, resumed = missed.is_some(), "opened a stream");
         }
-        if missed.is_none() {
+        if falls_back && is_same_history {
+            view.fall_back(shard);
+            self.lacks_catalog |= shard == view.topology.catalog_shard();
+        } else if missed.is_none() {
             self.drop_cache(shard, view);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {

@@ -9,12 +9,12 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Millis, Now, ShardId};
+use liana_graph::{Key, Map, Millis, Now, ShardId, Version};
 use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
-use super::replies::Origin;
+use super::replies::{Origin, State};
 use crate::job::Read;
 use crate::partitions::usage::Use;
 use crate::uplink::Uplink;
@@ -73,16 +73,18 @@ impl Misses {
             };
         }
         if shard.has_fallen_back && read.least_version(uplink) > shard.watermark.version {
-            return read.refuse_older(uplink);
+            return self.answer_newer_or_refuse(read, view, uplink);
         }
         match view.cache.get(read.shard, read.key) {
-            Some(state) => self.answer_or_dig(read, state, None, uplink),
+            Some(bytes) => {
+                self.answer_or_dig(read, State { bytes, true_at: shard.watermark.version }, None, uplink)
+            }
             None => self.fetch(depth(&read, None).unwrap_or(0), read, uplink),
         }
     }
 
     /// Returns the time at which the fill was asked for, if any read still waits for it.
-    pub fn filled(&mut self, key: Key, depth: u64, state: &[u8], uplink: &mut Uplink) -> Option<Millis> {
+    pub fn filled(&mut self, key: Key, depth: u64, state: State, uplink: &mut Uplink) -> Option<Millis> {
         let fetch = self.fetches.remove(&key)?;
         self.waiting -= fetch.readers.len();
         fetch.readers.into_iter().for_each(|read| self.answer_or_dig(read, state, Some(depth), uplink));
@@ -90,9 +92,15 @@ impl Misses {
     }
 
     /// Returns the time at which the question was asked, if its read still waits.
-    pub fn answered(&mut self, request: u64, states: &[Bytes], uplink: &mut Uplink) -> Option<Millis> {
+    pub fn answered(
+        &mut self,
+        request: u64,
+        states: &[Bytes],
+        true_at: Version,
+        uplink: &mut Uplink,
+    ) -> Option<Millis> {
         let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
-        read.answer_each(states, uplink);
+        read.answer_each(states, true_at, uplink);
         Some(asked_at)
     }
 
@@ -144,13 +152,28 @@ impl Misses {
         }
     }
 
+    /// The source is behind what the reader has seen of the item, so only an entry from before the fallback can answer.
+    #[cold]
+    fn answer_newer_or_refuse(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
+        let least = read.least_version(uplink);
+        let Some(state) = view.newer_state(read.shard, read.key).filter(|state| state.true_at >= least)
+        else {
+            return read.refuse_older(uplink);
+        };
+        if uplink.has_answered_enough() {
+            self.deferred.push(read);
+        } else if !read.answer_from(state, Origin::Cache, uplink) {
+            read.refuse_older(uplink);
+        }
+    }
+
     /// `fetched` is the depth of the fill that brought the state, if one just did.
-    fn answer_or_dig(&mut self, read: Read, state: &[u8], fetched: Option<u64>, uplink: &mut Uplink) {
+    fn answer_or_dig(&mut self, read: Read, state: State, fetched: Option<u64>, uplink: &mut Uplink) {
         if uplink.has_answered_enough() {
             return self.deferred.push(read);
         }
         if !read.answer_from(state, fetched.map_or(Origin::Cache, |_| Origin::Stream), uplink) {
-            match depth(&read, Some(&List::decode(state))) {
+            match depth(&read, Some(&List::decode(state.bytes))) {
                 Some(depth) if Some(depth) > fetched => self.fetch(depth, read, uplink),
                 _ => self.ask(read, uplink),
             }

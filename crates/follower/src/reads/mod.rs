@@ -7,3 +7,4 @@ mod replies;
 
 pub(crate) use gate::Gate;
 pub(crate) use misses::Misses;
+pub(crate) use replies::State;

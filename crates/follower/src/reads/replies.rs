@@ -15,18 +15,27 @@ pub enum Origin {
     Stream,
 }
 
+/// An item's state, and a version of its shard at which that state is true.
+#[derive(Clone, Copy)]
+pub struct State<'a> {
+    pub bytes: &'a [u8],
+    /// An absent object has no version of its own, so its connection records this one.
+    pub true_at: Version,
+}
+
 impl Read {
     /// Answers every part from the one state, or none.
-    pub fn answer_from(&self, state: &[u8], origin: Origin, uplink: &mut Uplink) -> bool {
-        self.answer_with(state, origin, uplink, |_, query, reply| reply.answer(query, state))
+    pub fn answer_from(&self, state: State, origin: Origin, uplink: &mut Uplink) -> bool {
+        self.answer_with(state, origin, uplink, |_, query, reply| reply.answer(query, state.bytes))
     }
 
     /// `states` holds a leader's answer to each part.
-    pub fn answer_each(&self, states: &[bytes::Bytes], uplink: &mut Uplink) {
+    pub fn answer_each(&self, states: &[bytes::Bytes], true_at: Version, uplink: &mut Uplink) {
         let write = |part: usize, query: &Query, reply: &mut Reply| {
             states.get(part).map(|state| reply.selected(query, state)).is_some()
         };
-        if !states.first().is_some_and(|state| self.answer_with(state, Origin::Stream, uplink, write)) {
+        let first = states.first().map(|bytes| State { bytes, true_at });
+        if !first.is_some_and(|state| self.answer_with(state, Origin::Stream, uplink, write)) {
             self.fail(&too_large(), uplink);
         }
     }
@@ -61,15 +70,14 @@ impl Read {
     /// `state` tells the version that is shown.
     fn answer_with(
         &self,
-        state: &[u8],
+        state: State,
         origin: Origin,
         uplink: &mut Uplink,
         write: impl Fn(usize, &Query, &mut Reply) -> bool,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
-        let watermark = uplink.source(self.shard).position().version;
-        let seen = Seen::in_state(self.shard, self.key, state, watermark);
-        if self.seen.version > watermark && !(seen.is_absent && self.seen.is_absent) {
+        let seen = Seen::in_state(self.shard, self.key, state.bytes, state.true_at);
+        if self.seen.version > state.true_at && !(seen.is_absent && self.seen.is_absent) {
             self.refuse_older(uplink);
             return true;
         }

@@ -139,6 +139,10 @@ impl Leader {
         self.scans.tick(now);
         self.part(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();
+        // A replica can become ready to answer without advancing, as when its snapshot has been synced.
+        for shard in self.streams.shards_with_applicants() {
+            self.admit_subscribers(shard, now);
+        }
         let (streams, mut out) = self.streams();
         for key in streams.tick(beat, &mut out) {
             self.fills.note_hot(self.topology.shard_of(key.id), key);

@@ -62,6 +62,10 @@ impl Streams {
         self.streams.get(&shard).is_some_and(|stream| stream.has(follower))
     }
 
+    pub fn shards_with_applicants(&self) -> Vec<ShardId> {
+        self.streams.iter().filter(|(_, stream)| stream.has_applicants()).map(|(&shard, _)| shard).collect()
+    }
+
     pub fn is_pausing(&self) -> bool {
         !self.pausing.is_empty()
     }

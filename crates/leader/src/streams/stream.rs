@@ -68,6 +68,10 @@ impl Stream {
         self.audience.has(follower)
     }
 
+    pub fn has_applicants(&self) -> bool {
+        !self.applicants.is_empty()
+    }
+
     pub fn is_pausing(&self) -> bool {
         self.pausing
     }

@@ -53,7 +53,7 @@ fn each_connection_is_refused_only_what_it_saw_newer_and_http_also_what_the_foll
     assert_eq!(stranger.data(written).unwrap(), "before");
     assert_eq!(writer.refusal(&format!("OBJ.GET {written}")), "UNAVAILABLE");
     assert_eq!(writer.data(seen).unwrap(), "before");
-    assert_eq!([unchanged, seen].map(|id| reader.get(id)), ["before", "UNAVAILABLE"]);
+    assert_eq!([unchanged, seen].map(|id| reader.get(id)), ["before", "during"], "its entry is still cached");
     assert_eq!([seen, written].map(|id| Http::connect(&dev).get(id)), ["before", "UNAVAILABLE"]);
     eventually("it is counted", || scrape(&dev.node(FOLLOWER).http, "liana_fallbacks_total") > 0);
     assert!(dev.log(FOLLOWER).contains("fell back on an older one"));

@@ -178,13 +178,38 @@ fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_o
     fall_back(&mut cluster)?;
 
     let began = cluster.world.now();
-    for (id, expected) in [(changed, "UNAVAILABLE"), (deleted, "UNAVAILABLE"), (never_made, "nil")] {
+    for (id, expected) in [(changed, "during"), (deleted, "UNAVAILABLE"), (never_made, "nil")] {
         // Another connection brings the old version into the cache, so that the second read is a hit.
         assert_eq!(read_on(&mut cluster, reader, id)?, expected);
         cluster.read(FAR.follower, get(id))?;
         assert_eq!(read_on(&mut cluster, reader, id)?, expected);
     }
     assert!(cluster.world.now() - began < 200 * MS);
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_newer() -> Checked {
+    let (mut cluster, [kept, released, _]) = on_a_far_stream(three_regions())?;
+    let reader = cluster.connect(FAR.follower);
+    for id in [kept, released] {
+        save(&mut cluster, HOME.follower, put(id, "during"))?;
+        cluster.run_for(SECOND)?;
+        assert_eq!(read_on(&mut cluster, reader, id)?, "during");
+    }
+    fall_back(&mut cluster)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(kept))?), "before", "a new connection gets the replica's");
+    assert_eq!(read_on(&mut cluster, reader, kept)?, "during");
+
+    // The follower returns to a far stream, which no longer updates the entry, and then falls back a second time.
+    cluster.world.reconnect(&[FAR.follower], &[HOME.leader, NEAR.leader]);
+    cluster.world.reconnect(&[HOME.leader, NEAR.leader], &[FAR.follower]);
+    cluster.run_for(8 * SECOND)?;
+    let write = cluster.model.ledger.enter(put(released, "later"), false).expect("its data is new");
+    let ticket = cluster.send_write(reader, write, None);
+    assert_eq!(cluster.reply(ticket)?.code(), None);
+    fall_back(&mut cluster)?;
+    assert_eq!(read_on(&mut cluster, reader, released)?, "UNAVAILABLE");
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use liana_graph::NodeId;
+use liana_sim::world::Pace;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_wire::peer::raft::GroupMessage;
 use liana_wire::peer::{Health, Message};
@@ -83,5 +84,31 @@ fn a_snapshot_starts_again_if_either_end_restarts() -> Checked {
         assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
         cluster.audit()?;
     }
+    Ok(())
+}
+
+/// Otherwise the replica would come back behind what it had reported, and its follower would take its disk for an old one.
+#[test]
+fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_a_cut() -> Checked {
+    let mut cluster = far_leader_needs_a_snapshot()?;
+    let id = cluster.ids_on(SHARD).nth(99).expect("ids do not run out");
+    cluster.run_for(SECOND)?;
+    cluster.world.set_pace(FAR.leader, Pace { sync: 900 * MS, ..cluster.world.plan().pace });
+    let reports_snapshot = |(from, to, message): &(NodeId, NodeId, Message)| match message {
+        Message::Heartbeat { replicas, .. } if (*from, *to) == (FAR.leader, FAR.follower) => {
+            replicas.iter().any(|it| it.shard == SHARD && it.may_answer && it.position.entry.index > 100)
+        }
+        _ => false,
+    };
+    while !cluster.world.wiretap().iter().any(reports_snapshot) {
+        assert!(cluster.world.now() < 120 * SECOND, "the snapshot never arrived");
+        cluster.run_for(10 * MS)?;
+    }
+
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.cut_power(FAR.leader);
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?).trim(), "99");
     Ok(())
 }

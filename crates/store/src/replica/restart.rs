@@ -6,6 +6,9 @@
 //! - It has applied an entry that was proposed after it started, which also makes its [vote](super::recovering) count again.
 //! - It has reached the position that it had last reported to a follower of its region, before the restart.
 //! - It is the shard's only voter, so no other disk can hold more.
+//!
+//! The second proof works only if a replica never reports more than its disk would keep through a power cut. Raft applies
+//! only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits for that sync.
 
 use liana_graph::Now;
 use liana_graph::history::{Position, Relation};
@@ -17,7 +20,8 @@ impl Replica {
     pub fn may_answer(&self, now: Now) -> bool {
         let is_intact = self.watermark().version > 0 && !self.is_rebuilding() && self.loss(now).is_none();
         let is_sole_voter = || self.members().is_quorum(|voter| voter == self.host.me);
-        is_intact && (!self.recovering || self.holds_what_it_reported() || is_sole_voter())
+        let is_synced = self.machine.applied().0 <= self.raft.raft.raft_log.persisted;
+        is_intact && is_synced && (!self.recovering || self.holds_what_it_reported() || is_sole_voter())
     }
 
     pub(crate) fn note_reported(&mut self, reported: Position) {

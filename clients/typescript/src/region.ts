@@ -74,8 +74,8 @@ export class Region {
     const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
-    const [topology, owners] = [await ask("TOPOLOGY"), await ask("SLOTS", this.name)];
-    const slots = (name: string) => owners.find((row: Reply) => String(row[0]) === name)?.[1].map(BigInt);
+    const [topology, owners] = [await ask("TOPOLOGY"), await ask("CLUSTER", "SLOTS", this.name)];
+    const slots = (name: string) => owners.filter((row: Reply) => String(row[2][2]) === name).flatMap(slotsOf);
     const followers = decodeNodes(topology).flatMap(({ name, region, address }) =>
       region === this.name && address
         ? [{ name, address: this.#reachedAt.get(name) ?? address, slots: slots(name) }]
@@ -86,4 +86,9 @@ export class Region {
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
     return new Router(followers);
   }
+}
+
+/** The slots of one row of CLUSTER SLOTS. */
+function slotsOf([first, last]: Reply): bigint[] {
+  return Array.from({ length: Number(last) - Number(first) + 1 }, (_, at) => BigInt(Number(first) + at));
 }

@@ -1,8 +1,8 @@
 // Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
 
-const SLOTS = 4096n;
-/** Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart. */
-const STRIDE = 1597;
+const SLOTS = 16384n;
+/** Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart. */
+const STRIDE = 6257;
 /** An id needs one more follower for each HOT reads of it, among WINDOW for each follower. */
 const HOT = 32;
 const WINDOW = 64;
@@ -28,7 +28,7 @@ export class Router {
   choose(id: bigint, usable: readonly string[]): string {
     const needed = this.#followersNeeded(id);
     if (needed >= this.addresses.length) return usable[this.#lot % usable.length]!;
-    const slot = ((mix(word(id)) >> 52n) + BigInt((this.#lot % needed) * STRIDE)) % SLOTS;
+    const slot = BigInt(crc16(String(id)) + (this.#lot % needed) * STRIDE) % SLOTS;
     return this.#ranking(slot).find((address) => usable.includes(address))!;
   }
 
@@ -57,6 +57,17 @@ export class Router {
     }
     return this.#hot.get(id) ?? 1;
   }
+}
+
+/** CRC-16/XMODEM, by which Redis Cluster chooses a key's slot. */
+function crc16(digits: string): number {
+  let crc = 0;
+  for (let at = 0; at < digits.length; at++) {
+    let high = (crc >> 8) ^ digits.charCodeAt(at);
+    high ^= high >> 4;
+    crc = ((crc << 8) ^ (high << 12) ^ (high << 5) ^ high) & 0xffff;
+  }
+  return crc;
 }
 
 function word(value: bigint): bigint {

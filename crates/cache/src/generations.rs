@@ -1,7 +1,7 @@
 //! Lets a whole shard, or a whole slot, be distrusted at once. An entry counts only while its generation is the sum of
 //! its shard's and its slot's.
 
-use liana_graph::subscriptions::{SLOTS, Slot, slot_of};
+use liana_graph::slot::{SLOTS, Slot, slot_of};
 use liana_graph::{Key, ShardId};
 
 /// So that no sum wraps round to an earlier one.
@@ -23,7 +23,12 @@ impl Generations {
 
     #[inline]
     pub fn of(&self, shard: ShardId, key: Key) -> u16 {
-        self.shards[usize::from(shard)] + self.slots[usize::from(slot_of(key.id))]
+        self.of_slot(shard, slot_of(key.id))
+    }
+
+    #[inline]
+    pub fn of_slot(&self, shard: ShardId, slot: Slot) -> u16 {
+        self.shards[usize::from(shard)] + self.slots[usize::from(slot) % SLOTS]
     }
 
     /// These return false if the numbers have run out.

@@ -16,6 +16,7 @@ mod index;
 
 use liana_graph::change::Change;
 use liana_graph::list::Capacity;
+use liana_graph::slot::Slot as HashSlot;
 use liana_graph::subscriptions::Subscription;
 use liana_graph::{Key, ShardId};
 
@@ -58,7 +59,8 @@ impl Cache {
 
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
-        self.read(shard, key, self.index.find(key, &self.arena)?)
+        let found = self.index.find(key, &self.arena)?;
+        read(self.generations.of(shard, key), found)
     }
 
     /// A hit waits for memory three times: for the key's slot, for the start of its entry, and for the rest.
@@ -81,11 +83,11 @@ impl Cache {
         self.index.follow(hint).inspect(|slot| self.arena.prefetch_rest(slot.location(), bytes));
     }
 
-    /// Like [`Cache::get`], and quicker if the hint is right.
+    /// Like [`Cache::get`], and quicker if the hint is right. The caller has worked out the id's hash slot already.
     #[inline]
-    pub fn get_by(&self, hint: Hint, shard: ShardId, key: Key) -> Option<&[u8]> {
+    pub fn get_by(&self, hint: Hint, shard: ShardId, hash_slot: HashSlot, key: Key) -> Option<&[u8]> {
         match self.index.follow(hint).map(|slot| (slot, self.arena.entry(slot.location()))) {
-            Some(found) if found.1.key == key => self.read(shard, key, found),
+            Some(found) if found.1.key == key => read(self.generations.of_slot(shard, hash_slot), found),
             _ => self.get(shard, key),
         }
     }
@@ -187,14 +189,6 @@ impl Cache {
         self.arena.bytes() + self.index.bytes()
     }
 
-    #[inline]
-    fn read<'a>(&self, shard: ShardId, key: Key, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
-        (entry.generation == self.generations.of(shard, key)).then(|| {
-            slot.set_reads(slot.reads() + 1);
-            entry.state
-        })
-    }
-
     fn empty(&mut self) {
         let empty = Cache::new(self.first_limit, self.generations.shards(), self.index.hash(Key::CATALOG));
         *self = Cache { limit: self.limit, appended: self.appended(), ..empty };
@@ -232,6 +226,15 @@ impl Cache {
         drop(ahead);
         Some(self.arena.release(segment))
     }
+}
+
+/// Counts a read of the entry and returns its state, if it is of the present generation.
+#[inline]
+fn read<'a>(generation: u16, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
+    (entry.generation == generation).then(|| {
+        slot.set_reads(slot.reads() + 1);
+        entry.state
+    })
 }
 
 #[cfg(test)]

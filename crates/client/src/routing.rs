@@ -1,15 +1,16 @@
 //! Which follower to ask about an id, by the rule in `docs/protocol.md`. Any of them would answer
 //! rightly, so this only helps their caches.
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicUsize};
 use std::time::Duration;
 
 use crate::graph::Id;
 
-const SLOTS: u64 = 4096;
-/// Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart.
-const STRIDE: usize = 1597;
+const SLOTS: u64 = 16_384;
+/// Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart.
+const STRIDE: usize = 6257;
 /// Counts are halved whenever this many ids for each follower have been noted.
 const WINDOW: usize = 64;
 /// For each follower: enough that few ids share a count with a hot one.
@@ -30,13 +31,13 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// `slots` is the reply to `SLOTS`. A follower that is not among `followers` is passed over.
-    pub fn new(followers: &[&str], slots: &[(String, Vec<u16>)]) -> Routes {
+    /// `slots` has the ranges of `CLUSTER SLOTS`, with their owners' names. A follower that is not among `followers` is passed over.
+    pub fn new(followers: &[&str], slots: &[(String, RangeInclusive<u16>)]) -> Routes {
         let names: Vec<_> = followers.iter().copied().map(fnv).collect();
         let mut given = vec![None; SLOTS as usize];
         for (name, slots) in slots {
             let owner = followers.iter().position(|follower| follower == name);
-            slots.iter().for_each(|&slot| given[usize::from(slot) % SLOTS as usize] = owner);
+            slots.clone().for_each(|slot| given[usize::from(slot) % SLOTS as usize] = owner);
         }
         let heaviest = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot));
         let owner =
@@ -80,8 +81,10 @@ impl Routes {
     }
 }
 
+/// Redis Cluster's rule.
 fn slot(id: Id) -> u64 {
-    mix(id) >> 52
+    let crc = crc16::State::<crc16::XMODEM>::calculate(itoa::Buffer::new().format(id).as_bytes());
+    u64::from(crc) % SLOTS
 }
 
 fn mix(value: u64) -> u64 {
@@ -109,9 +112,9 @@ mod tests {
     #[test]
     fn an_id_goes_to_its_slots_owner_and_else_as_in_the_protocols_examples() {
         let names = ["oregon-follower-1", "oregon-follower-2", "oregon-follower-3"];
-        let routes = Routes::new(&names, &[(names[1].into(), vec![1385]), ("gone".into(), vec![1446])]);
-        assert_eq!([1, 2, 1000, i64::MAX as Id].map(|id| routes.owner(id) + 1), [2, 2, 2, 1]);
-        assert!(routes.weight(1, 1) > routes.weight(2, 1) && routes.weight(2, 1) > routes.weight(0, 1));
+        let routes = Routes::new(&names, &[(names[2].into(), 9000..=9842), ("gone".into(), 13_000..=14_000)]);
+        assert_eq!([1, 5, 1000, i64::MAX as Id].map(|id| routes.owner(id) + 1), [3, 3, 1, 2]);
+        assert!(routes.weight(2, 1) > routes.weight(1, 1) && routes.weight(1, 1) > routes.weight(0, 1));
     }
 
     #[test]

@@ -14,6 +14,6 @@ pub struct UnsubscribePolicy {
 
 impl Default for UnsubscribePolicy {
     fn default() -> UnsubscribePolicy {
-        UnsubscribePolicy { items_per_slot: 32, grace: 1000, few_followers: 4 }
+        UnsubscribePolicy { items_per_slot: 8, grace: 1000, few_followers: 4 }
     }
 }

@@ -52,7 +52,7 @@ pub const OTHERS: &[&str] = &[
     "COMMAND DOCS",
     "INFO",
     "TOPOLOGY",
-    "SLOTS r0",
+    "CLUSTER SLOTS r0",
     "LOCATE id",
     "SHAPE.GET",
     "SHAPE.SET shape",

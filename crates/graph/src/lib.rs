@@ -18,6 +18,7 @@ pub mod owners;
 pub mod query;
 pub mod recovery;
 pub mod scan;
+pub mod slot;
 pub mod subscriptions;
 pub mod token;
 

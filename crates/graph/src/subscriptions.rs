@@ -1,6 +1,6 @@
 //! What one follower may hold of one shard, and so must hear the changes to.
 //!
-//! Clients route by *slot*. So a follower holds much of a few slots, and of the others only the odd hot item. Items
+//! Clients route by [slot](crate::slot). So a follower holds much of a few slots, and of the others only the odd hot item. Items
 //! are named exactly until a slot has many, and from then on the whole slot is held. That bounds the memory, however
 //! large the cache.
 //!
@@ -8,18 +8,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::scramble;
-use crate::{Id, Key, Map};
-
-pub const SLOTS: usize = 4096;
-
-pub type Slot = u16;
-
-/// It is cut from the same hash as the shard, so a slot lies within few shards.
-#[inline]
-pub fn slot_of(id: Id) -> Slot {
-    (scramble(id) >> (u64::BITS - SLOTS.ilog2())) as Slot
-}
+use crate::slot::{Slot, slot_of};
+use crate::{Key, Map};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Subscription {

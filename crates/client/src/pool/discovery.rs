@@ -1,5 +1,6 @@
 //! Asks a follower who the others in its region are, and which slots each owns.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use super::follower::{ANSWER_WITHIN, Follower, Lane};
@@ -36,11 +37,19 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<R
     if followers.is_empty() {
         return Err(Error::Protocol(format!("TOPOLOGY lists no follower in {region}")));
     }
-    let slots = asked.send(Lane::Reads, redis::cmd("SLOTS").arg(region), ANSWER_WITHIN).await?;
-    let slots = parse::<Vec<redis::Value>>(slots)?.into_iter().map(parse).collect::<Result<Vec<_>>>()?;
+    let slots =
+        asked.send(Lane::Reads, redis::cmd("CLUSTER").arg("SLOTS").arg(region), ANSWER_WITHIN).await?;
+    let slots =
+        parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
     let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();
     let routes = Routes::new(&names, &slots);
     Ok(Arc::new(Region { followers, routes }))
+}
+
+fn owned_range(row: redis::Value) -> Result<(String, RangeInclusive<u16>)> {
+    let (first, last, owner): (u16, u16, redis::Value) = parse(row)?;
+    let (_host, _port, name): (String, u16, String) = parse(owner)?;
+    Ok((name, first..=last))
 }
 
 fn field<'i>(info: &'i str, name: &str) -> Result<&'i str> {

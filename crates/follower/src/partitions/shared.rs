@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
-use liana_graph::owners::{Owners, owners};
+use liana_graph::owners::Owners;
 use liana_graph::{Millis, NodeId, RegionId, ShardId};
 use liana_wire::peer::Lead;
 
@@ -81,7 +81,7 @@ impl Schema {
     }
 
     pub(super) fn owners(&self, region: RegionId) -> &Owners {
-        self.owners[usize::from(region)].get_or_init(|| owners(&self.topology, region))
+        self.owners[usize::from(region)].get_or_init(|| Owners::new(&self.topology, region))
     }
 }
 

@@ -5,6 +5,7 @@
 use liana_cache::Hint;
 use liana_graph::ShardId;
 use liana_graph::query::Query;
+use liana_graph::slot::{Slot as HashSlot, slot_of};
 use liana_wire::client::ReadRequest;
 use smallvec::SmallVec;
 
@@ -23,7 +24,7 @@ pub(super) struct Batch {
     len: usize,
     items: usize,
     /// Of each item.
-    shards: Vec<ShardId>,
+    shards: Vec<(ShardId, HashSlot)>,
 }
 
 pub(super) type Sightings<'a> = SmallVec<[Sighting<'a>; 64]>;
@@ -33,6 +34,7 @@ pub(super) struct Sighting<'a> {
     /// There is none if the item is certainly absent, or if its partition's view is withdrawn.
     found: Option<(&'a View, Hint)>,
     shard: ShardId,
+    hash_slot: HashSlot,
     bytes: u16,
 }
 
@@ -58,8 +60,9 @@ impl Batch {
     pub fn keep(&mut self, view: &NodeView) {
         let items = &self.reads[self.len].items;
         for &(key, _) in items.iter() {
-            let shard = view.topology().shard_of(key.id);
-            self.shards.push(shard);
+            let hash_slot = slot_of(key.id);
+            let shard = view.topology().shard_of_slot(hash_slot);
+            self.shards.push((shard, hash_slot));
             if let Some(view) = view.of(shard) {
                 view.cache.prefetch_slot(key);
             }
@@ -87,10 +90,13 @@ impl Batch {
         let (reads, mut shards) = (&self.reads[..self.len], self.shards.drain(..));
         (self.len, self.items) = (0, 0);
         for read in reads {
-            sightings.extend(read.items.iter().zip(&mut shards).map(|((key, query), shard)| Sighting {
-                found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
-                shard,
-                bytes: if matches!(query, Query::Count) { 0 } else { AHEAD_BYTES },
+            sightings.extend(read.items.iter().zip(&mut shards).map(|((key, query), (shard, hash_slot))| {
+                Sighting {
+                    found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
+                    shard,
+                    hash_slot,
+                    bytes: if matches!(query, Query::Count) { 0 } else { AHEAD_BYTES },
+                }
             }));
         }
         let mut sightings: &'a [Sighting<'a>] = &sightings[..];
@@ -129,8 +135,8 @@ impl<'a> Sighted<'a> {
     /// The cached state of the item at that position.
     #[inline]
     pub fn state(&self, position: usize) -> Option<&'a [u8]> {
-        let Sighting { found, shard, .. } = self.sightings[position];
+        let Sighting { found, shard, hash_slot, .. } = self.sightings[position];
         let (view, hint) = found?;
-        view.cache.get_by(hint, shard, self.request.items[position].0)
+        view.cache.get_by(hint, shard, hash_slot, self.request.items[position].0)
     }
 }

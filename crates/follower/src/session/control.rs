@@ -94,12 +94,20 @@ fn topology(reply: &mut Reply, view: &NodeView) {
 }
 
 fn slots(reply: &mut Reply, region: RegionId, view: &NodeView) {
-    let owners = view.owners(region);
-    reply.array(owners.len());
-    for (&follower, slots) in owners {
-        reply.array(2).bulk(&view.topology().node(follower).name).array(slots.len());
-        slots.iter().for_each(|&slot| _ = reply.integer(slot.into()));
+    let ranges = view.owners(region).ranges();
+    reply.array(ranges.len());
+    for (slots, follower) in ranges {
+        let node = view.topology().node(follower);
+        let (host, port) = host_and_port(node.client.as_deref().expect("a follower has a client address"));
+        reply.array(3).integer((*slots.start()).into()).integer((*slots.end()).into());
+        reply.array(3).bulk(host).integer(port.into()).bulk(&node.name);
     }
+}
+
+/// An IPv6 host loses its brackets.
+fn host_and_port(address: &str) -> (&str, u16) {
+    let (host, port) = address.rsplit_once(':').expect("addresses are validated");
+    (host.trim_matches(['[', ']']), port.parse().expect("addresses are validated"))
 }
 
 fn locate(reply: &mut Reply, id: Id, view: &NodeView) {

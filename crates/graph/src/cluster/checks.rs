@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::changes::Changes;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
+use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
 const MAX_REGIONS: usize = 32;
-const MAX_SHARDS: u16 = 16_384;
+/// Each shard needs a slot.
+const MAX_SHARDS: u16 = SLOTS as u16;
 const MAX_NODES: usize = 16_384;
 
 /// What is wrong with a cluster file, and how to fix it.

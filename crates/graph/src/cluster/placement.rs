@@ -30,12 +30,15 @@ pub(super) fn copies(spec: &ClusterSpec, at_home: bool) -> usize {
 }
 
 /// The group with which a shard's log begins. It is a pure function of the first cluster file, so nobody need
-/// be asked. `leaders` lists each region's, and the shards of each home are dealt round them.
+/// be asked. `leaders` lists each region's, and each of them gets a run of adjacent shards, so that the slots of
+/// its followers form few ranges.
 pub(super) fn first(spec: &ClusterSpec, leaders: &[Vec<NodeId>], shard: usize) -> Group {
     let (home, turn) = ((shard % leaders.len()) as RegionId, shard / leaders.len());
+    let turns = usize::from(spec.shards).div_ceil(leaders.len());
     let dealt = |region: RegionId| {
         let nodes = &leaders[usize::from(region)];
-        (0..copies(spec, region == home)).map(move |copy| nodes[(turn + copy) % nodes.len()])
+        let first = turn * nodes.len() / turns.max(nodes.len());
+        (0..copies(spec, region == home)).map(move |copy| nodes[(first + copy) % nodes.len()])
     };
     group(spec.survive, nearest(spec, home).into_iter().flat_map(dealt).collect())
 }

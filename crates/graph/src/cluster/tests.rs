@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::NodeId;
+use crate::slot::{SLOTS, Slot};
 
 #[test]
 fn losing_any_region_leaves_every_shard_a_majority_and_every_region_has_its_copies() {
@@ -104,4 +105,45 @@ fn a_drained_region_may_lose_its_leaders_only_if_three_others_are_left() {
         |topology: &Topology| [Edit::Drain(1), Edit::Remove(topology.find_node("r1-leader-1").unwrap())];
     assert!(regions(3, 1).edited(&edits(&regions(3, 1))).is_err());
     assert_eq!(load(&carry_out(&regions(5, 1), &edits(&regions(5, 1))).0, "r1-leader-1"), 0);
+}
+
+fn with_shards(shards: u16) -> Topology {
+    Topology::new(ClusterSpec { shards, ..ClusterSpec::uniform(3, 4, 1, Survive::Region) }).unwrap()
+}
+
+#[test]
+fn shards_are_ranges_that_cover_every_slot_once() {
+    for topology in [3, 20, 4095, 10_000, 16_384].map(with_shards) {
+        assert!(topology.shards().flat_map(|shard| topology.slots_of(shard)).eq(0..SLOTS as Slot));
+        for shard in 0..topology.catalog_shard() {
+            assert!(!topology.slots_of(shard).is_empty());
+            assert!(topology.slots_of(shard).all(|slot| topology.shard_of_slot(slot) == shard));
+        }
+    }
+}
+
+#[test]
+fn each_leader_has_one_run_of_adjacent_shards_and_as_many_as_the_others() {
+    let topology = with_shards(120);
+    for leader in (0..).zip(topology.nodes()).filter(|(_, node)| node.role == Role::Leader).map(|(id, _)| id)
+    {
+        let held: Vec<_> = (0..120).filter(|&shard| topology.group(shard).has(leader)).collect();
+        assert_eq!((held.len(), held[29] - held[0]), (30, 29));
+    }
+}
+
+#[test]
+fn ids_in_a_row_or_at_even_steps_spread_evenly_over_the_shards() {
+    let series = [(0, 1), (1 << 50, 1), (0, 10), (0, 1000), (0, 1024), (1 << 60, 1 << 22)];
+    for (topology, (first, step)) in [20, 256].into_iter().flat_map(|n| series.map(|it| (with_shards(n), it)))
+    {
+        let mut counts = vec![0; usize::from(topology.catalog_shard())];
+        for number in 0..4000 * counts.len() as u64 {
+            counts[usize::from(topology.shard_of(first + number * step))] += 1;
+        }
+        assert!(
+            counts.iter().all(|count| (3700..4300).contains(count)),
+            "from {first} by {step}: {counts:?}"
+        );
+    }
 }

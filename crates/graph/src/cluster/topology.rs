@@ -1,5 +1,7 @@
 //! One shape of a cluster, checked, with its shards placed.
 
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{Changes, LogPosition, Placement};
@@ -8,6 +10,7 @@ use super::group::Group;
 use super::placement;
 use super::spec::{ClusterSpec, NodeSpec};
 use crate::command::{AdminCommand, Operation};
+use crate::slot::{SLOTS, Slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
 #[derive(Debug)]
@@ -127,7 +130,7 @@ impl Topology {
     }
 
     /// Every shard, the catalog's included.
-    pub fn shards(&self) -> std::ops::Range<ShardId> {
+    pub fn shards(&self) -> Range<ShardId> {
         0..self.spec.shards + 1
     }
 
@@ -171,7 +174,19 @@ impl Topology {
         if id == Key::CATALOG.id {
             return self.catalog_shard();
         }
-        (((scramble(id) >> 32) * u64::from(self.spec.shards)) >> 32) as ShardId
+        self.shard_of_slot(slot_of(id))
+    }
+
+    /// Shards divide the slots into ranges, as evenly as they can.
+    #[inline]
+    pub fn shard_of_slot(&self, slot: Slot) -> ShardId {
+        (usize::from(slot) * usize::from(self.spec.shards) / SLOTS) as ShardId
+    }
+
+    /// The catalog's shard has none.
+    pub fn slots_of(&self, shard: ShardId) -> Range<Slot> {
+        let start = |shard: usize| (shard * SLOTS).div_ceil(self.spec.shards.into()).min(SLOTS) as Slot;
+        start(shard.into())..start(usize::from(shard) + 1)
     }
 
     /// One of the shards homed in a region, chosen by `lot`; or if it has none, one that it had at first.
@@ -210,7 +225,7 @@ impl Topology {
     }
 }
 
-/// SplitMix64's finalizer. Data on disk is placed by it, so it must never change.
+/// SplitMix64's finalizer. It chooses the shard that orders a link with an inverse, so it must never change.
 #[inline]
 pub(crate) fn scramble(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

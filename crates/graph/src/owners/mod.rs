@@ -5,97 +5,162 @@
 //! many the region has.
 //!
 //! The first followers are dealt even shares. Then each later coming and going is played over in order, and moves
-//! only the slots of the follower that came or went.
+//! only the slots of the follower that came or went. Slots always change hands in runs, so that a follower owns few
+//! ranges and the reply to `CLUSTER SLOTS` stays short.
 
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use crate::cluster::{Role, Topology, scramble};
-use crate::subscriptions::{SLOTS, Slot};
-use crate::{NodeId, RegionId, ShardId};
+use crate::cluster::{Role, Topology};
+use crate::slot::{SLOTS, Slot};
+use crate::{NodeId, RegionId};
 
 /// To keep a newcomer's slots on one leader, shares may come to differ by one part in this many.
 const SLACK: usize = 4;
 
-/// Each of a region's followers, with its slots.
-pub type Owners = BTreeMap<NodeId, Vec<Slot>>;
-
-pub fn owners(topology: &Topology, region: RegionId) -> Owners {
-    let nodes = |role| {
-        let here = (0..topology.nodes().len() as NodeId).filter(|&node| topology.region_of(node) == region);
-        here.filter(|&node| topology.node(node).role == role).collect::<BTreeSet<_>>()
-    };
-    let (removed, followers) = (&topology.changes().removed, nodes(Role::Follower));
-    let turnover = || topology.changes().turnover.iter().copied().filter(|node| followers.contains(node));
-    let first = turnover().fold(&followers - removed, |present, node| &present ^ &[node].into());
-    let mut table = Table::dealt(topology, &Vec::from_iter(&nodes(Role::Leader) - removed), first);
-    for follower in turnover() {
-        match table.owners.remove(&follower) {
-            Some(slots) => table.bequeath(follower, slots),
-            None => table.admit(follower),
-        }
-    }
-    table.owners
+/// The owner of each slot in one region.
+#[derive(Clone, Debug)]
+pub struct Owners {
+    /// For each slot. It is empty if the region has no follower.
+    owner_of: Box<[NodeId]>,
 }
 
-struct Table<'a> {
-    topology: &'a Topology,
-    owners: Owners,
+impl Owners {
+    pub fn new(topology: &Topology, region: RegionId) -> Owners {
+        let nodes = |role| {
+            let here =
+                (0..topology.nodes().len() as NodeId).filter(|&node| topology.region_of(node) == region);
+            here.filter(|&node| topology.node(node).role == role).collect::<BTreeSet<_>>()
+        };
+        let (removed, followers) = (&topology.changes().removed, nodes(Role::Follower));
+        let turnover = || topology.changes().turnover.iter().copied().filter(|node| followers.contains(node));
+        let first = turnover().fold(&followers - removed, |present, node| &present ^ &[node].into());
+        let mut table =
+            Table::dealt(leader_of_slots(topology, region), &nodes(Role::Leader) - removed, first);
+        for follower in turnover() {
+            match table.slots.contains_key(&follower) {
+                true => table.remove(follower),
+                false => table.add(follower),
+            }
+        }
+        Owners::from_shares(&table.slots)
+    }
+
+    /// Returns `None` if the region has no follower.
+    #[inline]
+    pub fn of(&self, slot: Slot) -> Option<NodeId> {
+        self.owner_of.get(usize::from(slot)).copied()
+    }
+
+    /// The longest runs of slots with one owner, in order.
+    pub fn ranges(&self) -> Vec<(RangeInclusive<Slot>, NodeId)> {
+        let mut end = 0;
+        let range = |run: &[NodeId]| {
+            let start = end;
+            end += run.len() as Slot;
+            (start..=end - 1, run[0])
+        };
+        self.owner_of.chunk_by(|one, next| one == next).map(range).collect()
+    }
+
+    fn from_shares(shares: &Shares) -> Owners {
+        let mut owner_of = vec![0; if shares.is_empty() { 0 } else { SLOTS }];
+        for (&follower, slots) in shares {
+            slots.iter().for_each(|&slot| owner_of[usize::from(slot)] = follower);
+        }
+        Owners { owner_of: owner_of.into() }
+    }
+}
+
+/// Each follower, with its slots.
+type Shares = BTreeMap<NodeId, Vec<Slot>>;
+
+struct Table {
+    /// For each slot, the region's first replica of its shard.
+    leader_of: Vec<Option<NodeId>>,
+    slots: Shares,
     /// Each of the region's leaders, with the followers that are paired with it.
     pairs: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
-impl Table<'_> {
-    fn dealt<'a>(topology: &'a Topology, leaders: &[NodeId], followers: BTreeSet<NodeId>) -> Table<'a> {
-        let followers = Vec::from_iter(followers);
-        let pairs = deal(followers.clone(), leaders, |_| Vec::new());
-        let paired_with_holders = |slot| {
-            holders(topology, slot).filter_map(|leader| pairs.get(&leader)).flatten().copied().collect()
-        };
-        Table { topology, owners: deal(all_slots().collect(), &followers, paired_with_holders), pairs }
+impl Table {
+    /// Each leader's slots are cut up among its followers. What does not fit their shares goes to those with room.
+    fn dealt(
+        leader_of: Vec<Option<NodeId>>,
+        leaders: BTreeSet<NodeId>,
+        followers: BTreeSet<NodeId>,
+    ) -> Table {
+        let mut pairs: BTreeMap<_, _> = leaders.iter().map(|&leader| (leader, Vec::new())).collect();
+        for (&follower, leader) in followers.iter().zip(leaders.iter().cycle()) {
+            pairs.entry(*leader).or_default().push(follower);
+        }
+        let mut undealt = BTreeMap::<_, Vec<_>>::new();
+        all_slots().for_each(|slot| undealt.entry(leader_of[usize::from(slot)]).or_default().push(slot));
+        let mut slots: Shares = followers.iter().map(|&follower| (follower, Vec::new())).collect();
+        for (&leader, paired) in &pairs {
+            let held = undealt.entry(Some(leader)).or_default();
+            for (dealt, &follower) in paired.iter().enumerate() {
+                let count = (held.len() / (paired.len() - dealt)).min(SLOTS / followers.len());
+                slots.insert(follower, held.drain(..count).collect());
+            }
+        }
+        share_out(undealt.into_values().flatten().collect(), &mut slots);
+        Table { leader_of, slots, pairs }
     }
 
     /// The newcomer takes slots from those who have most, and its own leader's first.
-    fn admit(&mut self, newcomer: NodeId) {
+    fn add(&mut self, newcomer: NodeId) {
         let leader = self.neediest_leader();
-        leader.into_iter().for_each(|leader| self.pairs.entry(leader).or_default().push(newcomer));
-        let is_near = |slot: &Slot| holders(self.topology, *slot).any(|holder| Some(holder) == leader);
-        self.owners.values_mut().for_each(|slots| slots.sort_by_key(is_near));
-        let slack = SLOTS / (self.owners.len() + 1) / SLACK;
+        if let Some(leader) = leader {
+            self.pairs.entry(leader).or_default().push(newcomer);
+        }
+        let is_near = |slot: &Slot| self.leader_of[usize::from(*slot)] == leader;
+        self.slots.values_mut().for_each(|slots| slots.sort_by_key(is_near));
+        let slack = SLOTS / (self.slots.len() + 1) / SLACK;
         let plenty = |slots: &[Slot]| {
             slots.len().saturating_sub(if slots.last().is_some_and(is_near) { 0 } else { slack })
         };
-        let mut taken = if self.owners.is_empty() { all_slots().collect() } else { Vec::new() };
-        while let Some(richest) = self.owners.values_mut().max_by_key(|slots| plenty(slots))
+        let mut taken = if self.slots.is_empty() { all_slots().collect() } else { Vec::new() };
+        while let Some(richest) = self.slots.values_mut().max_by_key(|slots| plenty(slots))
             && plenty(richest) > taken.len() + 1
         {
             taken.extend(richest.pop());
         }
-        self.owners.insert(newcomer, taken);
+        taken.sort_unstable();
+        self.slots.insert(newcomer, taken);
     }
 
-    /// The slots go to those who have fewest, so that no follower takes the whole of the loss.
-    fn bequeath(&mut self, gone: NodeId, slots: Vec<Slot>) {
-        self.pairs.values_mut().for_each(|followers| followers.retain(|&follower| follower != gone));
-        for slot in slots {
-            let near = holders(self.topology, slot).filter_map(|leader| self.pairs.get(&leader)).flatten();
-            let near: Vec<_> = near.collect();
-            let poorest = self.owners.iter_mut().min_by_key(|(heir, own)| (own.len(), !near.contains(heir)));
-            poorest.into_iter().for_each(|(_, own)| own.push(slot));
-        }
+    fn remove(&mut self, follower: NodeId) {
+        self.pairs.values_mut().for_each(|paired| paired.retain(|&other| other != follower));
+        let left = self.slots.remove(&follower).unwrap_or_default();
+        share_out(left, &mut self.slots);
     }
 
     /// The one with the most slots for each of its followers, were it given one more.
     fn neediest_leader(&self) -> Option<NodeId> {
-        let mut held = BTreeMap::<NodeId, usize>::new();
-        all_slots()
-            .flat_map(|slot| holders(self.topology, slot))
-            .for_each(|it| *held.entry(it).or_default() += 1);
-        let need = |leader| held.get(leader).map(|slots| slots / (self.pairs[leader].len() + 1));
-        self.pairs.keys().min_by_key(|leader| Reverse(need(leader))).copied()
+        let mut held = BTreeMap::<Option<NodeId>, usize>::new();
+        for run in self.leader_of.chunk_by(|one, next| one == next) {
+            *held.entry(run[0]).or_default() += run.len();
+        }
+        let need = |leader| held.get(&Some(leader)).map(|slots| slots / (self.pairs[&leader].len() + 1));
+        self.pairs.keys().copied().min_by_key(|&leader| Reverse(need(leader)))
+    }
+}
+
+/// Gives the slots to those who have fewest, so that no follower takes the whole of a loss. Each gets one stretch.
+fn share_out(slots: Vec<Slot>, shares: &mut Shares) {
+    let mut sizes: Vec<_> = shares.values().map(Vec::len).collect();
+    for _ in &slots {
+        let Some(smallest) = sizes.iter_mut().min() else { return };
+        *smallest += 1;
+    }
+    let mut slots = slots.into_iter();
+    for (share, size) in shares.values_mut().zip(sizes) {
+        share.extend(slots.by_ref().take(size - share.len()));
     }
 }
 
@@ -103,28 +168,10 @@ fn all_slots() -> impl Iterator<Item = Slot> {
     0..SLOTS as Slot
 }
 
-/// The replicas, in every region, of the shard at the slot's middle.
-fn holders(topology: &Topology, slot: Slot) -> impl Iterator<Item = NodeId> {
-    let shard = (2 * usize::from(slot) + 1) * usize::from(topology.spec().shards) / (2 * SLOTS);
-    topology.group(shard as ShardId).replicas()
-}
-
-/// Gives all nodes as many cards, to within one. A card goes to a node that it prefers, while one has room. The choice
-/// goes by the highest hash, so little changes when shards move between leaders.
-fn deal(
-    mut cards: Vec<u16>,
-    nodes: &[NodeId],
-    preferred: impl Fn(u16) -> Vec<NodeId>,
-) -> BTreeMap<NodeId, Vec<u16>> {
-    let mut hands: BTreeMap<_, _> = nodes.iter().map(|&node| (node, Vec::new())).collect();
-    let share = cards.len() / nodes.len().max(1);
-    let mut give = |card: u16, among: &[NodeId], room: usize| {
-        let with_room = among.iter().copied().filter(|node| hands[node].len() < room);
-        let highest = with_room.max_by_key(|&node| scramble(u64::from(node) << 16 | u64::from(card)));
-        highest.map(|node| hands.entry(node).or_default().push(card)).is_some()
+fn leader_of_slots(topology: &Topology, region: RegionId) -> Vec<Option<NodeId>> {
+    let of_shard = |shard| {
+        let leader = topology.group(shard).replicas().find(|&node| topology.region_of(node) == region);
+        topology.slots_of(shard).map(move |_| leader)
     };
-    cards.retain(|&card| !give(card, &preferred(card), share));
-    cards.retain(|&card| !give(card, nodes, share));
-    cards.into_iter().for_each(|card| _ = give(card, nodes, share + 1));
-    hands
+    topology.shards().flat_map(of_shard).collect()
 }

@@ -1,5 +1,5 @@
 use super::*;
-use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive};
+use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive, scramble};
 
 /// Leaders and followers.
 const SHAPES: [(usize, usize); 9] =
@@ -8,7 +8,15 @@ const SHAPES: [(usize, usize); 9] =
 /// One region, whose every change of followers is checked as it is made.
 struct Region {
     topology: Topology,
-    owners: Owners,
+    owners: Shares,
+}
+
+fn shares(topology: &Topology) -> Shares {
+    let mut shares = Shares::new();
+    for (slots, follower) in Owners::new(topology, 0).ranges() {
+        shares.entry(follower).or_default().extend(slots);
+    }
+    shares
 }
 
 impl Region {
@@ -16,7 +24,7 @@ impl Region {
         let spec = ClusterSpec::uniform(1, leaders, followers, Survive::Nothing);
         let topology =
             Topology::new(ClusterSpec { shards: ClusterSpec::default_shards(1, leaders), ..spec }).unwrap();
-        Region { owners: owners(&topology, 0), topology }
+        Region { owners: shares(&topology), topology }
     }
 
     fn add(&mut self) {
@@ -41,13 +49,17 @@ impl Region {
         };
         let before = owned(&self.owners);
         self.topology = Topology::decode(&self.topology.edited(&[edit]).unwrap().unwrap().encode()).unwrap();
-        self.owners = owners(&self.topology, 0);
+        self.owners = shares(&self.topology);
         assert!(owned(&self.owners).iter().map(|&(slot, _)| slot).eq(all_slots()), "each has one owner");
         owned(&self.owners).difference(&before).map(|&(slot, _)| slot).collect()
     }
 
     fn slots_of(&self, follower: NodeId) -> BTreeSet<Slot> {
         self.owners[&follower].iter().copied().collect()
+    }
+
+    fn ranges(&self) -> usize {
+        Owners::new(&self.topology, 0).ranges().len()
     }
 
     /// The largest share, against an even one.
@@ -57,8 +69,9 @@ impl Region {
 
     /// The part of all slots that lie on the leader that holds most of their owner's.
     fn paired(&self) -> f64 {
+        let holders = |slot| self.topology.group(self.topology.shard_of_slot(slot)).replicas();
         let on_one_leader = |slots: &Vec<Slot>| {
-            let leaders: Vec<_> = slots.iter().flat_map(|&slot| holders(&self.topology, slot)).collect();
+            let leaders: Vec<_> = slots.iter().flat_map(|&slot| holders(slot)).collect();
             BTreeSet::from_iter(&leaders)
                 .iter()
                 .map(|&one| leaders.iter().filter(|&it| it == one).count())
@@ -122,5 +135,22 @@ fn in_any_order_of_comings_and_goings_no_other_slot_moves() {
             }
             assert!(region.largest() < 1.27, "{shape:?}");
         }
+    }
+}
+
+#[test]
+fn followers_own_few_ranges_at_first_after_growth_and_after_replacements() {
+    for (leaders, followers) in SHAPES {
+        let mut region = Region::new((leaders, followers));
+        assert!(region.ranges() <= 2 * followers + leaders, "{} at first", region.ranges());
+        eprintln!("{leaders} {followers} first {}", region.ranges());
+        (0..followers.min(40)).for_each(|_| region.add());
+        eprintln!("grown {}", region.ranges());
+        for lot in 0..10 {
+            region.remove(lot);
+            region.add();
+        }
+        eprintln!("replaced {}", region.ranges());
+        assert!(region.ranges() <= 10 * region.owners.len(), "{} in the end", region.ranges());
     }
 }

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_graph::subscriptions::{Slot, Subscription, Subscriptions, slot_of};
+use liana_graph::slot::{Slot, slot_of};
+use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Map, NodeId, Version};
 use liana_wire::peer::StreamEvent;
 use smallvec::SmallVec;

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::scratch::Scratch;
 use super::synced::{self, Synced};
 
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const IDENTITY: &str = "identity.toml";
 /// Each of the two identity files restores the other.
 const IDENTITY_COPY: &str = "identity-copy.toml";

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use liana_graph::cluster::Topology;
+use liana_graph::slot::{BLOCK, ids_in_block};
 use liana_graph::{Id, Key, ShardId};
 
 use super::writer::Writer;
@@ -16,29 +17,30 @@ const FIRST_ID: Id = 1 << 50;
 /// Keeps a few objects from using up the ids that JavaScript can hold.
 const LONGEST_JUMP: Id = 1 << 32;
 
-/// The shard's next few ids. With thousands of shards, finding one takes microseconds, so the prefetch and the write
-/// share the work.
+/// The shard's next ids. They are found a block at a time, and the prefetch and the write share the work.
 pub struct UpcomingIds {
     shard: ShardId,
     ids: VecDeque<Id>,
+    /// The ids of the blocks below this one have all been listed, or passed over.
+    next_block: Id,
 }
 
 impl UpcomingIds {
     pub fn new(shard: ShardId) -> UpcomingIds {
-        UpcomingIds { shard, ids: VecDeque::new() }
+        UpcomingIds { shard, ids: VecDeque::new(), next_block: 0 }
     }
 
     /// The shard's ids above `last`, in order. `last` must never fall from one call to the next.
     pub fn upcoming<'a>(&'a mut self, last: Id, topology: &'a Topology) -> impl Iterator<Item = Id> + 'a {
         let last = last.max(FIRST_ID);
         self.ids.drain(..self.ids.partition_point(|&id| id <= last));
+        self.next_block = self.next_block.max(last / BLOCK);
         (0..).map(move |place| {
-            if place == self.ids.len() {
-                let mut id = self.ids.back().unwrap_or(&last) + 1;
-                while topology.shard_of(id) != self.shard {
-                    id += 1;
-                }
-                self.ids.push_back(id);
+            while place == self.ids.len() {
+                let slots = topology.slots_of(self.shard);
+                assert!(!slots.is_empty(), "the catalog's shard makes no objects");
+                self.ids.extend(ids_in_block(self.next_block, slots).into_iter().filter(|&id| id > last));
+                self.next_block += 1;
             }
             self.ids[place]
         })

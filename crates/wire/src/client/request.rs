@@ -45,6 +45,7 @@ pub enum Control<'w> {
     Queued,
     LinkTypes,
     Topology,
+    /// `CLUSTER SLOTS region`, which is for clients that watch the followers' health themselves.
     Slots(RegionId),
     Locate(Id),
     Replicas(ShardId),
@@ -124,7 +125,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"WATCH" => return Err(invalid("there is no WATCH; give the write an IFVERSION instead")),
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
-        b"SLOTS" => Control::Slots(write::region(arguments)?),
+        b"CLUSTER" => cluster(arguments)?,
         b"SHAPE.GET" => Control::Shape,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
         b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
@@ -155,6 +156,14 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         }
     }
     Ok(Control::Hello(protocol, login))
+}
+
+fn cluster<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
+    let word = arguments.word("the subcommand")?;
+    match Keyword::new(word).as_bytes() {
+        b"SLOTS" => Ok(Control::Slots(write::region(arguments)?)),
+        _ => Err(invalid(format!("unknown subcommand {} of CLUSTER", quoted(word)))),
+    }
 }
 
 fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {

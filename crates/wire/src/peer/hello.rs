@@ -1,9 +1,9 @@
-//! The line with which each end opens a link: `LIANA/4 cluster from to layout`.
+//! The line with which each end opens a link: `LIANA/5 cluster from to layout`.
 
 use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 
-const PROTOCOL: &str = "LIANA/4";
+const PROTOCOL: &str = "LIANA/5";
 const TLS_FOLLOWS: &str = " tls\n";
 
 /// A node's side of the greeting.

@@ -66,10 +66,10 @@ class Region:
             info = _decode_info((yield from self._ask(address, "INFO")))
             self.name = self.name or info["region"]
             nodes = decode_nodes((yield from self._ask(address, "TOPOLOGY")))
-            slots = yield from self._ask(address, "SLOTS", self.name)
+            slots = yield from self._ask(address, "CLUSTER", "SLOTS", self.name)
         except LianaError as error:
             return error
-        self._learn(address, info, nodes, {slot: name.decode() for name, owned in slots for slot in owned})
+        self._learn(address, info, nodes, _decode_owners(slots))
         return None
 
     def _ask(self, address: str, *words: str) -> Plan[Any]:
@@ -94,6 +94,13 @@ class Region:
 
 def decode_nodes(reply: Any) -> list[Node]:
     return [Node(*(field and field.decode() for field in row[:5])) for row in reply]
+
+
+def _decode_owners(reply: Any) -> dict[int, str]:
+    owners: dict[int, str] = {}
+    for first, last, (_host, _port, name) in reply:
+        owners.update(dict.fromkeys(range(first, last + 1), name.decode()))
+    return owners
 
 
 def _decode_info(reply: bytes) -> dict[str, str]:

@@ -1,13 +1,14 @@
 """Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time."""
 
 import random
+from binascii import crc_hqx
 from collections import Counter
 from collections.abc import Collection, Mapping
 
 _WORD = 2**64 - 1
-_SLOTS = 4096
-# Neighbouring slots have the same few owners, so a hot id is spread over slots that are this far apart.
-_STRIDE = 1597
+_SLOTS = 16384
+# Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart.
+_STRIDE = 6257
 # An id needs one more follower for each _HOT reads of it, among _WINDOW for each follower.
 _HOT = 32
 _WINDOW = 64
@@ -29,7 +30,7 @@ class Router:
     def choose(self, id: int, usable: Collection[str]) -> str:
         # Each client has its own lot and order of addresses, so that many clients spread a hot id among them.
         needed = self._followers_needed(id)
-        slot = ((_mix(id & _WORD) >> 52) + self._lot % needed * _STRIDE) % _SLOTS
+        slot = (crc_hqx(b"%d" % id, 0) + self._lot % needed * _STRIDE) % _SLOTS
         ranking = self.addresses if needed >= len(self.addresses) else self._ranking(slot)
         return next(address for address in ranking if address in usable)
 

@@ -7,6 +7,7 @@ pub mod protocol;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpStream};
+use std::ops::RangeInclusive;
 use std::thread;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ struct Node {
     http: String,
 }
 
-type Slots = Vec<(String, Vec<u16>)>;
+type Slots = Vec<(String, RangeInclusive<u16>)>;
 
 pub struct Liana {
     entry: SocketAddr,
@@ -56,8 +57,9 @@ impl Liana {
         let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
         let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
         ensure!(!regions.is_empty(), "the cluster has no followers");
-        let slots =
-            |region: &String| Ok((region.clone(), resp::call(entry, &["SLOTS", region], parse_slots)?));
+        let slots = |region: &String| {
+            Ok((region.clone(), resp::call(entry, &["CLUSTER", "SLOTS", region], parse_slots)?))
+        };
         let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
         Ok(Liana {
             entry,
@@ -126,9 +128,11 @@ fn text(reply: &mut Reader) -> Parsed<String> {
 
 fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
     let rows = (0..reply.array()?).map(|_| {
-        reply.array_of(2)?;
-        let name = text(reply)?;
-        Ok((name, (0..reply.array()?).map(|_| Ok(reply.integer()? as u16)).collect::<Parsed<_>>()?))
+        reply.array_of(3)?;
+        let slots = reply.integer()? as u16..=reply.integer()? as u16;
+        reply.array_of(3)?;
+        let (_host, _port) = (reply.bulk()?, reply.integer()?);
+        Ok((text(reply)?, slots))
     });
     rows.collect()
 }

@@ -1,0 +1,148 @@
+//! An id's *slot*: the CRC16 of its decimal digits modulo 16,384, as in Redis Cluster. Shards are ranges of slots, and
+//! followers own slots, so a stock Redis Cluster client knows where to send each id. Data on disk is placed by this
+//! rule, so it must never change.
+//!
+//! This CRC is linear: the CRC of a string is the XOR of what each of its parts contributes, and a part's contribution
+//! depends only on its bytes and on how many bytes follow it. Two things come of that.
+//!
+//! - The slot of a number needs no string. A table gives the contribution of each group of three digits.
+//! - The ids of a range of slots can be listed without trying every id. In a block of 10,000 ids only the last four
+//!   digits differ, and a table gives the endings that lead to each slot.
+
+use std::ops::Range;
+use std::sync::LazyLock;
+
+use crate::Id;
+
+pub const SLOTS: usize = 16_384;
+
+pub type Slot = u16;
+
+/// Ids that differ only in their last four digits form a block.
+pub const BLOCK: Id = 10_000;
+
+const SLOT_MASK: u16 = SLOTS as u16 - 1;
+const GROUP: usize = 1000;
+/// Enough for the 20 digits of the largest number.
+const GROUPS: usize = 7;
+
+/// What a group of three digits contributes, at one distance from the end.
+struct Contributions {
+    /// With its leading zeros.
+    inner: [u16; GROUP],
+    /// Without them, as the first digits of a number are written.
+    leading: [u16; GROUP],
+}
+
+/// The last group comes first.
+static CONTRIBUTIONS: [Contributions; GROUPS] = {
+    let mut tables = [const { Contributions { inner: [0; GROUP], leading: [0; GROUP] } }; GROUPS];
+    let mut value = 0;
+    while value < GROUP {
+        let digits = [b'0' + (value / 100) as u8, b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8];
+        let zeros = (value < 100) as usize + (value < 10) as usize;
+        let (mut inner, mut leading) = (crc16(0, &digits), crc16(0, digits.split_at(zeros).1));
+        let mut group = 0;
+        while group < GROUPS {
+            tables[group].inner[value] = inner & SLOT_MASK;
+            tables[group].leading[value] = leading & SLOT_MASK;
+            (inner, leading) = (crc16(inner, &[0; 3]), crc16(leading, &[0; 3]));
+            group += 1;
+        }
+        value += 1;
+    }
+    tables
+};
+
+/// Each ending of four digits, sorted by how it changes the slot of its block's first id.
+static ENDINGS: LazyLock<Vec<(Slot, u16)>> = LazyLock::new(|| {
+    let change = |ending: u16| slot_of(BLOCK + Id::from(ending)) ^ slot_of(BLOCK);
+    let mut endings: Vec<_> = (0..BLOCK as u16).map(|ending| (change(ending), ending)).collect();
+    endings.sort_unstable();
+    endings
+});
+
+#[inline]
+pub fn slot_of(mut id: Id) -> Slot {
+    let mut slot = 0;
+    for table in &CONTRIBUTIONS {
+        if id < GROUP as Id {
+            return slot ^ table.leading[id as usize];
+        }
+        slot ^= table.inner[(id % GROUP as Id) as usize];
+        id /= GROUP as Id;
+    }
+    unreachable!("no id has more than 20 digits")
+}
+
+/// The slot of any key, with Redis Cluster's rule that only a `{tag}` counts if the key has one.
+pub fn slot_of_key(key: &[u8]) -> Slot {
+    let tag = key.iter().position(|&byte| byte == b'{').and_then(|open| {
+        let rest = &key[open + 1..];
+        rest.iter().position(|&byte| byte == b'}').map(|close| &rest[..close])
+    });
+    crc16(0, tag.filter(|tag| !tag.is_empty()).unwrap_or(key)) & SLOT_MASK
+}
+
+/// The ids of one block that lie in the slots, in rising order. Block 0 is not allowed, since its ids are shorter.
+pub fn ids_in_block(block: Id, slots: Range<Slot>) -> Vec<Id> {
+    assert!(block > 0, "the ids of a block must all have four digits or more");
+    let (first, endings) = (block * BLOCK, &*ENDINGS);
+    let first_slot = slot_of(first);
+    let mut ids = Vec::new();
+    for wanted in slots.map(|slot| slot ^ first_slot) {
+        let candidates = &endings[endings.partition_point(|&(change, _)| change < wanted)..];
+        let matching = candidates.iter().take_while(|&&(change, _)| change == wanted);
+        ids.extend(matching.map(|&(_, ending)| first + Id::from(ending)));
+    }
+    ids.sort_unstable();
+    ids
+}
+
+/// Continues a CRC-16/XMODEM over more bytes. It is written out here because the tables are built at compile time.
+const fn crc16(mut crc: u16, mut bytes: &[u8]) -> u16 {
+    while let [byte, rest @ ..] = bytes {
+        let high = (crc >> 8) ^ *byte as u16;
+        let high = high ^ (high >> 4);
+        (crc, bytes) = ((crc << 8) ^ (high << 12) ^ (high << 5) ^ high, rest);
+    }
+    crc
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn keys_have_the_slots_that_redis_gives_them() {
+        let keys = ["123456789", "foo", "{foo}bar", "a{foo}{bar}", "{}foo", "1", "9223372036854775807", ""];
+        assert_eq!(
+            keys.map(|key| slot_of_key(key.as_bytes())),
+            [12739, 12182, 12182, 12182, 9500, 9842, 13677, 0]
+        );
+    }
+
+    #[test]
+    fn an_id_has_the_slot_of_its_digits_at_every_change_of_length() {
+        let edges = (0..20).flat_map(|power| [10u64.pow(power) - 1, 10u64.pow(power)]);
+        for id in (0..20_000).chain(edges).chain([Id::MAX]) {
+            assert_eq!(slot_of(id), slot_of_key(id.to_string().as_bytes()), "{id}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn any_id_has_the_slot_of_its_digits(bits: u64, shift in 0..64u32) {
+            prop_assert_eq!(slot_of(bits >> shift), slot_of_key((bits >> shift).to_string().as_bytes()));
+        }
+
+        #[test]
+        fn the_table_finds_the_ids_that_counting_finds(block in 1..1u64 << 49, first in 0..16_000u16, width in 1..384u16) {
+            let slots = first..first + width;
+            let counted = (block * BLOCK..(block + 1) * BLOCK).filter(|&id| slots.contains(&slot_of(id)));
+            prop_assert_eq!(ids_in_block(block, slots.clone()), counted.collect::<Vec<_>>());
+        }
+    }
+}

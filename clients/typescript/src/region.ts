@@ -75,7 +75,8 @@ export class Region {
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
     const [topology, owners] = [await ask("TOPOLOGY"), await ask("CLUSTER", "SLOTS", this.name)];
-    const slots = (name: string) => owners.filter((row: Reply) => String(row[2][2]) === name).flatMap(slotsOf);
+    const slots = (name: string) =>
+      owners.filter((row: Reply) => String(row[2][2]) === name).flatMap(slotsOf);
     const followers = decodeNodes(topology).flatMap(({ name, region, address }) =>
       region === this.name && address
         ? [{ name, address: this.#reachedAt.get(name) ?? address, slots: slots(name) }]

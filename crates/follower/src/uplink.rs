@@ -32,6 +32,8 @@ pub struct Uplink {
     /// A shard has been given a route, and the other partitions have yet to hear of it.
     pub has_new_route: bool,
     pub links: Links,
+    /// The region's leaders. The follower keeps a link to each, so that a shard that wakes need not wait for a dial.
+    pub near_leaders: Vec<NodeId>,
     /// For every shard, though only the partition's own are used.
     pub sources: Vec<Source>,
     pub awake: Awake,
@@ -97,6 +99,9 @@ impl Uplink {
 
     /// Has every shard that is awake polled, and the next few that are asleep.
     pub fn tick(&mut self) {
+        for &leader in &self.near_leaders {
+            self.links.want(leader);
+        }
         self.to_poll.extend(self.awake.shards());
         for _ in 0..ASLEEP_PER_TICK {
             self.next_asleep = (self.next_asleep + 1) % self.sources.len();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_graph::change::Change;
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::Outcome;
 use liana_graph::history::Position;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
@@ -242,6 +242,7 @@ impl Follower {
 
     pub(super) fn adopt(&mut self, topology: Arc<Topology>, view: &mut View) {
         self.uplink.links.grow(topology.nodes().len());
+        self.uplink.near_leaders = topology.present_in(topology.region_of(view.me), Role::Leader).collect();
         view.adopt(topology);
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));

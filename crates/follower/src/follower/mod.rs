@@ -8,6 +8,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_graph::cluster::Role;
 use liana_graph::list::List;
 use liana_graph::{Key, Millis, Now, ShardId};
 use liana_wire::client::Code;
@@ -64,6 +65,7 @@ impl Follower {
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
+            near_leaders: view.topology.present_in(view.topology.region_of(view.me), Role::Leader).collect(),
             sources: topology.shards().map(source).collect(),
             awake: Awake::new(interest, topology, owns, now),
             to_poll: BTreeSet::new(),

@@ -8,7 +8,7 @@ use super::changes::{Changes, LogPosition, Placement};
 use super::checks::InvalidCluster;
 use super::group::Group;
 use super::placement;
-use super::spec::{ClusterSpec, NodeSpec};
+use super::spec::{ClusterSpec, NodeSpec, Role};
 use crate::command::{AdminCommand, Operation};
 use crate::slot::{SLOTS, Slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
@@ -96,6 +96,12 @@ impl Topology {
 
     pub fn present_nodes(&self) -> impl Iterator<Item = &NodeSpec> {
         (0..).zip(self.nodes()).filter(|&(id, _)| !self.is_removed(id)).map(|(_, node)| node)
+    }
+
+    /// The region's nodes of one role, without those that were removed.
+    pub fn present_in(&self, region: RegionId, role: Role) -> impl Iterator<Item = NodeId> {
+        let is_wanted = move |&id: &NodeId| self.region_of(id) == region && self.node(id).role == role;
+        (0..self.nodes().len() as NodeId).filter(is_wanted).filter(|&id| !self.is_removed(id))
     }
 
     pub fn is_removed(&self, node: NodeId) -> bool {

@@ -44,7 +44,7 @@ impl Region {
 
     /// Returns the slots that changed hands.
     fn edit(&mut self, edit: Edit) -> BTreeSet<Slot> {
-        let owned = |owners: &Owners| -> BTreeSet<_> {
+        let owned = |owners: &Shares| -> BTreeSet<_> {
             owners.iter().flat_map(|(&node, slots)| slots.iter().map(move |&slot| (slot, node))).collect()
         };
         let before = owned(&self.owners);
@@ -143,14 +143,11 @@ fn followers_own_few_ranges_at_first_after_growth_and_after_replacements() {
     for (leaders, followers) in SHAPES {
         let mut region = Region::new((leaders, followers));
         assert!(region.ranges() <= 2 * followers + leaders, "{} at first", region.ranges());
-        eprintln!("{leaders} {followers} first {}", region.ranges());
         (0..followers.min(40)).for_each(|_| region.add());
-        eprintln!("grown {}", region.ranges());
         for lot in 0..10 {
             region.remove(lot);
             region.add();
         }
-        eprintln!("replaced {}", region.ranges());
         assert!(region.ranges() <= 10 * region.owners.len(), "{} in the end", region.ranges());
     }
 }

@@ -3,6 +3,10 @@
 //! A token names a committed version, so it only has to be waited for. `FRESH` names none, so the
 //! follower commits a *barrier*, an empty command, and waits for that command's version. A barrier goes
 //! through the log like a write, so a deposed leader cannot grant one.
+//!
+//! A barrier covers every acknowledged write that the shard has, so it meets any need. That matters for the token of a
+//! write that a recovery has lost, whose version may lie minutes ahead of the new history if a clock was wrong. A read
+//! whose version is overdue therefore asks for a barrier too.
 
 use liana_graph::command::Command;
 use liana_graph::{Millis, Now, ShardId, Version, Watermark};
@@ -11,8 +15,9 @@ use liana_wire::client::Code;
 use crate::job::{Need, Read};
 use crate::uplink::Uplink;
 
-/// A barrier changes nothing, so one that may have been lost is simply sent again.
-const RESEND_AFTER: Millis = 500;
+/// A version or a barrier that has not come in this time may never come. A barrier changes nothing, so one is simply
+/// sent then.
+const OVERDUE_AFTER: Millis = 500;
 
 #[derive(Default)]
 pub struct Gate {
@@ -38,8 +43,8 @@ impl Gate {
     /// The command of that request was committed, at or before that version.
     pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
         for (after, read) in &mut self.waiting {
-            if *after <= request && read.need.wants_barrier(watermark) {
-                read.need = Need { version: version.max(read.need.version), ..Need::default() };
+            if *after <= request && (read.need.wants_barrier(watermark) || read.need.version > version) {
+                read.need = Need { version, ..Need::default() };
             }
         }
     }
@@ -60,9 +65,11 @@ impl Gate {
         if let Some(version) = self.waiting.iter().map(|(_, read)| read.need.version).max() {
             uplink.hurry(shard, version.max(watermark.version + 1));
         }
-        let newest = self.waiting.iter().rfind(|(_, read)| read.need.wants_barrier(watermark));
+        let wants_barrier =
+            |read: &Read| read.need.wants_barrier(watermark) || now.since(read.arrived_at()) >= OVERDUE_AFTER;
+        let newest = self.waiting.iter().rfind(|(_, read)| wants_barrier(read));
         let covered = |after| {
-            self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < RESEND_AFTER)
+            self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < OVERDUE_AFTER)
         };
         if newest.is_some_and(|&(after, _)| !covered(after)) && uplink.source(shard).route(now).is_some() {
             self.last_barrier = Some((uplink.propose(shard, None, Command::Barrier), now.steady));

@@ -13,9 +13,9 @@ use super::plan::Pace;
 use super::state::World;
 use crate::violation::Checked;
 
-const FIRST_HISTORY: HistoryId = HistoryId(2);
-
 impl World {
+    pub const FIRST_HISTORY: HistoryId = HistoryId(2);
+
     /// Does nothing to a node that is running.
     pub fn start(&mut self, node: NodeId) -> Checked {
         match self.is_running(node) || self.machine(node).scrapped {
@@ -28,7 +28,7 @@ impl World {
     pub fn bootstrap(&mut self) {
         for machine in &mut self.machines {
             if let Some(Process::Leader(process)) = &mut machine.process {
-                let order = liana_leader::operator::bootstrap(&mut process.leaders_mut(), FIRST_HISTORY);
+                let order = liana_leader::operator::bootstrap(&mut process.leaders_mut(), World::FIRST_HISTORY);
                 assert!(matches!(order, Ok(Ok(()))), "a new cluster refuses to bootstrap: {order:?}");
             }
         }

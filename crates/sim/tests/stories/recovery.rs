@@ -2,10 +2,10 @@ use std::collections::BTreeSet;
 
 use liana_graph::catalog::LinkType;
 use liana_graph::command::{LinkEdit, Operation};
-use liana_graph::recovery::CopyState;
+use liana_graph::recovery::{CopyReport, CopyState};
 use liana_graph::{Id, Key};
 use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
-use liana_sim::world::BadBlock;
+use liana_sim::world::{BadBlock, World};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::disk::{Space, keys_of_inventory};
 
@@ -43,6 +43,66 @@ fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_wor
     let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
     assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "on the learner");
     save(&mut cluster, HOME.follower, put(id, "in the new history"))
+}
+
+/// No survivor has seen the lost write, so the new history starts ten minutes below its version.
+#[test]
+fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
+    let write = cluster.model.ledger.enter(put(id, "lost"), false).expect("its data is new");
+    cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+
+    cluster.world.set_clock(HOME.leader, 0);
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
+
+    let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
+    assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "saved");
+    Ok(())
+}
+
+/// A node that loses its manifest takes every area that has a row for a copy.
+#[test]
+fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Checked {
+    for chosen in [NEAR.leader, FAR.leader] {
+        let mut plan = three_regions();
+        let store = &mut plan.leader.store;
+        (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
+        let (mut cluster, id) = begin(plan)?;
+        cluster.world.kill(FAR.leader);
+        for (round, id) in cluster.ids_on(SHARD).take(40).enumerate() {
+            save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
+        }
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(3 * SECOND)?;
+
+        flip_bit_in_object(&mut cluster, HOME.leader, id);
+        flip_bit_in_object(&mut cluster, NEAR.leader, id);
+        assert_refuses(&mut cluster, id)?;
+        let state = if chosen == FAR.leader { CopyState::Live } else { CopyState::Damaged };
+        let copy = find_copy(&cluster, chosen, SHARD, state).expect("it has that copy");
+        cluster.recover(SHARD, (chosen, copy), &VOTERS)?;
+        let history = |cluster: &Cluster| Some(cluster.world.store(FAR.leader)?.replica(SHARD)?.history());
+        assert!(cluster.run_until(SECOND, |cluster| history(cluster) > Some(World::FIRST_HISTORY))?);
+        cluster.run_for(10 * MS)?;
+        let copies = |cluster: &Cluster| {
+            let copies = cluster.world.copies(FAR.leader, SHARD).expect("a node can list its copies");
+            let is_old = |copy: &&CopyReport| copy.position.history <= World::FIRST_HISTORY;
+            copies.iter().filter(is_old).filter(|copy| copy.state != CopyState::Rebuilding).count()
+        };
+        let before = copies(&cluster);
+
+        cluster.world.lose_manifest(FAR.leader, &[]);
+        cluster.world.start(FAR.leader)?;
+        assert_eq!(copies(&cluster), before, "after a recovery from {chosen}");
+    }
+    Ok(())
 }
 
 /// The voter that is left has the write in its log, but was never told of its commit.

@@ -102,6 +102,12 @@ impl Inventory {
         std::mem::swap(&mut self.live, &mut self.spare);
     }
 
+    /// Deletes what is left of a snapshot that was never installed. If those rows outlived their history, a
+    /// [reconstructed](Inventory::reconstruct) inventory would take them for a superseded copy, and keep them.
+    pub fn clear_spare(&self, draft: &mut Draft) {
+        draft.clear_area(self.spare());
+    }
+
     /// Takes another area for the live copy. The present one is set aside, unless it is empty and so has no
     /// `position`.
     pub fn retire_live_copy(&mut self, position: Option<Position>) -> Result<()> {

@@ -39,6 +39,7 @@ pub fn promote(
     log::create(area, machine.applied(), draft);
 
     (inventory.history, inventory.rebuilding, inventory.diverged) = (history, false, false);
+    inventory.clear_spare(draft);
     inventory.overwrite(draft);
     Ok(())
 }

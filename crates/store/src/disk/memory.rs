@@ -94,10 +94,12 @@ impl MemoryEngine {
         self.state().visible.bad_blocks.iter().for_each(|block| _ = block.read());
     }
 
-    /// Whether any key in the range is unreadable, even if no read has met the damage yet.
+    /// Whether any key in the range is unreadable, even if no read has met the damage yet. A bad block counts until its
+    /// deletion has been synced, since a power cut would bring it back.
     pub fn is_damaged(&self, space: Space, range: &Range<RawKey>) -> bool {
         let is_in_range = |block: &BadBlock| block.space == space && overlap(&block.range, range).is_some();
-        self.state().visible.bad_blocks.iter().any(is_in_range)
+        let state = self.state();
+        state.visible.bad_blocks.iter().chain(&state.durable.bad_blocks).any(is_in_range)
     }
 
     /// Lets a checker read the rows under the bad blocks, without revealing the damage to the store.

@@ -138,6 +138,7 @@ impl Store {
             return Ok(());
         }
         self.draft.clear_area(inventory.live());
+        inventory.clear_spare(&mut self.draft);
         inventory.overwrite(&mut self.draft);
         self.write_and_sync()?;
         self.open_replica(inventory)

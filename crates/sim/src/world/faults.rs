@@ -28,7 +28,8 @@ impl World {
     pub fn bootstrap(&mut self) {
         for machine in &mut self.machines {
             if let Some(Process::Leader(process)) = &mut machine.process {
-                let order = liana_leader::operator::bootstrap(&mut process.leaders_mut(), World::FIRST_HISTORY);
+                let order =
+                    liana_leader::operator::bootstrap(&mut process.leaders_mut(), World::FIRST_HISTORY);
                 assert!(matches!(order, Ok(Ok(()))), "a new cluster refuses to bootstrap: {order:?}");
             }
         }

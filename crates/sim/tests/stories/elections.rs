@@ -1,4 +1,7 @@
-use liana_sim::{Checked, MS, SECOND};
+use liana_graph::NodeId;
+use liana_graph::cluster::{Role, Survive};
+use liana_sim::world::{Pace, Plan, World};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::cast::*;
 
@@ -47,6 +50,75 @@ fn writes_resume_within_five_seconds_though_every_round_trip_takes_600_ms() -> C
         cluster.run_for(3 * SECOND)?;
         save(&mut cluster, FAR.follower, put(id, "after"))?;
         assert!(cluster.world.now() - lost_at < 5 * SECOND, "in phase {phase}");
+    }
+    Ok(())
+}
+
+fn set_sync_time(cluster: &mut Cluster, nodes: &[NodeId], sync: Micros) {
+    let pace = Pace { sync, ..cluster.world.plan().pace };
+    nodes.iter().for_each(|&node| cluster.world.set_pace(node, pace));
+}
+
+/// Each sync takes between a quarter of the time given and all of it, and most wait for an earlier one too.
+#[test]
+fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
+    for (regions, seed) in [3, 5].into_iter().flat_map(|regions| (0..10).map(move |seed| (regions, seed))) {
+        let mut cluster = Cluster::new(World::new(Plan::roomy(regions, Survive::Region), seed));
+        cluster.boot()?;
+        let leaders = cluster.world.tier(Role::Leader);
+        let is_slow = |node: &NodeId| seed % 2 == 0 || *node != leaders[seed as usize % regions];
+        set_sync_time(&mut cluster, &leaders.iter().copied().filter(is_slow).collect::<Vec<_>>(), 2 * SECOND);
+        for &node in &leaders {
+            cluster.world.cut_power(node);
+            cluster.world.start(node)?;
+        }
+
+        let has_primary = |cluster: &Cluster| cluster.world.leader_of(SHARD).is_some();
+        assert!(cluster.run_until(12 * SECOND, has_primary)?, "{regions} regions, seed {seed}");
+        let term = |cluster: &Cluster| {
+            let primary = cluster.world.store(cluster.world.leader_of(SHARD)?)?.replica(SHARD)?;
+            Some(primary.lead()?.term)
+        };
+        let first = term(&cluster).expect("it has a primary");
+        cluster.run_for(60 * SECOND)?;
+        // The shard may go home once.
+        assert!(term(&cluster).is_some_and(|term| term <= first + 1), "{regions} regions, seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
+    let voters = cluster.world.topology().group(SHARD).voters.clone();
+    cluster.world.kill(voters[0]);
+    cluster.run_for(SECOND)?;
+    set_sync_time(&mut cluster, &voters[1..2], 600 * SECOND);
+    cluster.run_for(2 * SECOND)?;
+    save(&mut cluster, voters[4] + 1, put(id, "after"))?;
+    assert_eq!(cluster.world.leader_of(SHARD), Some(voters[2]));
+    Ok(())
+}
+
+/// The next voter in rank is held up by just as long as it would have stood sooner.
+#[test]
+fn voters_that_need_each_other_s_votes_do_not_split_the_vote() -> Checked {
+    for regions in [3, 5] {
+        for lateness in (300..800).step_by(20) {
+            let mut plan = Plan::roomy(regions, Survive::Region);
+            plan.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 200.0);
+            let (mut cluster, _) = begin(plan)?;
+            let voters = cluster.world.topology().group(SHARD).voters.clone();
+            voters.iter().step_by(4).for_each(|&voter| cluster.world.kill(voter));
+            cluster.run_for(200 * MS)?;
+            cluster.world.pause(voters[1]);
+            cluster.run_for(lateness * MS)?;
+            cluster.world.resume(voters[1]);
+
+            let has_primary = |cluster: &Cluster| cluster.world.leader_of(SHARD).is_some();
+            let is_in_time = cluster.run_until((2800 - lateness) * MS, has_primary)?;
+            assert!(is_in_time, "{regions} voters, one of them {lateness} ms late");
+        }
     }
     Ok(())
 }

@@ -1,13 +1,22 @@
 //! Keeps elections short. None of this bears on who may win one, only on who stands, and when.
 //!
 //! Raft would draw each timeout at random, and among many shards some vote would always split. Here voters
-//! wait their turn by rank instead.
+//! wait their turn by rank instead. If two still stand at once, the worse one gives way during the pre-vote.
+//!
+//! The timeouts allow for a round trip, but a vote also needs two syncs, which may take any time. So they do not
+//! limit an election that is making progress:
+//!
+//! - While a voter's vote waits for its own disk, its timer stands still, and it ignores other candidates.
+//! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late votes.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_graph::NodeId;
 use liana_graph::history::HistoryId;
-use liana_wire::peer::raft::RaftMessage;
+use liana_wire::peer::raft::{Kind, RaftMessage};
 use raft::StateRole;
 
+use super::envelope;
 use super::recovering::Ballot;
 use super::state::{LEASE_TICKS, Replica};
 
@@ -15,6 +24,46 @@ use super::state::{LEASE_TICKS, Replica};
 const TICKS_PER_RANK: usize = 5;
 /// Two sets of five voters. It keeps the timeout within what Raft allows.
 const MAX_RANK: usize = 9;
+
+/// What a voter knows of the election that is going on.
+#[derive(Default)]
+pub struct Election {
+    pre_votes: Ballot,
+    votes: Ballot,
+    /// The voter has been a candidate in its present term, and has done nothing since but ask for pre-votes.
+    counts_late_votes: bool,
+    /// The voters that have answered its last request for pre-votes, and so can hear.
+    answered: BTreeSet<NodeId>,
+    /// For how many more ticks each better candidate is given the chance to win.
+    better_rivals: BTreeMap<NodeId, usize>,
+    /// Some voter is recovering, so a winner may need every other vote.
+    any_recovering: bool,
+}
+
+impl Election {
+    /// The voter asks for pre-votes, and counts them afresh though the term may be the same.
+    fn stand(&mut self, former_role: StateRole) {
+        self.counts_late_votes = match former_role {
+            StateRole::Candidate => true,
+            StateRole::PreCandidate => self.counts_late_votes,
+            StateRole::Follower | StateRole::Leader => false,
+        };
+        self.pre_votes = Ballot::default();
+        self.answered.clear();
+    }
+
+    fn tick(&mut self, has_primary: bool) {
+        self.better_rivals.values_mut().for_each(|ticks| *ticks -= 1);
+        self.better_rivals.retain(|_, ticks| *ticks > 0);
+        self.any_recovering &= !has_primary;
+    }
+
+    /// Two candidates that need each other's vote would both lose. But a rival that has not answered may be the deaf
+    /// primary that has to be replaced.
+    fn gives_way(&self) -> bool {
+        self.better_rivals.keys().any(|rival| self.any_recovering || self.answered.contains(rival))
+    }
+}
 
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
@@ -25,19 +74,18 @@ impl Replica {
             self.raft.raft.election_elapsed += 1;
             return;
         }
-        if self.would_win_unsynced() {
+        if self.would_win_unsynced() || self.is_saving_vote() {
             return;
         }
         self.raft.raft.set_randomized_election_timeout(self.election_timeout());
         if self.members().electorate().eq([self.host.me]) && !self.leads() {
             _ = self.raft.campaign();
         }
+        let role = self.raft.raft.state;
         if self.raft.tick() {
-            // It stands again, and counts afresh though the term may be the same.
-            self.ballot = Ballot::default();
+            self.election.stand(role);
         }
-        self.rivalry.giving_way = self.rivalry.giving_way.saturating_sub(1);
-        self.rivalry.any_recovering &= self.lead().is_none();
+        self.election.tick(self.lead().is_some());
         self.note_role();
         if let Some(office) = &mut self.office {
             office.hearing.tick(self.host.me, self.machine.members());
@@ -57,25 +105,69 @@ impl Replica {
         !self.leads() && log.persisted < log.last_index() && self.members().electorate().eq([self.host.me])
     }
 
+    /// Whether a vote that this replica has cast, for itself or for another, is still waiting for its sync.
+    pub(super) fn is_saving_vote(&self) -> bool {
+        let is_vote = |message: &RaftMessage| match message.kind {
+            Kind::Vote | Kind::HandoverVote => true,
+            Kind::VoteResponse => message.reject.is_none(),
+            _ => false,
+        };
+        let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
+        self.lead().is_none() && waiting.any(|(_, message)| is_vote(message))
+    }
+
     /// Fixed timeouts can bring two candidates together again and again, so the worse one gives way. And a
     /// voter with a longer log than a candidate's stands soon, since that candidate cannot win.
     pub(super) fn meet_rival(&mut self, rival: NodeId, request: &RaftMessage) {
-        self.rivalry.any_recovering |= self.recovering || request.recovery_nonce.is_some();
+        self.election.any_recovering |= self.recovering || request.recovery_nonce.is_some();
         let log = &self.raft.raft.raft_log;
         let (mine, theirs) = ((log.last_term(), log.last_index()), (request.log_term, request.index));
         let outranked = self.rank_of(rival) < self.rank();
         if theirs > mine || (theirs == mine && outranked) {
-            self.rivalry.giving_way = TICKS_PER_RANK;
-        } else if theirs < mine && self.rivalry.any_recovering {
+            self.election.better_rivals.insert(rival, TICKS_PER_RANK);
+        } else if theirs < mine && self.election.any_recovering {
             self.stand_soon();
         }
     }
 
-    /// Whether to pass over a pre-vote that was granted. With no recovering voter nobody gives way, because the
-    /// better candidate may be the deaf leader that has to be replaced.
-    pub(super) fn gives_way(&mut self, grant: &RaftMessage) -> bool {
-        self.rivalry.any_recovering |= self.recovering || grant.recovery_nonce.is_some();
-        self.rivalry.any_recovering && self.rivalry.giving_way > 0
+    /// Takes an answer to a request for a vote or a pre-vote.
+    pub(super) fn count_answer(&mut self, from: NodeId, answer: RaftMessage) {
+        self.election.answered.insert(from);
+        if answer.reject.is_some() {
+            return self.step(envelope::unwrap(answer, from, self.host.me));
+        }
+        self.election.any_recovering |= self.recovering || answer.recovery_nonce.is_some();
+        let is_pre_vote = answer.kind == Kind::PreVoteResponse;
+        // A pre-vote is granted for the term after this one.
+        let is_for_this_round = answer.term == self.raft.raft.term + u64::from(is_pre_vote);
+        if !is_for_this_round || !self.members().votes(from) || (is_pre_vote && self.election.gives_way()) {
+            return;
+        }
+        let (must_be_intact, rebuilding) = (self.must_be_intact(), self.is_rebuilding());
+        let ballot = if is_pre_vote { &mut self.election.pre_votes } else { &mut self.election.votes };
+        let members = (self.machine.members(), &must_be_intact);
+        let grants = ballot.cast((from, answer), members, rebuilding, self.recovering);
+        if !is_pre_vote {
+            self.resume_candidacy(&grants);
+        }
+        for (from, grant) in grants {
+            self.step(envelope::unwrap(grant, from, self.host.me));
+        }
+    }
+
+    /// Asking for pre-votes changes neither the term, the vote nor the log. So a candidate that has done only that may
+    /// win with late votes, as if its timeout had been longer.
+    fn resume_candidacy(&mut self, votes: &[(NodeId, RaftMessage)]) {
+        let has_voted = |voter| voter == self.host.me || votes.iter().any(|&(from, _)| from == voter);
+        let has_won = self.election.counts_late_votes && self.members().is_quorum(has_voted);
+        let raft = &mut self.raft.raft;
+        if has_won && raft.state == StateRole::PreCandidate {
+            let me = raft.id;
+            assert_eq!(raft.vote, me, "a candidate has voted for itself");
+            raft.state = StateRole::Candidate;
+            raft.mut_prs().reset_votes();
+            raft.mut_prs().record_vote(me, true);
+        }
     }
 
     /// A voter that could not be asked for its vote can be now.

@@ -201,7 +201,8 @@ impl Replica {
         self.raft.advance_append_async(ready);
         match if needs_sync { Some(sync) } else { self.unsynced.back().map(|earlier| earlier.sync) } {
             Some(sync) => {
-                self.unsynced.push_back(Unsynced { sync, ready: number, term: self.raft.raft.term, messages })
+                let (since, term) = (context.now.steady, self.raft.raft.term);
+                self.unsynced.push_back(Unsynced { sync, since, ready: number, term, messages })
             }
             None => {
                 self.raft.on_persist_ready(number);

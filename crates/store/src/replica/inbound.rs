@@ -65,6 +65,7 @@ impl Replica {
             GroupMessage::Raft(message) => {
                 tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message")
             }
+            GroupMessage::Syncing { term, stamp } => self.hear_syncing(from, term, stamp),
             GroupMessage::Claim => self.consider_claim(from, context.now),
             GroupMessage::Snapshot(chunk) if (least..MAX_COUNTER).contains(&chunk.term) => {
                 self.receive_chunk(from, chunk, context)?
@@ -152,13 +153,12 @@ impl Replica {
     fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
         let (term, granted) = (self.raft.raft.term, message.reject.is_none());
         match message.kind {
-            Kind::PreVoteResponse if granted && self.gives_way(&message) => return,
             Kind::PreVote | Kind::Vote | Kind::HandoverVote
                 if !self.is_recent(message.log_term, message.index) =>
             {
                 return;
             }
-            Kind::PreVoteResponse | Kind::VoteResponse if granted => return self.count_grant(from, message),
+            Kind::PreVoteResponse | Kind::VoteResponse => return self.count_answer(from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
                 if self.has_relapsed(from, &message) {
                     self.forget_progress(from);
@@ -166,8 +166,7 @@ impl Replica {
                 let Some(office) = self.office.as_mut().filter(|_| self.machine.members().has(from)) else {
                     return;
                 };
-                office.hearing.hear(from);
-                office.stamps.extend(message.stamp.map(|stamp| (from, stamp)));
+                office.hear(from, message.stamp);
                 office.tick_due |= office.recovering_peers.hear(from, &message);
                 if message.recovery_nonce.is_some() && message.kind == Kind::AppendResponse && granted {
                     self.send_on_from(from, std::mem::take(&mut message.index));
@@ -176,6 +175,7 @@ impl Replica {
             // Raft would grant this to the candidate that it voted for. But that candidate may have led
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
+            Kind::PreVote if message.term > term && self.is_saving_vote() => return,
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
             Kind::TimeoutNow if self.recovering || self.host.stopping || self.would_win_unsynced() => return,
             Kind::Append if message.term >= term => {
@@ -194,18 +194,6 @@ impl Replica {
         if let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Probe) {
             progress.become_replicate();
             progress.next_idx = progress.next_idx.max(acknowledged + 1);
-        }
-    }
-
-    /// A pre-vote is granted for the term after this one.
-    fn count_grant(&mut self, from: NodeId, grant: RaftMessage) {
-        let term = self.raft.raft.term + u64::from(grant.kind == Kind::PreVoteResponse);
-        if grant.term == term && self.members().votes(from) {
-            let (must_be_intact, rebuilding) = (self.must_be_intact(), self.is_rebuilding());
-            let members = (self.machine.members(), &must_be_intact);
-            for (from, grant) in self.ballot.cast((from, grant), members, rebuilding, self.recovering) {
-                self.step(envelope::unwrap(grant, from, self.host.me));
-            }
         }
     }
 

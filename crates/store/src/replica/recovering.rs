@@ -44,14 +44,15 @@ impl Ballot {
         if self.round.replace((grant.kind, grant.term)) != self.round {
             self.grants.clear();
         }
-        self.grants.insert(from, grant.clone());
+        self.grants.insert(from, grant);
         let is_unanimous = self.grants.len() + 1 == members.electorate().count();
         let is_intact = |voter| !self.grants.get(&voter).map_or(rebuilding, |grant| grant.rebuilding);
         if is_unanimous && must_be_intact.is_quorum(is_intact) {
             return self.grants.clone().into_iter().collect();
         }
         // Raft always counts the candidate's own vote, so one that is recovering may be shown no other.
-        (!recovering && grant.recovery_nonce.is_none()).then_some((from, grant)).into_iter().collect()
+        let counts = |(_, grant): &(NodeId, RaftMessage)| !recovering && grant.recovery_nonce.is_none();
+        self.grants.clone().into_iter().filter(counts).collect()
     }
 }
 

@@ -12,13 +12,14 @@ use raft::eraftpb::Entry;
 use raft::{Config, RawNode, StateRole};
 
 use super::currency::Currency;
+use super::elections::Election;
 use super::envelope::{node_id, raft_id};
 use super::evidence::Evidence;
 use super::hearing::Hearing;
 use super::log::Log;
 use super::membership;
 use super::proposals::Proposals;
-use super::recovering::{Ballot, RecoveringPeers};
+use super::recovering::RecoveringPeers;
 use super::snapshot::Incoming;
 use super::snapshot_orders::Ordered;
 use super::transfer::Outgoing;
@@ -85,18 +86,10 @@ pub struct Office {
     pub commits: [u64; 4],
 }
 
-/// What a voter has seen of the other candidates, since it last had a leader.
-#[derive(Default)]
-pub struct Rivalry {
-    /// Some voter is recovering, so a winner may need every other vote, and two candidates at once both lose.
-    pub any_recovering: bool,
-    /// For how many more ticks a better candidate is given the chance to win.
-    pub giving_way: usize,
-}
-
 /// Raft's work that is done once a sync of the engine has covered it.
 pub struct Unsynced {
     pub sync: u64,
+    pub since: Millis,
     pub ready: u64,
     pub term: u64,
     pub messages: Vec<(NodeId, RaftMessage)>,
@@ -120,8 +113,7 @@ pub struct Replica {
     pub(super) reported: Option<Position>,
     /// New each time that the replica is opened, even within one start of the node.
     pub(super) nonce: u64,
-    pub(super) ballot: Ballot,
-    pub(super) rivalry: Rivalry,
+    pub(super) election: Election,
     pub(super) office: Option<Office>,
     pub(super) proposals: Proposals,
     pub(super) unsynced: VecDeque<Unsynced>,
@@ -184,8 +176,7 @@ impl Replica {
             host,
             machine,
             backlog: VecDeque::new(),
-            ballot: Ballot::default(),
-            rivalry: Rivalry::default(),
+            election: Election::default(),
             office: None,
             proposals: Proposals::default(),
             unsynced: VecDeque::new(),

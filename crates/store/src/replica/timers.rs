@@ -31,6 +31,7 @@ impl Replica {
         self.continue_handover(context.now);
         if beat {
             self.beat(context.now);
+            self.report_slow_sync(context.links, context.now);
             self.regroup(context.now);
             self.repeat_snapshot_orders(context.links, context.now);
             self.claim_if_fit(context);

@@ -23,6 +23,11 @@ pub enum GroupMessage {
     /// From the primary to the replica that is to send the snapshot.
     SendSnapshot(SnapshotOrder),
     SnapshotProgress(SnapshotOrder, SnapshotProgress),
+    /// To the primary of that term: the sender's answer is waiting for its disk. `stamp` is the sender's steady time.
+    Syncing {
+        term: u64,
+        stamp: u64,
+    },
 }
 
 impl GroupMessage {
@@ -33,7 +38,10 @@ impl GroupMessage {
             GroupMessage::Snapshot(chunk) => Some(chunk.history),
             GroupMessage::Status(status) => Some(status.position.history),
             GroupMessage::SendSnapshot(order) => Some(order.history),
-            GroupMessage::Claim | GroupMessage::Received { .. } | GroupMessage::SnapshotProgress(..) => None,
+            GroupMessage::Claim
+            | GroupMessage::Syncing { .. }
+            | GroupMessage::Received { .. }
+            | GroupMessage::SnapshotProgress(..) => None,
         }
     }
 }

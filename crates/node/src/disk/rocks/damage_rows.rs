@@ -1,14 +1,19 @@
 //! The rows by which the engine remembers damage: the list of unreadable ranges, and the reports to the store.
 //!
 //! These rows are in a table like any other, so they can be damaged too. A start reads them all, and if any is
-//! lost it can no longer tell which rows are good.
+//! lost it can no longer tell which rows are good. A repair of a running store knows what they held, and writes them
+//! again. A report must not become unreadable then, because a worker that has yet to open would take it for absent.
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, RawKey, Result, Space, StoreDamage};
+use rocksdb::ReadOptions;
 
 use super::errors::classify;
 use super::instance::Instance;
 use super::unreadable::{self, Unreadable, just_after};
+use super::view::View;
+
+const REPORTS: [StoreDamage; 2] = [StoreDamage::RolledBack, StoreDamage::Salvaged];
 
 fn all() -> [(Space, RawKey); 3] {
     let (space, key) = unreadable::ROW;
@@ -23,18 +28,39 @@ pub fn load(instance: &Instance) -> Result<Unreadable> {
         .ok_or_else(|| DiskError::Invalid("the list of unreadable ranges".into()))
 }
 
+/// The reports that the store has yet to delete. One that lies in an unreadable range was deleted before its range was
+/// lost, whatever an older table says.
+pub fn pending_reports(view: &View) -> Vec<StoreDamage> {
+    still_pending(view, &REPORTS)
+}
+
+/// Those of the reports that have not been deleted. One that lies under new damage may not have been.
+pub fn still_pending(view: &View, reports: &[StoreDamage]) -> Vec<StoreDamage> {
+    let is_pending = |report: &StoreDamage| {
+        let (space, key) = report.row();
+        !matches!(view.get(ReadOptions::default(), space, &key), Ok(Ok(None) | Err(_)))
+    };
+    reports.iter().copied().filter(is_pending).collect()
+}
+
+/// Takes the reports' rows out of the unreadable ranges.
+pub fn uncover(list: &mut Unreadable, reports: &[StoreDamage]) {
+    for (space, key) in reports.iter().map(|report| report.row()) {
+        list.remove(space, &(key.clone()..just_after(&key)));
+    }
+}
+
 pub fn are_touched_by(lost: &Unreadable) -> bool {
     all().iter().any(|(space, key)| lost.check(*space, key).is_err())
 }
 
-/// Writes the list and the report to a table. A sync would not do: if the write-ahead log were later rolled
+/// Writes the list and the reports to a table. A sync would not do: if the write-ahead log were later rolled
 /// back, a patched table would outlive the list that says what it lacks.
-pub fn save(instance: &Instance, list: &mut Unreadable, report: Option<StoreDamage>) -> Result<()> {
-    let [list_row, ..] = all();
-    for (space, key) in report.map(StoreDamage::row).into_iter().chain([list_row]) {
-        list.remove(space, &(key.clone()..just_after(&key)));
-    }
-    let values = report.into_iter().map(|damage| (damage.row(), Some(Bytes::new()))).collect();
+pub fn save(instance: &Instance, list: &mut Unreadable, reports: &[StoreDamage]) -> Result<()> {
+    let (space, key) = unreadable::ROW;
+    list.remove(space, &(key.into()..just_after(key)));
+    uncover(list, reports);
+    let values = reports.iter().map(|report| (report.row(), Some(Bytes::new()))).collect();
     instance.write(&Batch { values, cleared: Vec::new() }, Some(list))?;
     instance.flush()
 }

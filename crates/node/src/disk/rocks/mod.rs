@@ -35,7 +35,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
+use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, Visit};
 use rocksdb::ReadOptions;
 
 use self::errors::failed;
@@ -59,6 +59,8 @@ pub struct Rocks {
     writer: RwLock<Result<()>>,
     /// `None` if the store is read-only.
     synced: Option<SyncedRecord>,
+    /// Only a start reports damage to the store as a whole, so no other report can be pending.
+    reports_at_start: Vec<StoreDamage>,
     data: PathBuf,
     memory: Memory,
     metrics: DiskMetrics,
@@ -85,6 +87,7 @@ impl Rocks {
         };
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
         Ok(Arc::new_cyclic(|this| Rocks {
+            reports_at_start: damage_rows::pending_reports(&view),
             view: RwLock::new(view.into()),
             writer: RwLock::new(Ok(())),
             synced,

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use liana_store::disk::{DiskError, RawKey, Result};
 
 use super::Rocks;
+use super::damage_rows;
 use super::errors::{failed, tables_named};
 use super::inspect::{Inspection, inspect};
 use super::instance::{Instance, SPACES};
-use super::repair::Repair;
+use super::repair::{KnownDamage, Repair};
 use super::table::{TableFile, TableReader};
 use super::view::{Attempt, View};
 use crate::disk::folder::STORE;
@@ -70,12 +71,9 @@ impl Rocks {
         if let Some((_, evidence)) = contents.loss {
             return Err(cannot(evidence));
         }
-        let repair = Repair {
-            data: &self.data,
-            memory: &self.memory,
-            contents: &contents,
-            known: Some(&view.unreadable),
-        };
+        let reports = damage_rows::still_pending(view, &self.reports_at_start);
+        let known = Some(KnownDamage { unreadable: &view.unreadable, reports: &reports });
+        let repair = Repair { data: &self.data, memory: &self.memory, contents: &contents, known };
         let repaired = match repair.run(Some(complaint)) {
             Err(DiskError::Damaged(reason)) => return Err(cannot(reason)),
             other => other?,
@@ -103,6 +101,7 @@ impl Rocks {
             // A scan can meet a table without reading any key in its range.
             SPACES.into_iter().for_each(|space| unreadable.add(space, RawKey::new()..[0xff; 32].into()));
         }
+        damage_rows::uncover(&mut unreadable, &self.reports_at_start);
         tracing::error!(
             "the store is damaged, and cannot be repaired until the disk takes writes: {complaint}"
         );

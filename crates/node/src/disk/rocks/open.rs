@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use super::tuning::Memory;
 use liana_store::disk::{DiskError, Result};
 
 use super::errors::failed;
@@ -13,6 +12,7 @@ use super::records::Reader;
 use super::repair::Repair;
 use super::salvage::salvage;
 use super::staging::{Staging, finish_interrupted_swap};
+use super::tuning::Memory;
 use super::view::View;
 use crate::disk::folder::STORE;
 use crate::disk::scratch::Scratch;

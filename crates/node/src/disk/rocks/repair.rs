@@ -9,7 +9,6 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use super::tuning::Memory;
 use liana_store::disk::{DiskError, RawKey, Result, StoreDamage};
 
 use super::damage_rows;
@@ -19,6 +18,7 @@ use super::inspect::Contents;
 use super::instance::{Instance, Mode};
 use super::staging::{Staging, keep_originals};
 use super::table::{TableFile, TableReader};
+use super::tuning::Memory;
 use super::unreadable::{Unreadable, hex};
 use crate::disk::folder::STORE;
 use crate::disk::scratch::Scratch;
@@ -27,8 +27,14 @@ pub struct Repair<'a> {
     pub data: &'a Path,
     pub memory: &'a Memory,
     pub contents: &'a Contents,
-    /// The unreadable ranges so far, if the store is running. Otherwise they are read from the store.
-    pub known: Option<&'a Unreadable>,
+    /// `None` at a start, which reads the engine's [rows of damage](damage_rows) from the repaired store.
+    pub known: Option<KnownDamage<'a>>,
+}
+
+/// What a running engine's rows of damage hold.
+pub struct KnownDamage<'a> {
+    pub unreadable: &'a Unreadable,
+    pub reports: &'a [StoreDamage],
 }
 
 pub struct Repaired {
@@ -139,13 +145,17 @@ impl<'a> Repair<'a> {
         lost: &Unreadable,
     ) -> Result<(Unreadable, Option<(StoreDamage, String)>)> {
         let mut loss = self.contents.loss.clone();
-        let mut list = self.known.cloned().map_or_else(|| damage_rows::load(instance), Ok)?;
+        let (mut list, mut reports) = match &self.known {
+            Some(known) => (known.unreadable.clone(), known.reports.to_vec()),
+            None => (damage_rows::load(instance)?, Vec::new()),
+        };
         if self.known.is_none() && damage_rows::are_touched_by(lost) {
             loss = Some((StoreDamage::Salvaged, "its record of earlier damage cannot be read".into()));
         }
+        reports.extend(loss.as_ref().map(|(report, _)| *report));
         lost.ranges().iter().for_each(|(space, range)| list.add(*space, range.clone()));
         if loss.is_some() || !lost.ranges().is_empty() {
-            damage_rows::save(instance, &mut list, loss.as_ref().map(|loss| loss.0))?;
+            damage_rows::save(instance, &mut list, &reports)?;
         }
         Ok((list, loss))
     }

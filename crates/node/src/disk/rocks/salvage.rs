@@ -34,7 +34,7 @@ pub fn salvage(data: &Path, memory: &Memory, finding: &str) -> Result<()> {
     for &number in files.wals.keys() {
         replay(&store.join(wal_name(number)), &instance)?;
     }
-    damage_rows::save(&instance, &mut damage_rows::load(&instance)?, Some(StoreDamage::Salvaged))?;
+    damage_rows::save(&instance, &mut damage_rows::load(&instance)?, &[StoreDamage::Salvaged])?;
     drop(instance);
 
     let kept = keep_originals(data, &files.names()).map_err(failed)?;

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use liana_store::disk::StoreDamage;
 use prometheus::Registry;
 use tempfile::TempDir;
 

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::*;
+use crate::disk::synced::FILES;
 
 const SHARD: u16 = 3;
 
@@ -204,6 +205,38 @@ fn losing_the_list_of_unreadable_ranges_makes_every_row_suspect() {
     drop(rocks);
     flip(&disk.newest(".sst"), 40, 0);
     assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+}
+
+/// A worker that opens after the repair must still learn of the rollback. The bad block holds keys on both sides of the
+/// report's, as a shape and the list of unreadable ranges are.
+#[test]
+fn a_repair_of_a_running_store_neither_hides_a_report_nor_brings_a_deleted_one_back() {
+    for (is_deleted, read_only) in [(false, false), (false, true), (true, false)] {
+        let mut disk = Disk::with_two_versions();
+        let neighbours = [RawKey::from_slice(&[0xff, 0xff, 0]), RawKey::from_slice(&[0xff, 0xff, 9])];
+        let row = |key: &RawKey| ((Space::Log, key.clone()), Some(value(Space::Log, key, 1)));
+        let rocks = disk.open();
+        disk.write(&rocks, Batch { values: neighbours.iter().map(row).collect(), ..Batch::default() });
+        rocks.flush();
+        drop(rocks);
+        FILES.into_iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+        drop(disk.open());
+
+        let rocks = disk.try_open(read_only).unwrap();
+        if is_deleted {
+            let values = [(StoreDamage::RolledBack.row(), None)].into_iter().collect();
+            rocks.write(Batch { values, ..Batch::default() }.into()).unwrap();
+        }
+        let (table, offset) = disk.find(".sst", Space::Log, &neighbours[0], 1);
+        flip(&table, offset, 0);
+        scrub(&rocks);
+        assert!(rocks.get(Space::Log, &neighbours[0]).is_err());
+
+        let expected = (!is_deleted).then_some(StoreDamage::RolledBack);
+        assert_eq!(reported(&rocks), expected);
+        drop(rocks);
+        assert!(read_only || reported(&disk.open()) == expected);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
 
 mod assembly;
+mod backlog;
 mod disk_threads;
 mod mailbox;
 mod network;

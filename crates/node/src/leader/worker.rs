@@ -10,15 +10,12 @@ use liana_store::TICK;
 use liana_store::disk::Result;
 
 use super::assembly::{Node, Stop};
+use super::backlog::flush_within_share;
 use super::disk_threads::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
 use crate::clock::{self, LOOK_AGAIN};
 use crate::stall::Watch;
 
-/// One flush applies only a little of the log, so that misses need not wait. A flood of misses would then starve the
-/// log, so a backlog of entries gets this many times as long as the rest of the turn took, up to a limit.
-const BACKLOG_SHARE: u32 = 3;
-const LONGEST_BACKLOG_TIME: Duration = Duration::from_millis(100);
 /// How soon a worker looks again at a write queue that has backed up.
 const RECHECK_QUEUE: Duration = Duration::from_millis(1);
 
@@ -86,15 +83,14 @@ impl<'a> Worker<'a> {
 
     /// Returns whether the write queue has backed up.
     fn flush(&mut self, leader: &mut Leader, began: Instant, now: Now) -> Result<bool> {
-        let until = Instant::now() + (began.elapsed() * BACKLOG_SHARE).min(LONGEST_BACKLOG_TIME);
-        loop {
-            let is_backed_up = self.node.write_queues[self.number].is_backed_up();
+        let mut is_backed_up = false;
+        flush_within_share(began, Instant::now, || {
+            is_backed_up = self.node.write_queues[self.number].is_backed_up();
             leader.set_engine_is_behind(is_backed_up);
             leader.flush(now)?.into_iter().for_each(|batch| self.disk.read(self.number, batch));
-            if is_backed_up || !leader.store().has_backlog() || Instant::now() >= until {
-                return Ok(is_backed_up);
-            }
-        }
+            Ok(!is_backed_up && leader.store().has_backlog())
+        })?;
+        Ok(is_backed_up)
     }
 
     fn request_disk_work(&mut self, leader: &mut Leader) {

@@ -2,10 +2,12 @@
 //!
 //! - `assessment` puts the nodes' inventories together: the copies, what each would lose, and the best one.
 //! - `plan` turns the operator's flags into steps, or refuses them. Both are free of I/O.
+//! - `progress` waits until the recovered shards serve.
 //! - `text` lays them out for a terminal.
 
 mod assessment;
 mod plan;
+mod progress;
 mod text;
 
 #[cfg(test)]
@@ -14,17 +16,14 @@ mod tests;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use liana_graph::ShardId;
-use liana_graph::recovery::CopyState;
-use liana_health::{ShardState, name_shards};
+use liana_health::name_shards;
 use liana_keys::Pass;
-use liana_web::survey::{ask_each, probe};
+use liana_web::survey::ask_each;
 use serde::Serialize;
 
 use self::assessment::Assessment;
 use self::plan::{Request, Step};
 use crate::nodes::{Nodes, Survey};
-use crate::notes::Notes;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,39 +93,7 @@ impl Args {
             Ok(())
         };
         ask_each(by_node.into_iter().collect(), order_in_turn).await.into_iter().collect::<Result<()>>()?;
-        if self.no_wait { Ok(()) } else { self.await_service(nodes, steps).await }
-    }
-
-    /// A recovered shard takes writes once a majority of its voters are rebuilt, which takes as long as copying it.
-    async fn await_service(&self, nodes: &Nodes, steps: &[Step]) -> Result<()> {
-        let mut waiting: Vec<_> = steps.iter().filter(|step| step.recovers()).map(Step::shard).collect();
-        let mut notes = Notes::default();
-        loop {
-            let status = nodes.status().await;
-            let still_waits = async |shard: ShardId| {
-                let is_open =
-                    status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::Recovering);
-                (!is_open || !self.takes_writes(shard).await).then_some(shard)
-            };
-            waiting = ask_each(waiting, still_waits).await.into_iter().flatten().collect();
-            if waiting.is_empty() {
-                return Ok(());
-            }
-            if status.shards.iter().any(|it| it.state == ShardState::Lost && waiting.contains(&it.shard)) {
-                check_sources(steps, &waiting, &nodes.survey().await?)?;
-            }
-            let note = || {
-                let (names, problems) = (name_shards(&waiting), status.problems.join("; "));
-                format!("Still waiting for {names}. The recovery goes on if you interrupt this. ({problems})")
-            };
-            notes.pause(note).await;
-        }
-    }
-
-    /// Reserving no ids is a write that changes nothing.
-    async fn takes_writes(&self, shard: ShardId) -> bool {
-        let Ok(pass) = Pass::from_environment() else { return false };
-        probe(&self.connect, pass, &["SHARD.RESERVE", &shard.to_string(), "0"]).await.is_ok()
+        if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
     }
 
     fn command(&self) -> String {
@@ -145,24 +112,4 @@ impl Args {
         }
         Ok(())
     }
-}
-
-/// Fails if a chosen copy has stopped working, because more damage came to light or its node restarted. Its shard
-/// would never come back without another order.
-fn check_sources(steps: &[Step], waiting: &[ShardId], survey: &Survey) -> Result<()> {
-    let has_failed = |step: &&Step| {
-        let node = survey.answered.iter().find(|node| node.member.name == step.copy.node);
-        node.into_iter().flat_map(|node| &node.inventory.copies).any(|copy| {
-            (copy.shard, copy.number) == (step.shard(), step.copy.report.number)
-                && copy.state != CopyState::Live
-        })
-    };
-    let failed = steps.iter().filter(has_failed).map(Step::shard);
-    let failed: Vec<_> = failed.filter(|shard| waiting.contains(shard)).collect();
-    ensure!(
-        failed.is_empty(),
-        "{}: lost again, because the chosen copy's node found more damage or restarted; run `liana recover` again",
-        name_shards(&failed)
-    );
-    Ok(())
 }

@@ -130,6 +130,22 @@ fn a_majority_of_empty_voters_refuses_until_an_operator_recovers_from_the_last_v
 }
 
 #[test]
+fn a_recovery_finishes_with_a_warning_if_the_follower_that_it_was_given_is_cut_off() {
+    let (site, mut ledger) = (Site::new(), Ledger::default());
+    let dev = Dev::start(&site, &["a"], 0, "--shards 2 --followers 1");
+    ledger.add(&mut dev.client("a"), 50);
+    succeeds(follow(&site, "liana check", &[]));
+    replace_disks(&dev, &VOTERS[..2], wipe);
+    await_status(&site, "shards 0-2: lost");
+
+    dev.fault("isolate a-follower-1");
+    let said = succeeds(follow(&site, "liana recover --all --accept-loss", &[]));
+    assert!(said.contains("takes no writes for shards 0-2") && said.contains("Serving again: shards 0-2"));
+    dev.fault("heal");
+    assert_whole(&site, &dev, &mut ledger);
+}
+
+#[test]
 fn a_shard_whose_voters_are_all_empty_is_recovered_from_a_learner_while_the_others_serve() {
     let (site, mut ledger) = (Site::new(), Ledger::default());
     let dev = Dev::start(&site, &["a", "b"], 20, TWO_REGIONS);

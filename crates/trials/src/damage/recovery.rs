@@ -19,7 +19,8 @@ pub enum Ending {
     StartedEmpty,
 }
 
-/// The parts of the output of `liana recover --json` that say what may be lost.
+/// The parts of the output of `liana recover --json` that say what may be lost. They are declared again here, so that
+/// the judge shares no code with the server.
 #[derive(Deserialize)]
 struct Report {
     steps: Vec<Step>,

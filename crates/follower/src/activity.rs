@@ -20,6 +20,22 @@ pub struct Activity {
     pub mismatches: u64,
     /// How often a shard fell back on a replica that was behind the follower.
     pub fallbacks: u64,
+    pub hedges: HedgeCounts,
+    /// How often streams were moved off a leader that stayed slow.
+    pub slow_leaders: u64,
+}
+
+/// Counts the reads for which the region's second copy was asked, or would have been.
+#[derive(Debug, Default)]
+pub struct HedgeCounts {
+    /// Asked of both copies.
+    pub sent: u64,
+    /// Asked of the second copy first.
+    pub diverted: u64,
+    pub over_budget: u64,
+    /// Of those that were sent or diverted: answered by the second copy, and refused by it or too new to be used.
+    pub won: u64,
+    pub unusable: u64,
 }
 
 impl Activity {

@@ -66,6 +66,8 @@ pub(crate) struct Read {
     pub seen: Seen,
     /// Nor may it be older than any write that this follower has acknowledged.
     pub sees_all_writes: bool,
+    /// It has had its one chance of a [hedge](crate::reads::hedges).
+    pub is_hedged: bool,
     pub deadline: Millis,
 }
 

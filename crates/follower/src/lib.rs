@@ -27,7 +27,7 @@ mod view;
 mod waste;
 mod writes;
 
-pub use activity::Activity;
+pub use activity::{Activity, HedgeCounts};
 pub use follower::TICK;
 pub use interest::Interest;
 pub use job::{Answer, ClientId, Job, Tally};

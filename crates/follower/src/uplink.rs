@@ -36,6 +36,8 @@ pub struct Uplink {
     pub near_leaders: Vec<NodeId>,
     /// For every shard, though only the partition's own are used.
     pub sources: Vec<Source>,
+    /// Whether any shard has two replicas in this region.
+    pub has_second_copies: bool,
     pub awake: Awake,
     /// The shards whose sources the next flush must look at.
     pub to_poll: BTreeSet<ShardId>,

@@ -12,9 +12,11 @@ use liana_graph::change::{Change, Effect};
 use liana_graph::list::{Capacity, FIRST_PAGE, List};
 use liana_graph::query::Query;
 use liana_graph::{Key, Map, NodeId, ShardId};
+use liana_store::Store;
 use liana_wire::peer::Links;
 use smallvec::SmallVec;
 
+use crate::hedges::PendingHedges;
 use crate::list_filters::{ListFilters, Stretch};
 use crate::queue::ReadQueue;
 use crate::reads::{ItemsFound, Job, Task};
@@ -43,6 +45,7 @@ pub struct Fills {
     pub list_filters: ListFilters,
     pub reads: ReadQueue,
     pending: Map<Key, Pending>,
+    pub hedges: PendingHedges,
     pub asked: u64,
 }
 
@@ -53,6 +56,7 @@ impl Fills {
             list_filters: ListFilters::new(heat),
             reads: ReadQueue::default(),
             pending: Map::default(),
+            hedges: PendingHedges::new(),
             asked: 0,
         }
     }
@@ -115,9 +119,10 @@ impl Fills {
         self.cache.distrust(shard);
         self.list_filters.distrust(shard);
         self.pending.retain(|_, pending| pending.shard != shard);
+        self.hedges.retain(|_, of| *of != shard);
     }
 
-    pub fn finish(&mut self, results: ItemsFound, streams: &mut Streams, links: &mut Links) {
+    pub fn finish(&mut self, results: ItemsFound, store: &Store, streams: &mut Streams, links: &mut Links) {
         for ((_, job), states) in results.jobs.into_iter().zip(results.found) {
             self.reads.finish(&job);
             let Job { shard, key, task } = job;
@@ -130,6 +135,12 @@ impl Fills {
                     replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
                 }
                 Task::Answer { .. } => {}
+                Task::Hedge { follower, request, .. } => self.finish_hedge(
+                    (follower, request),
+                    states.map(SmallVec::into_vec),
+                    store.replica(shard),
+                    links,
+                ),
                 Task::ListFilter(stretch) => {
                     let next =
                         self.list_filters.walked(key, stretch, states.as_ref().and_then(|s| s.first()));

@@ -14,6 +14,7 @@
 
 mod delivery;
 mod fills;
+mod hedges;
 mod leader;
 mod list_filters;
 mod queue;

@@ -143,7 +143,7 @@ impl ListFilters {
     }
 }
 
-fn select(query: &Query, list: &List) -> Option<Bytes> {
+pub fn select(query: &Query, list: &List) -> Option<Bytes> {
     let (selection, mut bytes) = (query.select(list)?, Vec::new());
     selection.links().for_each(|link| link.encode(&mut bytes));
     Some(List { held: selection.len, links: Links(&bytes), ..*list }.encode().into())

@@ -68,6 +68,10 @@ impl ReadQueue {
         batches
     }
 
+    pub fn unfinished(&self) -> usize {
+        self.reading.iter().sum()
+    }
+
     /// Whether some misses wait for a later flush, which should come within milliseconds.
     pub fn is_holding(&self) -> bool {
         !self.queued.is_empty()

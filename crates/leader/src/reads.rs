@@ -38,6 +38,7 @@ pub(crate) struct Job {
 pub(crate) enum Task {
     Fill { number: u64, depth: u64 },
     Answer { follower: NodeId, request: u64, queries: Vec<Query> },
+    Hedge { follower: NodeId, request: u64, queries: Vec<Query> },
     ListFilter(Stretch),
 }
 
@@ -64,7 +65,9 @@ impl Job {
         };
         match &self.task {
             Task::Fill { .. } => false,
-            Task::Answer { queries, .. } => queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK,
+            Task::Answer { queries, .. } | Task::Hedge { queries, .. } => {
+                queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK
+            }
             Task::ListFilter(_) => true,
         }
     }
@@ -75,7 +78,8 @@ impl Job {
             Task::ListFilter(Stretch { from, limit, .. }) => {
                 smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
             }
-            Task::Answer { queries, .. } => item.answer(queries)?.into(),
+            Task::Hedge { .. } if self.key.is_object() => smallvec![item.fill(0)?],
+            Task::Answer { queries, .. } | Task::Hedge { queries, .. } => item.answer(queries)?.into(),
         })
     }
 }

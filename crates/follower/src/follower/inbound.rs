@@ -13,6 +13,7 @@ use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent};
 use super::Follower;
 use crate::job::shard_is_lost;
 use crate::reads::State;
+use crate::source::Source;
 use crate::view::View;
 
 pub(super) struct Fill {
@@ -52,7 +53,9 @@ impl Follower {
     }
 
     pub(super) fn receive(&mut self, from: NodeId, message: Message, view: &mut View, now: Now) {
+        self.misses.note_heard(from, now);
         match message {
+            Message::HedgeAnswer(answer) => self.misses.hedge_answered(answer, view, &mut self.uplink),
             Message::Stream { shard, event } => self.hear(shard, from, event, view, now),
             Message::Heartbeat { stamp, replicas } => {
                 replicas.into_iter().for_each(|status| self.hear_status(from, status, stamp, view, now))
@@ -246,5 +249,6 @@ impl Follower {
         view.adopt(topology);
         self.waste.reshape(&view.topology, view.me);
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
+        self.uplink.has_second_copies = self.uplink.sources.iter().any(Source::has_second_copy);
     }
 }

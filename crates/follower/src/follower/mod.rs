@@ -62,11 +62,13 @@ impl Follower {
         let owns = |shard| shared.layout.partition_of(shard) == partition;
         let lacks_catalog = owns(topology.catalog_shard());
         let source = |shard| Source::new(topology, shard, me, !interest.is_sparing(), now);
+        let sources: Vec<Source> = topology.shards().map(source).collect();
         let uplink = Uplink {
             me,
             links: Links::new(topology.nodes().len()),
             near_leaders: view.topology.present_in(view.topology.region_of(view.me), Role::Leader).collect(),
-            sources: topology.shards().map(source).collect(),
+            has_second_copies: sources.iter().any(Source::has_second_copy),
+            sources,
             awake: Awake::new(interest, topology, owns, now),
             to_poll: BTreeSet::new(),
             next_asleep: 0,
@@ -205,6 +207,7 @@ impl Follower {
                 self.read(read, view);
             }
         }
+        self.misses.hedge(&mut self.uplink);
         self.writes.flush(view, &mut self.uplink, now);
         self.uplink.answer_bytes = 0;
         self.report_usage(view);

@@ -105,6 +105,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         need: Need::default(),
         seen: Seen::default(),
         sees_all_writes: false,
+        is_hedged: false,
         deadline: READ_TIME,
     };
     follower.submit(Job(Work::Read(read)), view, now);

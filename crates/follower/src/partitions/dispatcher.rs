@@ -55,6 +55,9 @@ impl Dispatcher {
             LinkEvent::Message(Message::Stream { shard, .. } | Message::Outcome { shard, .. }) => {
                 self.pass(self.partition_of(shard), peer, event)
             }
+            LinkEvent::Message(Message::HedgeAnswer(ref answer)) => {
+                self.pass(self.partition_of(answer.shard), peer, event)
+            }
             LinkEvent::Message(Message::Scanned { request, .. }) => {
                 self.pass(self.layout.partition_of_request(request), peer, event)
             }

@@ -9,11 +9,12 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
-use liana_graph::{Key, Map, Millis, Now, ShardId, Version};
+use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId, Version};
 use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
+use super::hedges::Hedges;
 use super::replies::{Origin, State};
 use crate::job::Read;
 use crate::partitions::usage::Use;
@@ -24,31 +25,34 @@ use crate::view::View;
 const MAX_HELD: usize = 32_768;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Progress {
+pub(super) enum Progress {
     Sent,
+    /// The source is silent, so only the [second copy](super::hedges) has been asked.
+    Diverted,
     /// There was no stream to send it on.
     Unsent,
     Shed,
 }
 
-struct Fetch {
+pub(super) struct Fetch {
     shard: ShardId,
     depth: u64,
-    progress: Progress,
-    asked_at: Millis,
-    readers: SmallVec<[Read; 1]>,
+    pub progress: Progress,
+    pub asked_at: Millis,
+    pub readers: SmallVec<[Read; 1]>,
 }
 
-struct Ask {
-    progress: Progress,
-    asked_at: Millis,
-    read: Read,
+pub(super) struct Ask {
+    pub progress: Progress,
+    pub asked_at: Millis,
+    pub read: Read,
 }
 
 #[derive(Default)]
 pub struct Misses {
-    fetches: Map<Key, Fetch>,
-    asks: BTreeMap<u64, Ask>,
+    pub(super) hedges: Hedges,
+    pub(super) fetches: Map<Key, Fetch>,
+    pub(super) asks: BTreeMap<u64, Ask>,
     /// Put off to the next tick, because too much was answered in one turn, or to wait for a current stream.
     deferred: Vec<Read>,
     waiting: usize,
@@ -61,6 +65,11 @@ impl Misses {
 
     pub fn deferred(&self) -> usize {
         self.deferred.len()
+    }
+
+    #[inline]
+    pub fn note_heard(&mut self, leader: NodeId, now: Now) {
+        self.hedges.leaders.note_heard(leader, now);
     }
 
     /// The read must have passed its gate.
@@ -106,6 +115,7 @@ impl Misses {
 
     /// Gives back all of the shard's reads. Whatever was asked for them will be ignored if it comes.
     pub fn take(&mut self, shard: ShardId) -> Vec<Read> {
+        self.hedges.forget_shard(shard);
         let fetches = self.fetches.extract_if(|_, fetch| fetch.shard == shard);
         let mut reads: Vec<Read> = fetches.flat_map(|(_, fetch)| fetch.readers).collect();
         self.waiting -= reads.len();
@@ -118,6 +128,7 @@ impl Misses {
     }
 
     pub fn shed(&mut self, key: Key, request: Option<u64>) {
+        self.hedges.leaders.note_overload();
         let progress = match request {
             Some(request) => self.asks.get_mut(&request).map(|ask| &mut ask.progress),
             None => self.fetches.get_mut(&key).map(|fetch| &mut fetch.progress),
@@ -134,6 +145,7 @@ impl Misses {
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        self.hedges.tick(uplink);
         self.fetches.retain(|_, fetch| {
             let before = fetch.readers.len();
             fetch.readers.retain(|read| !expire(read, fetch.progress, uplink, now));
@@ -168,14 +180,15 @@ impl Misses {
     }
 
     /// `fetched` is the depth of the fill that brought the state, if one just did.
-    fn answer_or_dig(&mut self, read: Read, state: State, fetched: Option<u64>, uplink: &mut Uplink) {
+    fn answer_or_dig(&mut self, mut read: Read, state: State, fetched: Option<u64>, uplink: &mut Uplink) {
         if uplink.has_answered_enough() {
             return self.deferred.push(read);
         }
         if !read.answer_from(state, fetched.map_or(Origin::Cache, |_| Origin::Stream), uplink) {
+            read.is_hedged = false;
             match depth(&read, Some(&List::decode(state.bytes))) {
                 Some(depth) if Some(depth) > fetched => self.fetch(depth, read, uplink),
-                _ => self.ask(read, uplink),
+                _ => self.ask_or_divert(read, uplink),
             }
         }
     }
@@ -185,7 +198,10 @@ impl Misses {
         match self.fetches.entry(read.key) {
             Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
             Entry::Vacant(place) => {
-                let progress = send(read.shard, &Message::Fetch { key: read.key, depth }, uplink);
+                let progress = match self.hedges.diverts(&read, uplink) {
+                    true => Progress::Diverted,
+                    false => send(read.shard, &Message::Fetch { key: read.key, depth }, uplink),
+                };
                 place.insert(Fetch {
                     shard: read.shard,
                     depth,
@@ -197,10 +213,43 @@ impl Misses {
         }
     }
 
+    fn ask_or_divert(&mut self, read: Read, uplink: &mut Uplink) {
+        if self.hedges.diverts(&read, uplink) {
+            let ask = Ask { progress: Progress::Diverted, asked_at: uplink.now.steady, read };
+            self.asks.insert(uplink.next_request(), ask);
+        } else {
+            self.ask(read, uplink);
+        }
+    }
+
     fn ask(&mut self, read: Read, uplink: &mut Uplink) {
         let (request, queries) = (uplink.next_request(), read.queries());
         let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
         self.asks.insert(request, Ask { progress, asked_at: uplink.now.steady, read });
+    }
+
+    pub(super) fn send_diverted_fetch(&mut self, key: Key, uplink: &mut Uplink) {
+        if let Some(fetch) = self.fetches.get_mut(&key).filter(|fetch| fetch.progress == Progress::Diverted) {
+            fetch.progress = send(fetch.shard, &Message::Fetch { key, depth: fetch.depth }, uplink);
+        }
+    }
+
+    pub(super) fn send_diverted_ask(&mut self, request: u64, uplink: &mut Uplink) {
+        if let Some(ask) = self.asks.get_mut(&request).filter(|ask| ask.progress == Progress::Diverted) {
+            let (key, queries) = (ask.read.key, ask.read.queries());
+            ask.progress = send(ask.read.shard, &Message::Ask { request, key, queries }, uplink);
+        }
+    }
+
+    /// Takes one reader from the item's fetch. A fill that comes when no reader is left is still cached.
+    pub(super) fn take_reader(&mut self, key: Key, is_wanted: impl Fn(&Read) -> bool) -> Option<Read> {
+        let readers = &mut self.fetches.get_mut(&key)?.readers;
+        let read = readers.remove(readers.iter().position(is_wanted)?);
+        if readers.is_empty() {
+            self.fetches.remove(&key);
+        }
+        self.waiting -= 1;
+        Some(read)
     }
 
     fn resend(&mut self, uplink: &mut Uplink, wanted: impl Fn(ShardId, Progress) -> bool) {

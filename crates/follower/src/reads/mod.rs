@@ -2,6 +2,8 @@
 //! shard's watermark is fresh enough for it, and then goes to [`Misses`] if the cache still lacks it.
 
 mod gate;
+mod hedges;
+mod leader_health;
 mod misses;
 mod replies;
 

@@ -40,6 +40,15 @@ impl Read {
         }
     }
 
+    /// `states` is as in a [`HedgeAnswer`](liana_wire::peer::HedgeAnswer), and `first` is the first of them.
+    pub fn answer_from_second_copy(&self, first: State, states: &[bytes::Bytes], uplink: &mut Uplink) {
+        if self.key.is_object() {
+            self.answer_from(first, Origin::Stream, uplink);
+        } else {
+            self.answer_each(states, first.true_at, uplink);
+        }
+    }
+
     /// The watermark below which the item must not be shown, whatever its state.
     pub fn least_version(&self, uplink: &Uplink) -> Version {
         let seen = if self.seen.is_absent { 0 } else { self.seen.version };

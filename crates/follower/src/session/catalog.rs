@@ -50,6 +50,7 @@ impl Session {
             need: Need { floor: Need::FRESH, ..Need::default() },
             seen: Default::default(),
             sees_all_writes: false,
+            is_hedged: false,
             deadline: self.arrived_at + READ_TIME,
         })));
         None

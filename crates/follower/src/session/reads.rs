@@ -140,6 +140,7 @@ impl Session {
             need,
             seen: Seen::default(),
             sees_all_writes: self.terms.sees_all_writes,
+            is_hedged: false,
             deadline,
         }
     }

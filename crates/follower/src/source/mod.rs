@@ -13,6 +13,7 @@ mod heartbeats;
 mod replica;
 mod route;
 mod rule;
+mod second_copy;
 mod standing;
 mod timing;
 
@@ -51,6 +52,8 @@ pub struct Source {
     replicas: Vec<Replica>,
     /// In a small cluster, connections to far leaders are kept ready, so that a failover costs no dial.
     keeps_far_links: bool,
+    /// A replica in the region that has stayed slow, and until when it comes last among them.
+    avoided: Option<(NodeId, Millis)>,
 
     stream: Stream,
     streams_opened: u64,
@@ -91,6 +94,7 @@ impl Source {
             shard,
             replicas: Replica::all(topology, shard, me, &[]),
             keeps_far_links,
+            avoided: None,
             stream: Stream::Absent,
             streams_opened: 0,
             advanced_at: now.steady,

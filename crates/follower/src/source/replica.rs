@@ -16,6 +16,8 @@ pub struct Replica {
     pub is_leaving: bool,
     /// It is in the shard's home region.
     pub is_at_home: bool,
+    /// It is the first of its region's replicas. Clients send a slot's reads to a follower that is paired with that one.
+    pub is_paired: bool,
     /// The last one on the present connection.
     pub heartbeat: Option<Heartbeat>,
     /// The furthest position that it has reported while it was allowed to answer.
@@ -40,6 +42,7 @@ pub struct Heartbeat {
 impl Replica {
     /// The shard's replicas, nearest first. What is known of the `earlier` ones is kept.
     pub fn all(topology: &Topology, shard: ShardId, me: NodeId, earlier: &[Replica]) -> Vec<Replica> {
+        let paired = topology.group(shard).replicas().find(|&node| topology.distance(me, node) == 0);
         let replica = |node| {
             let known = earlier.iter().find(|replica| replica.node == node);
             Replica {
@@ -47,17 +50,13 @@ impl Replica {
                 round_trip: topology.distance(me, node),
                 is_leaving: !topology.group(shard).has(node),
                 is_at_home: topology.region_of(node) == topology.home(shard),
+                is_paired: Some(node) == paired,
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),
                 asked_in: None,
             }
         };
         topology.replicas_near(shard, me).into_iter().map(replica).collect()
-    }
-
-    /// Lower is better. Of two regions that are equally far, the shard's home saves each write a hop.
-    pub fn distance(&self) -> (Millis, bool, bool) {
-        (self.round_trip, self.is_leaving, !self.is_at_home)
     }
 
     pub fn is_near(&self) -> bool {

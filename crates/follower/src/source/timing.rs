@@ -19,3 +19,6 @@ pub const HOLD_READS_AFTER: Millis = 3000;
 /// dial with a heartbeat at round trips of 600 ms. A replica can go on saying that it is current for 1.9 s into a
 /// partition, so a longer wait would not leave a read time to be answered.
 pub const FALL_BACK_AFTER: Millis = 2400;
+
+/// A follower that has left a slow replica for another in its region tries it again after this long.
+pub const AVOID_FOR: Millis = 30_000;

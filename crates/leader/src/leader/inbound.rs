@@ -53,6 +53,11 @@ impl Leader {
             Message::Ask { request, key, queries } => {
                 self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
             }
+            Message::Hedge(hedge) => {
+                if let Some(replica) = store.replica(self.topology.shard_of(hedge.key.id)) {
+                    self.fills.hedge(from, hedge, replica, links, now);
+                }
+            }
             Message::Propose(proposal) => self.router.propose(from, proposal),
             Message::Outcome { shard, origin, request, outcome } => {
                 self.router.pass_back(shard, origin, request, outcome)
@@ -65,6 +70,7 @@ impl Leader {
             | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }
+            | Message::HedgeAnswer(_)
             | Message::Scanned { .. } => {}
         }
         Ok(())

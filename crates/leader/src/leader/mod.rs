@@ -167,7 +167,7 @@ impl Leader {
     pub fn read_done(&mut self, results: ReadResults) {
         match results {
             ReadResults::Items(results) => {
-                self.fills.finish(results, &mut self.streams, &mut self.router.links)
+                self.fills.finish(results, &self.router.store, &mut self.streams, &mut self.router.links)
             }
             ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
             ReadResults::Prefetch(results) => self.router.store.finish_prefetch(results),

@@ -131,6 +131,7 @@ impl Dispatcher {
         let shard = match *message {
             Message::Outcome { origin, request, .. } if origin == self.me => source_of_inverse(request),
             Message::Fetch { key, .. } | Message::Ask { key, .. } => self.topology.shard_of(key.id),
+            Message::Hedge(ref hedge) => self.topology.shard_of(hedge.key.id),
             Message::Propose(ref proposal) => proposal.shard,
             Message::Scan { ref scan, .. } => scan.shard,
             Message::Subscribe { shard, .. }
@@ -148,6 +149,7 @@ impl Dispatcher {
             | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }
+            | Message::HedgeAnswer(_)
             | Message::Scanned { .. } => return None,
         };
         Some(self.assignment.worker_of(shard))

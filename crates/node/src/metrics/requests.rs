@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use liana_follower::Activity;
+use liana_follower::{Activity, HedgeCounts};
 use liana_graph::catalog::Catalog;
 use liana_health::Heat;
 use liana_wire::client::Code;
@@ -25,6 +25,8 @@ pub struct Requests {
     audits: IntCounter,
     mismatches: IntCounter,
     fallbacks: IntCounter,
+    hedges: IntCounterVec,
+    slow_leaders: IntCounter,
     pub heat: Mutex<Heat>,
     /// In the order of their ids.
     pub link_types: Mutex<Vec<String>>,
@@ -35,6 +37,7 @@ impl Requests {
         let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
         let histogram = |name: &str, help: &str| add(registry, Histogram::new(name, help));
         let errors = Opts::new("liana_errors_total", "Items read and writes that ended in an error");
+        let hedges = Opts::new("liana_hedged_misses_total", "Misses for which the second copy was wanted");
         let requests = Requests {
             reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
@@ -45,6 +48,11 @@ impl Requests {
             audits: counter("liana_audits_total", "Cached entries compared with the leader's"),
             mismatches: counter("liana_audit_mismatches_total", "Those that differed, and were replaced"),
             fallbacks: counter("liana_fallbacks_total", "Times that a shard fell back on an older replica"),
+            hedges: add(registry, IntCounterVec::new(hedges, &["event"])),
+            slow_leaders: counter(
+                "liana_slow_leaders_total",
+                "Times that streams left a leader that stayed slow",
+            ),
             heat: Mutex::default(),
             link_types: Mutex::default(),
         };
@@ -68,6 +76,18 @@ impl Requests {
         self.audits.inc_by(activity.audits);
         self.mismatches.inc_by(activity.mismatches);
         self.fallbacks.inc_by(activity.fallbacks);
+        self.slow_leaders.inc_by(activity.slow_leaders);
+        let HedgeCounts { sent, diverted, over_budget, won, unusable } = activity.hedges;
+        let events = [
+            ("sent", sent),
+            ("diverted", diverted),
+            ("over_budget", over_budget),
+            ("won", won),
+            ("unusable", unusable),
+        ];
+        for (event, count) in events {
+            self.hedges.with_label_values(&[event]).inc_by(count);
+        }
     }
 
     /// The catalog only grows.

@@ -113,6 +113,29 @@ pub enum Message {
         shard: ShardId,
         position: Position,
     },
+
+    /// Asks a replica that is not the follower's source about one item. It needs no stream.
+    Hedge(Hedge),
+    HedgeAnswer(HedgeAnswer),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hedge {
+    pub request: u64,
+    pub key: Key,
+    pub queries: Vec<Query>,
+    /// The follower's position. A replica that has not passed through it refuses.
+    pub from: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HedgeAnswer {
+    pub shard: ShardId,
+    pub request: u64,
+    /// An object's state, or one state for each query of a list, all of one version. A refusal has none.
+    pub states: Vec<Bytes>,
+    /// The states were read at this version of the shard, or earlier.
+    pub watermark: Version,
 }
 
 /// One replica's part of a heartbeat.

@@ -14,4 +14,4 @@ pub mod timing;
 pub use codec::{Malformed, decode, encode};
 pub use hello::Hello;
 pub use links::{LinkEvent, Links, Outgoing};
-pub use message::{Health, HeartbeatEntry, Lead, Message, Proposal, StreamEvent};
+pub use message::{Health, HeartbeatEntry, Hedge, HedgeAnswer, Lead, Message, Proposal, StreamEvent};

@@ -1,6 +1,6 @@
 //! The one rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have said.
 //!
-//! 1. Take the nearest current replica.
+//! 1. Take the nearest current replica. Within the region, take the paired one unless it has stayed slow.
 //! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
 //!    has had its time, and while every replica answers promptly, take the furthest.
 //! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
@@ -41,7 +41,7 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
         let best = usable()
             .filter(|replica| replica.is_current(now))
             .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
-            .min_by_key(|replica| (replica.distance(), is_other(replica)))?;
+            .min_by_key(|replica| (source.rank(replica, now), is_other(replica)))?;
         return Some(Choice { node: best.node, at_least: own.version });
     }
 
@@ -61,7 +61,7 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
         && source.replicas.iter().all(|replica| replica.is_prompt(now));
     let best = usable().filter(|replica| is_level(replica) || is_fallback(replica)).min_by_key(|it| {
         let progress = Reverse(it.reported.version);
-        (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), it.distance())
+        (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), source.rank(it, now))
     })?;
     Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
 }
@@ -71,7 +71,7 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
 fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now) -> bool {
     let Some(heartbeat) = other.heartbeat else { return false };
     if present.is_current(now) {
-        return other.distance() < present.distance() && heartbeat.keeps_up;
+        return source.rank(other, now) < source.rank(present, now) && heartbeat.keeps_up;
     }
     let near_has_had_its_time =
         heartbeat.times_current >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_FAR_AFTER;

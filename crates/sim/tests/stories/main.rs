@@ -15,6 +15,7 @@ mod recovery;
 mod regrouping;
 mod replay;
 mod restarts;
+mod second_copy;
 mod shapes;
 mod snapshots;
 mod subscriptions;

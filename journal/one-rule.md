@@ -88,8 +88,29 @@ region offered 1,000 renders a second with one write for every 50 reads. Each de
 
 The refill overloaded nothing: all 13 shards fell back, and no follower shed a read. But twenty times as many renders failed. The generator's connections
 are long-lived, and had seen the popular items at newer versions. The old design went on serving those from its cache, and the new one drops them with the
-shard. Promise 8 allows these refusals, and a new connection gets none. **Not built:** keep the cached entries that are newer than the replica aside, and answer from them where
-the record would refuse. That should win most of the difference back, for a second copy of some entries.
+shard. Promise 8 allows these refusals, and a new connection gets none.
+
+## Keeping the newer entries
+
+An audit then found the same effect in 45% of a region's reads, on a few items that changed often. The refused items were nearly all still in memory,
+since a fallback only stops trusting a shard's entries and leaves them to eviction.
+
+| Option | Result |
+|---|---|
+| Copy the newer entries aside at the fallback | Not built. It walks the whole cache once for each shard, and needs a bound of its own. |
+| Keep a set of the keys that are newer than the region's replica | Not built. It costs something on every change, for a rare event. |
+| Answer every reader from a newer entry | Not built. Each new connection would record the newer version, and be refused once the entry is evicted. |
+| Leave the entries where they are, and read one only for a read that would be refused | Chosen. It costs nothing until a fallback. |
+
+A distrusted entry was once committed, so it is a right answer if its version is at least what the connection has seen, and above the watermark. The follower
+keeps, for each shard, the range of versions that it streamed since it last dropped the shard for any other reason. An entry outside that range may be of another history, and is never used.
+A fill does not overwrite a newer entry, so new connections miss on those few items until the heal.
+
+`make measure-fallback` is the trial above, on three regions with caches of a quarter of the graph. On a shared machine, with `USERS=10000`:
+
+| | Before (2d1aa9d) | After |
+|---|---|---|
+| Renders that failed, of 176,000 | 18,988 | 3,476 |
 
 ## What the simulator found
 

@@ -89,7 +89,9 @@ pub fn run(args: Args) -> Result<()> {
     println!("\nThe nodes then wait. Start the cluster's history, once, from here:\n");
     println!("liana bootstrap --cluster {file}");
     if cluster.copies == 1 {
-        println!("\nWe recommend --copies 2, which needs two leaders in each region and cannot be added later.");
+        println!(
+            "\nWe recommend --copies 2, which needs two leaders in each region and cannot be added later."
+        );
         println!("With one copy, a leader that stalls or restarts makes its region's cache misses late.");
     }
     Ok(())

@@ -8,6 +8,7 @@
 #   RUNS      1
 RUNS=${RUNS:-1}
 . "$(dirname "$0")/common.sh"
+. scripts/compare/nodes.sh
 . scripts/compare/postgres.sh
 
 ids=200000
@@ -25,9 +26,12 @@ printf '\\set id random(1, %s)\n' "$ids" | tee "$scratch/read.sql" >"$scratch/wr
 echo "SELECT version, kind, data FROM objects WHERE id = :id;" >>"$scratch/read.sql"
 echo "UPDATE objects SET version = version + 1, data = '$(printf '%0250d' 0)' WHERE id = :id RETURNING version;" >>"$scratch/write.sql"
 
-start_liana --threads "${THREADS:-$(((server_cores + 1) / 2))}" --follower-memory 256MiB --leader-memory 256MiB >/dev/null
+describe_cluster 1 4
+for node in leader-1 follower-1; do
+    start_node "$node" "$pinned" --threads "${THREADS:-$(((server_cores + 1) / 2))}" --memory 256MiB
+done
+await_nodes
 "$liana" bench fill --address "127.0.0.1:$port" --ids "$ids" --items objects
-pin "$follower" "$leader"
 
 median() { sort -g "$scratch/figures-$1" | awk '{ runs[NR] = $1 } END { print runs[int((NR + 1) / 2)] }'; }
 

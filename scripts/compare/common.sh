@@ -22,14 +22,14 @@ stop_peers() {
 }
 trap 'trap "" INT TERM; stop_peers; stop_server; rm -rf "$scratch"' EXIT
 
-# give_servers N sets $pinned to the last N cores, and keeps this script and its generators off them.
+# give_servers N sets $pinned to the last N cores and $unpinned to the rest, where it keeps this script and its generators.
 give_servers() {
     if [ "$1" -ge "$cores" ]; then
         echo "error: this needs more than $1 cores, and there are $cores" >&2
         exit 1
     fi
-    pinned=$((cores - $1))-$((cores - 1))
-    taskset -cp "0-$((cores - $1 - 1))" $$ >/dev/null
+    pinned=$((cores - $1))-$((cores - 1)) unpinned=0-$((cores - $1 - 1))
+    taskset -cp "$unpinned" $$ >/dev/null
 }
 
 # start_liana FLAGS... starts one leader and $followers followers, or one, with one copy of the data, as PostgreSQL has.
@@ -49,11 +49,16 @@ start_redis() {
         --latency-tracking no >"$scratch/redis-$1.log" &
     redis=$!
     peers+=("$redis")
-    for _ in $(seq 100); do
-        grep -q 'Ready to accept' "$scratch/redis-$1.log" && return
+    await_line 'Ready to accept' "$scratch/redis-$1.log"
+}
+
+# await_line PATTERN LOG waits for a server to log that line. After 30 seconds it shows the log, and fails.
+await_line() {
+    for _ in $(seq 300); do
+        grep -q "$1" "$2" && return
         sleep 0.1
     done
-    cat "$scratch/redis-$1.log" >&2
+    cat "$2" >&2
     exit 1
 }
 

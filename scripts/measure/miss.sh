@@ -5,8 +5,12 @@
 #   CLIENTS   8
 liana_only=yes
 . "$(dirname "$0")/../compare/common.sh"
+. scripts/compare/nodes.sh
 
 ids=50000
-start_liana --follower-memory 64KiB ${DEV_FLAGS:-} >/dev/null
+describe_cluster 1 4
+start_node leader-1 "$(last_cores "$cores")" --memory 256MiB
+start_node follower-1 "$(last_cores "$cores")" --memory 64KiB
+await_nodes
 "$liana" bench fill --address "127.0.0.1:$port" --ids "$ids" --items objects
-"$liana" bench objects --address "127.0.0.1:$port" --ids "$ids" --connections "${CLIENTS:-8}" --pid "$leader"
+"$liana" bench objects --address "127.0.0.1:$port" --ids "$ids" --connections "${CLIENTS:-8}" --pid "${pids[leader-1]}"

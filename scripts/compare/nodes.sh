@@ -1,0 +1,37 @@
+# Sourced after common.sh. It runs one leader and its followers as they run in production, connected directly.
+# `liana dev` puts a relay between its nodes, which adds two wake-ups to each round trip and limits a link's rate.
+
+declare -A pids
+cluster=$scratch/cluster.toml
+
+# describe_cluster FOLLOWERS SHARDS writes the cluster file, and sets $addresses to those of the followers.
+describe_cluster() {
+    local list=()
+    for number in $(seq 0 $(($1 - 1))); do list+=("127.0.0.1:$((port + 2 * number))"); done
+    addresses=$(IFS=, && echo "${list[*]}")
+    "$liana" init --cluster "$cluster" --insecure --survive nothing --shards "$2" \
+        --leader "local=127.0.0.1:$((port + 800))" "${list[@]/#/--follower=local=}" >/dev/null
+}
+
+# last_cores N names the machine's last N cores, as taskset takes them.
+last_cores() { echo "$((cores - $1))-$((cores - 1))"; }
+
+# start_node NAME CORES FLAGS... starts or restarts a node, such as leader-1, and sets ${pids[NAME]}.
+start_node() {
+    if [ -n "${pids[$1]:-}" ]; then
+        kill "${pids[$1]}"
+        wait "${pids[$1]}"
+    fi
+    : >"$scratch/$1.log"
+    taskset -c "$2" "$liana" serve --cluster "$cluster" --node "local-$1" --data "$scratch/$1" "${@:3}" \
+        >>"$scratch/$1.log" 2>&1 &
+    pids[$1]=$!
+    peers+=($!)
+}
+
+# await_nodes starts the cluster's history the first time, and waits until every node is ready.
+await_nodes() {
+    [ -n "${has_history:-}" ] || "$liana" bootstrap --cluster "$cluster" >/dev/null
+    has_history=yes
+    for name in "${!pids[@]}"; do await_line ' ready$' "$scratch/$name.log"; done
+}

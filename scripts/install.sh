@@ -74,10 +74,13 @@ stalls)
     ;;
 compare)
     has redis-server || install Redis redis-server redis redis
+    "$0" postgres
+    ;;
+postgres)
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|stalls|compare"
+    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|stalls|compare|postgres"
     ;;
 esac

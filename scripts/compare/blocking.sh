@@ -6,7 +6,7 @@
 #   CLIENTS   the counts to try              1 2 4 8 16 32 64 128 256
 #   THREADS   for each of Liana's two nodes  half of CORES
 #   RUNS      1
-RUNS=${RUNS:-1}
+RUNS=${RUNS:-1} peers_needed=postgres
 . "$(dirname "$0")/common.sh"
 . scripts/compare/nodes.sh
 . scripts/compare/postgres.sh

@@ -1,12 +1,12 @@
 # Sourced by the comparisons. It starts Liana and its peers, and stops them however the script ends.
 #
-# A script that needs no peers sets $liana_only first.
+# A script that needs no peers sets $liana_only first, and one that needs no Redis sets $peers_needed to postgres.
 #
 #   RUNS   of each side, taken in turn      3
 #   PORT   the first of a thousand ports    16000
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ -n "${liana_only:-}" ] || scripts/install.sh compare
+[ -n "${liana_only:-}" ] || scripts/install.sh "${peers_needed:-compare}"
 . scripts/server.sh
 
 runs=${RUNS:-3}

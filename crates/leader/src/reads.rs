@@ -14,6 +14,7 @@ use crate::scans::{PageFound, PageRead};
 const BATCH_BYTES: usize = 16 << 20;
 /// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
 const LONG_WALK: u64 = 2000;
+const FEW_READS: usize = 8;
 
 pub enum ReadBatch {
     Items(ItemReads),
@@ -90,6 +91,15 @@ impl ReadBatch {
             ReadBatch::Items(reads) => reads.jobs.first().is_some_and(|(_, job)| job.is_slow()),
             ReadBatch::Page(_) | ReadBatch::Chunks(_) => true,
             ReadBatch::Prefetch(_) => false,
+        }
+    }
+
+    /// Whether its results take a worker less time to handle than a thread takes to wake.
+    pub fn is_small(&self) -> bool {
+        match self {
+            ReadBatch::Items(reads) => reads.jobs.len() <= FEW_READS && !self.is_slow(),
+            ReadBatch::Prefetch(read) => read.lookups() <= FEW_READS,
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) => false,
         }
     }
 

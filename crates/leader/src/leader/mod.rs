@@ -5,6 +5,7 @@ mod inbound;
 use std::sync::Arc;
 
 use liana_graph::cluster::Topology;
+use liana_graph::command::Outcome;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
@@ -282,6 +283,11 @@ impl Leader {
             Event::Pinned { shard, pin, pinned } => self.scans.keep(shard, pin, pinned, now),
             Event::Elected { shard } => self.announce_lead(shard),
             Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => {
+                // The follower acknowledges a write once its watermark covers it, so it would ask for that next.
+                if let Outcome::Done(receipt) = &outcome {
+                    let (streams, mut out) = self.streams();
+                    streams.awaits(shard, ticket.via, receipt.watermark, &mut out);
+                }
                 self.router.answer(shard, ticket, outcome)
             }
             Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => {

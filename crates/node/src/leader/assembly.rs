@@ -5,7 +5,6 @@ use std::net::TcpListener;
 use std::sync::{Arc, OnceLock};
 use std::thread::Scope;
 
-use crossbeam_channel::unbounded;
 use crossbeam_utils::sync::Parker;
 use liana_graph::cluster::Topology;
 use liana_leader::{Dispatcher, Leader, Settings};
@@ -16,7 +15,8 @@ use parking_lot::Mutex;
 
 use super::disk_threads::DiskThreads;
 use super::mailbox::{Inbox, Mailbox, Wake};
-use super::network::Network;
+use super::network::{self, Network};
+use super::scheduler::Scheduler;
 use super::supervisor::Supervisor;
 use super::worker::Worker;
 use crate::disk::{DataFolder, Rocks, Scrub, WriteQueue, reader_threads};
@@ -45,12 +45,12 @@ impl From<io::Error> for Stop {
 pub struct Node<'a> {
     pub plan: &'a Plan,
     pub rocks: Arc<Rocks>,
-    /// A worker holds its lock for each turn. Only the supervisor competes for it, and the lock is fair, so a busy
+    /// A worker's lock is held for each turn. Only the supervisor competes for it, and the lock is fair, so a busy
     /// worker cannot keep the supervisor out.
     pub leaders: Vec<Mutex<Leader>>,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
-    pub network_waker: Arc<Waker>,
+    network_waker: Arc<Waker>,
     /// How the first thread to end did so.
     ending: OnceLock<Result<(), Stop>>,
 }
@@ -81,31 +81,31 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         (Assignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);
     let (node, inboxes) = Node::open(plan, rocks, &assignment, settings, &poll)?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
-    let network = Network::new(&node, Dispatcher::new(plan.me, node.topology(), assignment), mesh, poll);
-    std::thread::scope(|scope| {
-        let disk = DiskThreads::start(scope, &node, reader_threads(node.leaders.len(), folder));
-        start_workers(scope, &node, inboxes, network, &disk);
-        node.end(Supervisor::new(&node, folder, disk).run(read_only));
-    });
+    let network = Network::new(&node, Dispatcher::new(plan.me, node.topology(), assignment), mesh);
+    run_threads(&node, folder, inboxes, (network, poll), read_only);
     node.ending.into_inner().expect("the supervisor has ended")
 }
 
-fn start_workers<'s>(
-    scope: &'s Scope<'s, '_>,
-    node: &'s Node,
+fn run_threads<'a>(
+    node: &'a Node,
+    folder: &DataFolder,
     inboxes: Vec<Receiving>,
-    network: Network<'s>,
-    disk: &DiskThreads,
+    (network, poll): (Network<'a>, Poll),
+    read_only: bool,
 ) {
-    let (outputs, collected) = unbounded();
-    for (number, (inbox, parker)) in inboxes.into_iter().enumerate() {
-        let (worker, outputs) = (Worker::new(node, number, inbox, disk.clone()), outputs.clone());
-        match parker {
-            Some(parker) => node.spawn(scope, "worker", move || worker.run(parker, outputs)),
-            None => return node.spawn(scope, "worker", move || network.run_with_worker(worker)),
+    let (disk, disk_queues) = DiskThreads::new();
+    let (inboxes, parkers): (Vec<_>, Vec<_>) = inboxes.into_iter().unzip();
+    let workers = (0..).zip(inboxes).map(|(number, inbox)| Worker::new(node, number, inbox, disk.clone()));
+    let scheduler = &Scheduler::new(node, workers, network);
+    std::thread::scope(|scope| {
+        disk_queues.start_threads(scope, scheduler, reader_threads(node.leaders.len(), folder));
+        for (worker, parker) in parkers.into_iter().flatten().enumerate() {
+            node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }
-    }
-    node.spawn(scope, "network", move || network.run_with_threads(collected));
+        node.spawn(scope, "network", move || network::run(scheduler, poll));
+        node.end(Supervisor::new(node, folder, disk).run(read_only));
+        scheduler.stop();
+    });
 }
 
 impl<'a> Node<'a> {
@@ -142,6 +142,10 @@ impl<'a> Node<'a> {
         self.ending.get().is_none() && !self.plan.is_stopping()
     }
 
+    pub fn wake_network(&self) {
+        _ = self.network_waker.wake();
+    }
+
     /// The latest shape that every worker has adopted.
     pub fn topology(&self) -> Arc<Topology> {
         let shapes = self.leaders.iter().map(|leader| leader.lock().topology().clone());
@@ -168,7 +172,7 @@ impl<'a> Node<'a> {
     fn end(&self, result: Result<(), Stop>) {
         if self.ending.set(result).is_ok() {
             self.mailboxes.iter().for_each(Mailbox::wake);
-            _ = self.network_waker.wake();
+            self.wake_network();
         }
     }
 }

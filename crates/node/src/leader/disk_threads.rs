@@ -1,5 +1,6 @@
 //! The threads that wait for the disk, so that the workers need not. All workers share them.
 
+use std::collections::BTreeSet;
 use std::thread::Scope;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use liana_leader::ReadBatch;
 use liana_store::disk::{Result, keys_of_replica};
 
 use super::assembly::Node;
+use super::scheduler::Scheduler;
 use crate::clock;
 use crate::spacing::Spacing;
 use crate::stall::Watch;
@@ -37,16 +39,32 @@ pub struct DiskThreads {
     upkeep: Sender<Upkeep>,
 }
 
-impl DiskThreads {
-    pub fn start<'s>(scope: &'s Scope<'s, '_>, node: &'s Node, readers: usize) -> DiskThreads {
-        let ((quick_reads, quick), (slow_reads, slow)) = (unbounded(), unbounded());
-        for (name, batches) in std::iter::repeat_n(("read", quick), readers).chain([("slow-read", slow)]) {
-            node.spawn(scope, name, move || Ok(run_reads(node, batches)?));
+/// The other ends of those queues, before the threads have started.
+pub struct DiskQueues {
+    syncs: Receiver<SyncRequest>,
+    quick_reads: Receiver<(usize, ReadBatch)>,
+    slow_reads: Receiver<(usize, ReadBatch)>,
+    upkeep: Receiver<Upkeep>,
+}
+
+impl DiskQueues {
+    pub fn start_threads<'s>(self, scope: &'s Scope<'s, '_>, scheduler: &'s Scheduler, readers: usize) {
+        let (node, quick) = (scheduler.node, std::iter::repeat_n(("read", self.quick_reads), readers));
+        for (name, batches) in quick.chain([("slow-read", self.slow_reads)]) {
+            node.spawn(scope, name, move || Ok(run_reads(scheduler, batches)?));
         }
-        let ((syncs, requests), (upkeep, tasks)) = (unbounded(), unbounded());
-        node.spawn(scope, "sync", move || Ok(run_syncs(node, requests)?));
-        node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, tasks)?));
-        DiskThreads { syncs, quick_reads, slow_reads, upkeep }
+        node.spawn(scope, "sync", move || Ok(run_syncs(scheduler, self.syncs)?));
+        node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, self.upkeep)?));
+    }
+}
+
+impl DiskThreads {
+    pub fn new() -> (DiskThreads, DiskQueues) {
+        let (syncs, quick, slow, upkeep) = (unbounded(), unbounded(), unbounded(), unbounded());
+        (
+            DiskThreads { syncs: syncs.0, quick_reads: quick.0, slow_reads: slow.0, upkeep: upkeep.0 },
+            DiskQueues { syncs: syncs.1, quick_reads: quick.1, slow_reads: slow.1, upkeep: upkeep.1 },
+        )
     }
 
     pub fn sync(&self, worker: usize, sync: u64) {
@@ -69,18 +87,25 @@ impl DiskThreads {
     }
 }
 
-fn run_reads(node: &Node, batches: Receiver<(usize, ReadBatch)>) -> Result<()> {
+fn run_reads(scheduler: &Scheduler, batches: Receiver<(usize, ReadBatch)>) -> Result<()> {
     for (worker, batch) in batches {
         let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
+        let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);
         let results = batch.run()?;
         drop(watch);
-        node.mailboxes[worker].send_read(results);
+        mailbox.put_read(results);
+        if is_small {
+            scheduler.run_and_send(worker)?;
+        } else {
+            mailbox.wake();
+        }
     }
     Ok(())
 }
 
 /// One sync covers everything that any worker wrote while the last was running: the group commit.
-fn run_syncs(node: &Node, requests: Receiver<SyncRequest>) -> Result<()> {
+fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<()> {
+    let node = scheduler.node;
     let mut spacing = Spacing::of_syncs(&node.plan.topology, node.plan.me);
     for first in &requests {
         std::thread::sleep(Duration::from_millis(spacing.wait(clock::now().steady)));
@@ -93,11 +118,21 @@ fn run_syncs(node: &Node, requests: Receiver<SyncRequest>) -> Result<()> {
             }
         }
         node.rocks.sync()?;
+        let mut workers = BTreeSet::new();
         for request in covered {
             match request {
-                SyncRequest::Worker { worker, sync } => node.mailboxes[worker].send_synced(sync),
+                SyncRequest::Worker { worker, sync } => {
+                    node.mailboxes[worker].put_synced(sync);
+                    workers.insert(worker);
+                }
                 SyncRequest::Everything { done } => _ = done.send(()),
             }
+        }
+        // A turn on this thread must not delay a sync that is already wanted.
+        let own = if requests.is_empty() { workers.pop_first() } else { None };
+        workers.into_iter().for_each(|worker| node.mailboxes[worker].wake());
+        if let Some(worker) = own {
+            scheduler.run_and_send(worker)?;
         }
     }
     Ok(())

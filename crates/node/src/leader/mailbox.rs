@@ -1,4 +1,5 @@
-//! How the network thread and the disk threads reach a worker.
+//! How the network thread and the disk threads reach a worker. To leave work in its mailbox does not wake the
+//! worker: the sender then does that, or [runs the turn itself](super::scheduler).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -10,6 +11,8 @@ use mio::Waker;
 
 /// With this much input waiting for any worker, the network thread reads no more, and TCP holds the senders back.
 const MAX_INPUT_BYTES: usize = 4 << 20;
+/// So much input takes about as long to handle as a thread takes to wake.
+pub const LITTLE_INPUT_BYTES: usize = 4 << 10;
 /// With this many results waiting, the readers wait too.
 const MAX_READ_RESULTS: usize = 16;
 
@@ -55,25 +58,28 @@ impl Mailbox {
         self.shared.input_bytes.load(Ordering::Relaxed) > MAX_INPUT_BYTES
     }
 
-    pub fn send_inputs(&self, inputs: Vec<Input>, ticking: bool) {
-        if inputs.is_empty() && !ticking {
-            return;
-        }
+    /// Whether the next turn will be short. A tick's is not, since it visits every replica.
+    pub fn has_little_work(&self) -> bool {
+        self.shared.input_bytes.load(Ordering::Relaxed) <= LITTLE_INPUT_BYTES
+            && self.reads.len() <= 1
+            && !self.shared.tick_is_due.load(Ordering::Relaxed)
+    }
+
+    /// Returns the size of the inputs.
+    pub fn put_inputs(&self, inputs: Vec<Input>, ticking: bool) -> usize {
         let bytes = inputs.iter().map(Input::size).sum();
         self.shared.input_bytes.fetch_add(bytes, Ordering::Relaxed);
         _ = self.inputs.send((inputs, bytes));
         self.shared.tick_is_due.fetch_or(ticking, Ordering::Release);
-        self.wake();
+        bytes
     }
 
-    pub fn send_read(&self, results: ReadResults) {
+    pub fn put_read(&self, results: ReadResults) {
         _ = self.reads.send(results);
-        self.wake();
     }
 
-    pub fn send_synced(&self, sync: u64) {
+    pub fn put_synced(&self, sync: u64) {
         self.shared.synced.fetch_max(sync, Ordering::Release);
-        self.wake();
     }
 
     pub fn wake(&self) {

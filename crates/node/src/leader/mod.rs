@@ -7,6 +7,7 @@ mod disk_threads;
 mod mailbox;
 mod network;
 mod orders;
+mod scheduler;
 mod supervisor;
 mod worker;
 

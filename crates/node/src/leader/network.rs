@@ -1,19 +1,19 @@
-//! The thread that holds a leader's sockets. It also keeps the time for all workers, so that they beat together and
-//! their entries share packets and syncs.
+//! A leader's sockets, and the thread that waits for them. That thread also keeps the time for all workers, so that they
+//! beat together and their entries share packets and syncs.
 
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use crossbeam_channel::Receiver;
 use liana_graph::Now;
 use liana_graph::cluster::Role;
-use liana_leader::{Dispatcher, Output};
+use liana_leader::Dispatcher;
 use liana_store::TICK;
+use liana_store::disk;
 use mio::{Events, Poll};
 
 use super::assembly::{Node, Stop};
-use super::mailbox::Mailbox;
-use super::worker::Worker;
+use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
+use super::scheduler::Scheduler;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
 use crate::net::Mesh;
 
@@ -21,80 +21,92 @@ pub struct Network<'a> {
     node: &'a Node<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
-    poll: Poll,
-    events: Events,
     ticker: Ticker,
 }
 
-impl<'a> Network<'a> {
-    pub fn new(node: &'a Node, dispatcher: Dispatcher, mut mesh: Mesh, poll: Poll) -> Self {
-        mesh.follow(dispatcher.topology());
-        Network {
-            node,
-            dispatcher,
-            mesh,
-            poll,
-            events: Events::with_capacity(1024),
-            ticker: Ticker::new(TICK),
-        }
-    }
-
-    /// A node's only worker takes its turns on this thread, which saves two wake-ups for each batch.
-    pub fn run_with_worker(mut self, mut worker: Worker) -> Result<(), Stop> {
-        while self.node.is_running() {
-            let timeout = if self.dispatcher.has_inputs() { Duration::ZERO } else { worker.timeout };
-            let (now, ticking) = self.wait(timeout.min(self.mesh.patience()))?;
-            self.mesh.receive(now);
-            self.dispatch(ticking, now);
-            let output = worker.take_turn(self.dispatcher.take_inputs(0), ticking, now)?;
-            self.dispatcher.collect(output);
-            self.send(now);
-        }
-        Ok(())
-    }
-
-    pub fn run_with_threads(mut self, outputs: Receiver<Output>) -> Result<(), Stop> {
-        let mailboxes = &self.node.mailboxes;
-        while self.node.is_running() {
-            let may_read = !mailboxes.iter().any(Mailbox::is_full);
-            let timeout = if self.dispatcher.has_inputs() { Duration::ZERO } else { self.mesh.patience() };
-            let (now, ticking) = self.wait(if may_read { timeout } else { LOOK_AGAIN })?;
-            if may_read {
-                self.mesh.receive(now);
-            }
-            self.dispatch(ticking, now);
-            outputs.try_iter().take(outputs.len()).for_each(|output| self.dispatcher.collect(output));
-            for (worker, mailbox) in mailboxes.iter().enumerate() {
-                mailbox.send_inputs(self.dispatcher.take_inputs(worker), ticking);
-            }
-            self.send(now);
-        }
-        Ok(())
-    }
-
-    /// Returns the time afterwards, and whether a tick is due.
-    fn wait(&mut self, timeout: Duration) -> io::Result<(Now, bool)> {
-        match self.poll.poll(&mut self.events, Some(timeout.min(self.ticker.timeout(false)))) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => self.events.clear(),
+/// The network thread's loop. It holds the network's lock except while it sleeps.
+pub fn run(scheduler: &Scheduler, mut poll: Poll) -> Result<(), Stop> {
+    let (mut events, mut timeout) = (Events::with_capacity(1024), Duration::ZERO);
+    while scheduler.node.is_running() {
+        match poll.poll(&mut events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
             other => other?,
         }
-        let now = clock::now();
-        self.events.iter().for_each(|event| _ = self.mesh.note(event, now));
-        Ok((now, self.ticker.fires(now)))
+        timeout = scheduler.lock_network().take_turn(&events, scheduler)?;
+    }
+    Ok(())
+}
+
+impl<'a> Network<'a> {
+    pub fn new(node: &'a Node, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
+        mesh.follow(dispatcher.topology());
+        Network { node, dispatcher, mesh, ticker: Ticker::new(TICK) }
     }
 
-    fn dispatch(&mut self, ticking: bool, now: Now) {
+    /// Sends the workers' outputs while the network thread sleeps. Returns whether that thread may go on sleeping.
+    pub fn send_for_sleeper(&mut self, scheduler: &Scheduler) -> bool {
+        self.dispatch();
+        self.send(scheduler, clock::now());
+        self.patience() == Duration::MAX
+    }
+
+    /// Returns how long the thread may sleep.
+    fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> disk::Result<Duration> {
+        let now = clock::now();
+        events.iter().for_each(|event| _ = self.mesh.note(event, now));
+        let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
+        if may_read {
+            self.mesh.receive(now);
+        }
+        let ticking = self.ticker.fires(now);
         if ticking {
             self.mesh.tick(self.dispatcher.links(), now);
             self.report();
         }
+        self.dispatch();
+        let worker_timeout = self.feed_workers(ticking, scheduler)?;
+        self.send(scheduler, now);
+        let patience = if may_read || self.dispatcher.has_inputs() { self.patience() } else { LOOK_AGAIN };
+        Ok(patience.min(worker_timeout).min(self.ticker.timeout(false)))
+    }
+
+    /// Returns how long this thread may sleep as the owner of a worker.
+    fn feed_workers(&mut self, ticking: bool, scheduler: &Scheduler) -> disk::Result<Duration> {
+        let (mut fed, mut bytes) = (Vec::new(), 0);
+        for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
+            let inputs = self.dispatcher.take_inputs(worker);
+            if ticking || !inputs.is_empty() {
+                bytes += mailbox.put_inputs(inputs, ticking);
+                fed.push(worker);
+            }
+        }
+        // This thread owns a node's only worker, which saves two wake-ups for each batch.
+        if self.node.mailboxes.len() == 1 {
+            return scheduler.run_as_owner(0);
+        }
+        for worker in fed {
+            if bytes <= LITTLE_INPUT_BYTES {
+                scheduler.run_or_wake(worker)?;
+            } else {
+                self.node.mailboxes[worker].wake();
+            }
+        }
+        Ok(Duration::MAX)
+    }
+
+    fn dispatch(&mut self) {
         self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
     }
 
-    fn send(&mut self, now: Now) {
+    fn send(&mut self, scheduler: &Scheduler, now: Now) {
+        scheduler.take_outputs().for_each(|output| self.dispatcher.collect(output));
         self.mesh.follow(self.dispatcher.topology());
         self.mesh.send(self.dispatcher.links(), now);
         self.dispatcher.note_sent();
+    }
+
+    fn patience(&self) -> Duration {
+        if self.dispatcher.has_inputs() { Duration::ZERO } else { self.mesh.patience() }
     }
 
     fn report(&mut self) {

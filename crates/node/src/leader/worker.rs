@@ -2,14 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
-use crossbeam_utils::sync::Parker;
 use liana_graph::Now;
-use liana_leader::{Input, Leader, Output};
+use liana_leader::{Leader, Output};
 use liana_store::TICK;
 use liana_store::disk::Result;
 
-use super::assembly::{Node, Stop};
+use super::assembly::Node;
 use super::backlog::flush_within_share;
 use super::disk_threads::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
@@ -35,25 +33,15 @@ impl<'a> Worker<'a> {
         Worker { node, number, inbox, disk, sync_requested: 0, synced: 0, timeout: Duration::ZERO }
     }
 
-    /// Runs on a thread of its own, until the node stops. The network thread never waits for anything, so `outputs`
-    /// holds no more than the workers make during one of its turns.
-    pub fn run(mut self, parker: Parker, outputs: Sender<Output>) -> std::result::Result<(), Stop> {
-        while self.node.is_running() {
-            parker.park_timeout(self.timeout);
-            let output = self.take_turn(Vec::new(), self.inbox.take_tick(), clock::now())?;
-            if !output.is_empty() {
-                _ = outputs.send(output);
-                self.node.network_waker.wake()?;
-            }
-        }
-        Ok(())
+    /// Whether the last turn left work for the next.
+    pub fn is_busy(&self) -> bool {
+        self.timeout <= RECHECK_QUEUE
     }
 
-    /// `inputs` are for a worker that runs on the network thread. Any other finds them in its inbox.
-    pub fn take_turn(&mut self, inputs: Vec<Input>, ticking: bool, now: Now) -> Result<Output> {
-        let leader = &mut *self.node.leaders[self.number].lock();
-        let (began, _watch) = (Instant::now(), Watch::for_reads("a turn"));
-        for inputs in self.inbox.take_inputs().chain([inputs]) {
+    pub fn take_turn(&mut self, leader: &mut Leader) -> Result<Output> {
+        let (now, began, _watch) = (clock::now(), Instant::now(), Watch::for_reads("a turn"));
+        let ticking = self.inbox.take_tick();
+        for inputs in self.inbox.take_inputs() {
             inputs.iter().for_each(|input| leader.anticipate(input));
             inputs.into_iter().try_for_each(|input| leader.handle(input, now))?;
         }
@@ -62,7 +50,7 @@ impl<'a> Worker<'a> {
             leader.tick(now);
         }
         let is_backed_up = self.flush(leader, began, now)?;
-        self.request_disk_work(leader);
+        leader.take_deleted().into_iter().for_each(|shard| self.disk.see_to(Upkeep::Sweep(shard)));
         self.timeout = match (leader.store().is_busy(), leader.is_pausing()) {
             (true, _) if is_backed_up => RECHECK_QUEUE,
             (true, _) => Duration::ZERO,
@@ -87,17 +75,19 @@ impl<'a> Worker<'a> {
         flush_within_share(began, Instant::now, || {
             is_backed_up = self.node.write_queues[self.number].is_backed_up();
             leader.set_engine_is_behind(is_backed_up);
-            leader.flush(now)?.into_iter().for_each(|batch| self.disk.read(self.number, batch));
+            let reads = leader.flush(now)?;
+            // The sync goes first, because it takes longer than the reads that its entries need.
+            self.request_sync(leader);
+            reads.into_iter().for_each(|batch| self.disk.read(self.number, batch));
             Ok(!is_backed_up && leader.store().has_backlog())
         })?;
         Ok(is_backed_up)
     }
 
-    fn request_disk_work(&mut self, leader: &mut Leader) {
+    fn request_sync(&mut self, leader: &Leader) {
         if leader.store().sync_wanted() > self.sync_requested {
             self.sync_requested = leader.store().sync_wanted();
             self.disk.sync(self.number, self.sync_requested);
         }
-        leader.take_deleted().into_iter().for_each(|shard| self.disk.see_to(Upkeep::Sweep(shard)));
     }
 }

@@ -153,6 +153,10 @@ pub struct PrefetchRead {
 pub struct PrefetchResults(Vec<Fetched>);
 
 impl PrefetchRead {
+    pub fn lookups(&self) -> usize {
+        self.requests.len()
+    }
+
     pub fn run(self) -> Result<PrefetchResults> {
         let values = match self.read() {
             // Each replica reads its rows for itself, and the one that owns the damage then deals with it.

@@ -1,4 +1,8 @@
-// A RocksDB FileSystem that hands every read of a table file to Rust. RocksDB's C interface has no way to do that.
+// A RocksDB FileSystem that hands every read of a table file to Rust, and pads the write-ahead log. RocksDB's C
+// interface has no way to do either.
+
+#include <fcntl.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstring>
@@ -45,6 +49,42 @@ class Table : public FSRandomAccessFile {
   uint64_t size_;
 };
 
+// A sync of a file that has grown must also write the file's new length, which takes a second trip to the disk. So after
+// a small write, the log is extended with zeros to the end of its present block, and the next few dozen small writes
+// leave its length alone. That allocates space, and writes nothing. RocksDB trims the file when it closes it.
+class PaddedLog : public FSWritableFileOwnerWrapper {
+ public:
+  PaddedLog(std::unique_ptr<FSWritableFile> log, int descriptor)
+      : FSWritableFileOwnerWrapper(std::move(log)), descriptor_(descriptor) {}
+  ~PaddedLog() override { close(descriptor_); }
+
+  IOStatus Append(const Slice& data, const IOOptions& options, IODebugContext* debug) override {
+    IOStatus status = target()->Append(data, options, debug);
+    if (!status.ok()) return status;
+    written_ += data.size();
+    if (data.size() <= kSmallWrite && written_ > padded_) {
+      padded_ = (written_ + kBlock - 1) / kBlock * kBlock;
+      // If this fails, the log grows with each write, which is only slower.
+      if (padded_ > written_) fallocate(descriptor_, 0, written_, padded_ - written_);
+    }
+    return status;
+  }
+
+  IOStatus Append(const Slice& data, const IOOptions& options, const DataVerificationInfo&,
+                  IODebugContext* debug) override {
+    return Append(data, options, debug);
+  }
+
+ private:
+  // A block of the log's format. The engine's inspection at a start expects padding to end where one does.
+  static constexpr uint64_t kBlock = 32 << 10;
+  static constexpr uint64_t kSmallWrite = kBlock / 4;
+
+  int descriptor_;
+  uint64_t written_ = 0;
+  uint64_t padded_ = 0;
+};
+
 class TableFileSystem : public FileSystemWrapper {
  public:
   TableFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
@@ -52,6 +92,14 @@ class TableFileSystem : public FileSystemWrapper {
 
   // These files have no asynchronous reads or prefetching of their own, so RocksDB uses its own buffers.
   void SupportedOps(int64_t& operations) override { operations = 0; }
+
+  IOStatus NewWritableFile(const std::string& path, const FileOptions& options, std::unique_ptr<FSWritableFile>* result,
+                           IODebugContext* debug) override {
+    IOStatus status = target()->NewWritableFile(path, options, result, debug);
+    int descriptor = status.ok() && path.ends_with(".log") ? open(path.c_str(), O_WRONLY | O_CLOEXEC) : -1;
+    if (descriptor >= 0) *result = std::make_unique<PaddedLog>(std::move(*result), descriptor);
+    return status;
+  }
 
   IOStatus NewRandomAccessFile(const std::string& path, const FileOptions&, std::unique_ptr<FSRandomAccessFile>* result,
                                IODebugContext*) override {

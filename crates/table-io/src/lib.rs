@@ -12,6 +12,8 @@
 //!
 //! Any other read, such as a scan's or a compaction's, simply blocks. So does every read where io_uring is not
 //! permitted, and the caller then needs more threads.
+//!
+//! The same file system pads the write-ahead log, so that a sync seldom has to save a new length (`file_system.cc`).
 
 #[cfg(target_os = "linux")]
 mod linux;

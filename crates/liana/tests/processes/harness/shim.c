@@ -1,7 +1,7 @@
 // Preloaded into nodes, to make the system misbehave while one of these files lies beside a node's --data DIR:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
-//   DIR.synced  each sync adds a line to it: how long the file was when the sync began, and its path
+//   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -51,11 +51,14 @@ ssize_t write(int file, const void *bytes, size_t count) {
 
 static int sync_with(int (*real)(int), int file) {
     struct stat before;
+    off_t position = lseek(file, 0, SEEK_CUR);
     if (fails(file, "nosync", EIO) || fstat(file, &before) || real(file)) return -1;
     int notes = open_switch("synced", O_WRONLY | O_APPEND);
     if (notes < 0) return 0;
     char path[4096] = "";
-    if (is_in_data(file, path)) dprintf(notes, "%lld %s\n", (long long)before.st_size, path);
+    // A write-ahead log is padded, so it is longer than what has been written to it.
+    if (is_in_data(file, path))
+        dprintf(notes, "%lld %s\n", (long long)(strstr(path, ".log") ? position : before.st_size), path);
     close(notes);
     return 0;
 }

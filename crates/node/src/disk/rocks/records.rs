@@ -7,6 +7,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::errors::is_bad_sector;
@@ -66,9 +67,26 @@ impl Reader {
         }
     }
 
-    /// Reads to the end, and returns whether the file is at worst cut short, as a full disk leaves it.
+    /// Whether the file has nothing after that position but zeros, up to the end of the same block. A write-ahead
+    /// log is padded so while it is open, to make its syncs quicker.
+    pub fn is_padded_from(&self, position: u64) -> io::Result<bool> {
+        let end = position.next_multiple_of(BLOCK as u64);
+        let mut rest = vec![0; (end - position) as usize];
+        if self.file.metadata()?.len() != end {
+            return Ok(false);
+        }
+        match self.file.read_exact_at(&mut rest, position) {
+            Err(error) if is_bad_sector(&error) => Ok(false),
+            result => result.map(|()| rest.iter().all(|&byte| byte == 0)),
+        }
+    }
+
+    /// Reads to the end, and returns whether the file is at worst padded, or cut short as a full disk leaves it.
     pub fn finds_no_garbage(mut self) -> io::Result<bool> {
         while self.read()?.is_some() {}
+        if self.is_padded_from(self.position())? {
+            return Ok(true);
+        }
         Ok(match self.block[self.in_block..].split_first_chunk::<HEADER>() {
             Some((&[.., low, high, WHOLE..=LAST | PREDECESSOR], rest)) => {
                 self.block.len() < BLOCK && rest.len() < u16::from_le_bytes([low, high]).into()

@@ -1,7 +1,8 @@
 //! Finds how much of the write-ahead log can be replayed without skipping a batch.
 //!
 //! The log is a chain of files. Each batch has the sequence number that follows the batch before it, and each
-//! file names its predecessor, unless it was the first after a start. The chain ends at the first break.
+//! file names its predecessor, unless it was the first after a start. The chain ends at the first break. A file
+//! that was open at a crash may end in padding, which is no break: the next file says how long this one should be.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,13 +18,14 @@ pub struct WalChain {
     pub files: Vec<(u64, u64)>,
     /// Of the last write in the chain.
     pub last_sequence: Option<u64>,
-    /// Whether the chain takes in every byte of every file that is still needed.
+    /// Whether the chain takes in every byte of every file that is still needed, but for the last file's padding.
+    /// RocksDB skips that, but would take an earlier file's padding for damage.
     pub is_whole: bool,
 }
 
 impl WalChain {
     pub fn follow(store: &Path, wals: &BTreeMap<u64, u64>, manifest: &Manifest) -> io::Result<WalChain> {
-        let mut chain = WalChain::default();
+        let (mut chain, mut needs_trimming) = (WalChain::default(), false);
         for (&number, &file_length) in wals.range(manifest.partly_flushed_logs().start..) {
             let (mut reader, mut length) = (Reader::open(&store.join(wal_name(number)))?, 0);
             while reader.read()?.is_some_and(|record| chain.extend(&record, manifest)) {
@@ -31,10 +33,13 @@ impl WalChain {
             }
             chain.files.push((number, length));
             if length < file_length {
-                return Ok(chain);
+                if !reader.is_padded_from(length)? {
+                    return Ok(chain);
+                }
+                needs_trimming |= wals.keys().next_back() != Some(&number);
             }
         }
-        Ok(WalChain { is_whole: chain.missing_end(manifest).is_none(), ..chain })
+        Ok(WalChain { is_whole: !needs_trimming && chain.missing_end(manifest).is_none(), ..chain })
     }
 
     /// The newest file that the MANIFEST knows of, if the chain does not reach it. RocksDB needs at least an empty

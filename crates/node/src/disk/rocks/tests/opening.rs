@@ -27,6 +27,73 @@ fn garbage_or_zeros_after_the_synced_end_of_either_log_are_dropped_and_mark_noth
     }
 }
 
+/// Leaves two write-ahead logs that are both needed, each with the padding that an open one has.
+fn disk_with_padded_logs() -> Disk {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    let instance = rocks.view().instance.clone();
+    instance.db.flush_cf(instance.family(Space::Log)).unwrap();
+    disk.write_all(&rocks, 2);
+    drop((rocks, instance));
+    assert_eq!(disk.files(".log").len(), 2);
+    for wal in disk.files(".log") {
+        edit(&wal).set_len(length(&wal).next_multiple_of(32 << 10)).unwrap();
+    }
+    disk
+}
+
+#[test]
+fn small_writes_pad_the_log_and_a_crash_then_loses_none_of_them() {
+    let (mut disk, mut lengths) = (Disk::new(), Vec::new());
+    let rocks = disk.open();
+    for row in 0..ROWS {
+        let values = [((Space::Graph, key(0, row)), Some(value(Space::Graph, &key(0, row), 1)))];
+        disk.write(&rocks, Batch { values: values.into_iter().collect(), cleared: Vec::new() });
+        rocks.sync().unwrap();
+        lengths.push(length(&disk.newest(".log")));
+    }
+    lengths.dedup();
+    assert!(!cfg!(target_os = "linux") || lengths == [32 << 10, 64 << 10], "{lengths:?}");
+
+    let (wal, at_crash) = (disk.newest(".log"), fs::read(disk.newest(".log")).unwrap());
+    drop(rocks);
+    fs::write(wal, at_crash).unwrap();
+    disk.assert_intact(&disk.try_open(true).unwrap());
+    disk.assert_intact(&disk.open());
+}
+
+#[test]
+fn the_padding_of_an_earlier_log_does_not_cut_off_the_later_one() {
+    let disk = disk_with_padded_logs();
+    disk.assert_intact(&disk.open());
+    assert!(disk.kept().is_empty());
+}
+
+#[test]
+fn synced_batches_that_have_turned_to_zeros_are_not_taken_for_padding() {
+    for file in 0..2 {
+        let mut disk = Disk::new();
+        let (rocks, mut ends) = (disk.open(), Vec::new());
+        for version in [1, 2] {
+            disk.write_all(&rocks, version);
+            ends.push((disk.newest(".log"), length(&disk.newest(".log"))));
+            let values = [((Space::Graph, key(0, 0)), None)].into_iter().collect();
+            disk.write(&rocks, Batch { values, cleared: Vec::new() });
+            rocks.sync().unwrap();
+            if version == 1 {
+                let instance = &rocks.view().instance;
+                instance.db.flush_cf(instance.family(Space::Log)).unwrap();
+            }
+        }
+        drop(rocks);
+        let (wal, end) = &ends[file];
+        edit(wal).set_len(*end).unwrap();
+        edit(wal).set_len(end.next_multiple_of(32 << 10)).unwrap();
+        assert!(reported(&disk.open()).is_some());
+    }
+}
+
 #[test]
 fn unsynced_batches_beyond_a_hole_are_dropped_with_it() {
     let mut disk = disk_with_a_log();

@@ -8,19 +8,19 @@ use liana_graph::Now;
 use liana_graph::cluster::Role;
 use liana_health::Report;
 use liana_health::admin::Inventory;
-use mio::Token;
 use mio::net::TcpListener;
+use mio::{Events, Registry, Token};
 
 use super::coalescer::{Coalescer, JobCounts};
 use super::mail::{MAIL, NewClient, TurnOutput};
 use super::partitions::Runnable;
+use super::scheduler::Turns;
 use super::worker::Worker;
 use super::{HUB, Node};
 use crate::clock::Ticker;
 use crate::metrics::POST_EVERY;
 use crate::net::Mesh;
 use crate::plan::Plan;
-use crate::stall::Watch;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
 /// While a partition has too much input waiting, the hub looks this often whether it may read the links again.
@@ -40,15 +40,60 @@ pub struct Hub<'a> {
     outputs: Vec<TurnOutput>,
 }
 
+impl<'a> Turns<'a> for Hub<'a> {
+    fn worker(&mut self) -> &mut Worker<'a> {
+        &mut self.worker
+    }
+
+    fn patience(&self) -> Duration {
+        match (self.dispatcher.has_inputs() || self.worker.is_busy(), self.is_full()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => WHILE_FULL,
+            (false, false) => self.mesh.patience(),
+        }
+    }
+
+    fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
+        let mut knocking = false;
+        let ticking = self.worker.begin_turn(events, registry, |event, now| {
+            knocking |= event.token() == CLIENTS;
+            self.mesh.note(event, now)
+        });
+        let now = self.worker.desk.now;
+        // On ticks too, since an accept that failed for want of files raises no second event.
+        if knocking || ticking {
+            self.accept();
+        }
+        if !self.is_full() {
+            self.mesh.receive(now);
+        }
+        if ticking {
+            self.mesh.tick(self.dispatcher.links(), now);
+        }
+        ticking
+    }
+
+    fn finish_turn(&mut self, ticking: bool) {
+        let now = self.worker.desk.now;
+        self.dispatch();
+        self.worker.work(ticking);
+        self.send(now);
+        if ticking {
+            self.report(now);
+        }
+        self.worker.write();
+    }
+}
+
 impl<'a> Hub<'a> {
-    pub fn new(node: &'a Node<'a>, worker: Worker<'a>, listener: std::net::TcpListener) -> io::Result<Self> {
+    pub fn new(node: &'a Node<'a>, registry: &Registry, listener: std::net::TcpListener) -> io::Result<Self> {
         let mut listener = TcpListener::from_std(listener);
-        worker.registry().register(&mut listener, CLIENTS, mio::Interest::READABLE)?;
+        registry.register(&mut listener, CLIENTS, mio::Interest::READABLE)?;
         Ok(Hub {
             plan: node.plan,
             node,
-            mesh: Mesh::new(node.plan, worker.registry(), None)?,
-            worker,
+            mesh: Mesh::new(node.plan, registry, None)?,
+            worker: Worker::new(node, HUB),
             listener,
             accepted: 0,
             coalescer: Coalescer::default(),
@@ -58,37 +103,8 @@ impl<'a> Hub<'a> {
         })
     }
 
-    pub fn take_turn(&mut self) -> io::Result<()> {
-        let is_full = self.node.partitions.iter().any(Runnable::is_full);
-        let patience = match (self.dispatcher.has_inputs(), is_full) {
-            (true, _) => Duration::ZERO,
-            (false, true) => WHILE_FULL,
-            (false, false) => self.mesh.patience(),
-        };
-        let mut knocking = false;
-        let ticking = self.worker.wait(patience, |event, now| {
-            knocking |= event.token() == CLIENTS;
-            self.mesh.note(event, now)
-        })?;
-        let (now, _watch) = (self.worker.desk.now, Watch::for_reads("a turn"));
-        // On ticks too, since an accept that failed for want of files raises no second event.
-        if knocking || ticking {
-            self.accept();
-        }
-        if !is_full {
-            self.mesh.receive(now);
-        }
-        if ticking {
-            self.mesh.tick(self.dispatcher.links(), now);
-        }
-        self.dispatch();
-        self.worker.work(ticking);
-        self.send(now);
-        if ticking {
-            self.report(now);
-        }
-        self.worker.write();
-        Ok(())
+    fn is_full(&self) -> bool {
+        self.node.partitions.iter().any(Runnable::is_full)
     }
 
     fn accept(&mut self) {

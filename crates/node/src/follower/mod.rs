@@ -9,6 +9,7 @@ mod hub;
 mod intake;
 mod mail;
 mod partitions;
+mod scheduler;
 mod worker;
 
 use std::io;
@@ -16,7 +17,6 @@ use std::net::TcpListener;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
 
 use anyhow::Result;
 use liana_follower::{Interest, Layout, Settings, Shared, Tally, UnsubscribePolicy};
@@ -25,9 +25,9 @@ use mio::Poll;
 use self::hub::Hub;
 use self::mail::Mailbox;
 use self::partitions::Runnable;
+use self::scheduler::{Scheduler, Turns};
 use self::worker::Worker;
 use crate::plan::Plan;
-use crate::stall::Watch;
 
 pub use self::door::Door;
 
@@ -77,34 +77,21 @@ pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
     let node = &Node::new(plan, &polls)?;
     tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
     door.open(node.mailboxes[polls.len() - 1].clone(), plan.metrics.clone());
-    let mut workers: Vec<_> =
-        (0..).zip(polls).map(|(number, poll)| Worker::new(node, number, poll)).collect();
-    std::thread::scope(|scope| {
-        let spawn = |worker| {
-            let thread = std::thread::Builder::new().name("follower".into());
-            thread.spawn_scoped(scope, || run_spoke(plan, worker)).expect("a thread can be started")
-        };
-        let spokes: Vec<_> = workers.drain(1..).map(spawn).collect();
-        let result = Hub::new(node, workers.remove(HUB), listener).and_then(|mut hub| {
-            while !plan.is_stopping() && !spokes.iter().any(|spoke| spoke.is_finished()) {
-                hub.take_turn()?;
-            }
-            Ok(())
-        });
+    let hub: Box<dyn Turns> = Box::new(Hub::new(node, polls[HUB].registry(), listener)?);
+    let others = (1..polls.len()).map(|number| Box::new(Worker::new(node, number)) as _);
+    let scheduler = Scheduler::new(node, std::iter::once(hub).chain(others));
+    // The first thread to end stops the others.
+    let run = &|(number, poll)| {
+        let result = scheduler.run(number, poll);
         plan.stop.store(true, Ordering::Relaxed);
-        Ok(spokes
-            .into_iter()
-            .map(|spoke| spoke.join().expect("a panic ends the process"))
-            .fold(result, Result::and)?)
+        result
+    };
+    std::thread::scope(|scope| {
+        let spawn = |work| {
+            let thread = std::thread::Builder::new().name("follower".into());
+            thread.spawn_scoped(scope, move || run(work)).expect("a thread can be started")
+        };
+        let threads: Vec<_> = polls.into_iter().enumerate().map(spawn).collect();
+        Ok(threads.into_iter().try_for_each(|thread| thread.join().expect("a panic ends the process"))?)
     })
-}
-
-fn run_spoke(plan: &Plan, mut worker: Worker) -> io::Result<()> {
-    while !plan.is_stopping() {
-        let ticking = worker.wait(Duration::MAX, |_, _| false)?;
-        let _watch = Watch::for_reads("a turn");
-        worker.work(ticking);
-        worker.write();
-    }
-    Ok(())
 }

@@ -12,7 +12,7 @@ use liana_follower::{Answer, Input, Job, Partition, Shared};
 use liana_graph::Now;
 
 use super::coalescer::JobCounts;
-use super::mail::{Mailbox, Queue, TurnOutput};
+use super::mail::{Queue, TurnOutput};
 use super::worker::worker_of;
 use super::{HUB, Node};
 use crate::clock;
@@ -60,6 +60,9 @@ pub struct Runner<'a> {
     jobs: Vec<Job>,
     /// What the partitions that it ran have left for other partitions.
     left_over: Vec<Job>,
+    /// Whether this thread may [take a turn](super::scheduler) for a worker that sleeps, and for which one it will.
+    pub may_take_a_turn: bool,
+    sleeper: Option<usize>,
 }
 
 impl<'a> Runner<'a> {
@@ -73,11 +76,19 @@ impl<'a> Runner<'a> {
             inputs: Vec::new(),
             jobs: Vec::new(),
             left_over: Vec::new(),
+            may_take_a_turn: false,
+            sleeper: None,
         }
     }
 
     pub fn is_busy(&self) -> bool {
         !self.left_over.is_empty()
+    }
+
+    /// Ends the thread's own turn. Returns a worker that has been left mail, and has not been notified.
+    pub fn take_sleeper(&mut self) -> Option<usize> {
+        self.may_take_a_turn = false;
+        self.sleeper.take()
     }
 
     /// Leaves `inputs` empty.
@@ -150,7 +161,7 @@ impl<'a> Runner<'a> {
         let (now, metrics) = (clock::now(), &self.node.plan.metrics);
         self.update(runnable, &mut partition, now);
         let jobs = runnable.jobs.take_all(&mut self.jobs);
-        let counts = JobCounts::of(jobs.as_slice());
+        let (counts, job_count) = (JobCounts::of(jobs.as_slice()), jobs.len());
         jobs.for_each(|job| partition.submit(job, now));
         if ticking {
             partition.tick(now);
@@ -165,20 +176,28 @@ impl<'a> Runner<'a> {
         let output = partition.take_output();
         if !output.is_empty() || counts.has_blocking() {
             self.node.mailboxes[HUB].outputs.push(TurnOutput { output, jobs: counts });
-            notify_other(&self.node.mailboxes, HUB, self.thread);
+            self.notify(HUB, job_count);
         }
-        for (thread, answers) in self.outgoing_answers.iter_mut().enumerate() {
-            if !answers.is_empty() {
-                self.node.mailboxes[thread].answers.push_all(answers);
-                notify_other(&self.node.mailboxes, thread, self.thread);
+        for thread in 0..self.outgoing_answers.len() {
+            let count = self.outgoing_answers[thread].len();
+            if count > 0 {
+                self.node.mailboxes[thread].answers.push_all(&mut self.outgoing_answers[thread]);
+                self.notify(thread, count);
             }
         }
     }
-}
 
-/// A thread looks at its own mailbox after the last partition that it runs in a turn.
-fn notify_other(mailboxes: &[Arc<Mailbox>], receiver: usize, sender: usize) {
-    if receiver != sender {
-        mailboxes[receiver].notify();
+    /// Sees to it that the worker takes a turn, now that it has been sent `count` items.
+    fn notify(&mut self, worker: usize, count: usize) {
+        // A thread looks at its own mailbox after the last partition that it runs in a turn.
+        if worker == self.thread {
+            return;
+        }
+        let (mailbox, is_free) = (&self.node.mailboxes[worker], self.sleeper.is_none_or(|it| it == worker));
+        if self.may_take_a_turn && is_free && count <= FEW && mailbox.is_asleep() {
+            self.sleeper = Some(worker);
+        } else {
+            mailbox.notify();
+        }
     }
 }

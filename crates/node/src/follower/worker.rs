@@ -1,6 +1,6 @@
 //! One thread's clients, and its turn.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use liana_follower::{Answer, ClientId, Desk, NodeView, Session, Sizes, TICK, Ter
 use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
-use mio::{Events, Poll, Registry, Token};
+use mio::{Events, Registry, Token};
 use slab::Slab;
 use smallvec::SmallVec;
 
@@ -36,8 +36,6 @@ pub struct Worker<'a> {
     node: &'a Node<'a>,
     number: usize,
     pub runner: Runner<'a>,
-    poll: Poll,
-    events: Events,
     mailbox: &'a Mailbox,
     /// An empty buffer.
     answers: Vec<Answer>,
@@ -61,9 +59,9 @@ pub fn worker_of(client: ClientId) -> usize {
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(node: &'a Node<'a>, number: usize, poll: Poll) -> Self {
+    pub fn new(node: &'a Node<'a>, number: usize) -> Self {
         let plan = node.plan;
-        let (events, ticker, scratch) = (Events::with_capacity(1024), Ticker::new(TICK), vec![0; SCRATCH]);
+        let (ticker, scratch) = (Ticker::new(TICK), vec![0; SCRATCH]);
         let (clients, stirred, mut desk): (_, _, Desk) = Default::default();
         desk.added = rand::random();
         let (limits, users) =
@@ -74,8 +72,6 @@ impl<'a> Worker<'a> {
             number,
             node,
             runner: Runner::new(node, number),
-            poll,
-            events,
             mailbox: &node.mailboxes[number],
             answers: Vec::new(),
             ticker,
@@ -91,8 +87,8 @@ impl<'a> Worker<'a> {
         }
     }
 
-    pub fn registry(&self) -> &Registry {
-        self.poll.registry()
+    pub fn until_tick(&self) -> Duration {
+        self.ticker.timeout(false)
     }
 
     /// Whether the next turn has work already.
@@ -101,27 +97,21 @@ impl<'a> Worker<'a> {
     }
 
     /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
-    pub fn wait(
+    pub fn begin_turn(
         &mut self,
-        at_most: Duration,
+        events: &Events,
+        registry: &Registry,
         mut claims: impl FnMut(&Event, Now) -> bool,
-    ) -> io::Result<bool> {
-        let sleeps = !self.is_busy() && !at_most.is_zero() && self.mailbox.fall_asleep();
-        let polled = self.poll.poll(&mut self.events, Some(self.ticker.timeout(!sleeps).min(at_most)));
-        self.mailbox.wake_up();
-        match polled {
-            Err(error) if error.kind() == ErrorKind::Interrupted => self.events.clear(),
-            other => other?,
-        }
+    ) -> bool {
         self.desk.now = clock::now();
-        for event in self.events.iter().filter(|event| !claims(event, self.desk.now)) {
+        for event in events.iter().filter(|event| !claims(event, self.desk.now)) {
             if let Some(client) = self.clients.get_mut(event.token().0) {
                 client.socket.note(event);
                 client.active_at = self.desk.now.steady;
                 client.stir(event.token().0, &mut self.stirred);
             }
         }
-        self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client));
+        self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client, registry));
         let ticking = self.ticker.fires(self.desk.now);
         if ticking {
             self.report();
@@ -139,13 +129,13 @@ impl<'a> Worker<'a> {
                 }
             }
         }
-        Ok(ticking)
+        ticking
     }
 
-    fn admit(&mut self, NewClient { stream, is_from_outside }: NewClient) {
+    fn admit(&mut self, NewClient { stream, is_from_outside }: NewClient, registry: &Registry) {
         let place = self.clients.vacant_entry();
         let tls = self.plan.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
-        let register = |tls| Socket::register(stream, tls, self.poll.registry(), Token(place.key()));
+        let register = |tls| Socket::register(stream, tls, registry, Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
             return self.plan.metrics.connections.dec();
         };

@@ -41,7 +41,12 @@ struct Slot<'a> {
 impl<'a> Scheduler<'a> {
     pub fn new(node: &'a Node, workers: impl Iterator<Item = Worker<'a>>, network: Network<'a>) -> Self {
         let slot = |worker| Mutex::new(Some(Slot { worker, owner_timeout: Duration::ZERO }));
-        Scheduler { node, workers: workers.map(slot).collect(), network: network.into(), outputs: unbounded() }
+        Scheduler {
+            node,
+            workers: workers.map(slot).collect(),
+            network: network.into(),
+            outputs: unbounded(),
+        }
     }
 
     pub fn lock_network(&self) -> MutexGuard<'_, Network<'a>> {

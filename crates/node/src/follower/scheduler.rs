@@ -1,0 +1,101 @@
+//! The loop of each of a follower's threads, and the turns that one thread takes for another.
+//!
+//! A miss or a write leaves by the hub's links, and its answer leaves by the socket of the client's own worker. To wake
+//! those threads takes several times as long as the work that they would do. So a thread that has had a short turn does
+//! not wake a sleeping worker for which it has left a little mail. It takes that worker's turn itself, after its own.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use mio::{Events, Poll, Registry};
+use parking_lot::Mutex;
+
+use super::Node;
+use super::worker::Worker;
+use crate::stall::Watch;
+
+/// A turn that starts with no more events than this counts as short.
+const FEW_EVENTS: usize = 2;
+
+/// The hub, or a plain worker.
+pub trait Turns<'a>: Send {
+    fn worker(&mut self) -> &mut Worker<'a>;
+
+    /// How long the next turn may wait, if no event, mail or tick comes.
+    fn patience(&self) -> Duration;
+
+    /// Returns whether the turn is a tick. Only the worker's own thread does this part.
+    fn take_events(&mut self, events: &Events, registry: &Registry) -> bool;
+
+    fn finish_turn(&mut self, ticking: bool);
+}
+
+pub struct Scheduler<'a> {
+    node: &'a Node<'a>,
+    /// A thread holds its own lock except while it sleeps. Another thread only ever tries to take it.
+    workers: Vec<Mutex<Box<dyn Turns<'a> + 'a>>>,
+}
+
+impl<'a> Scheduler<'a> {
+    pub fn new(node: &'a Node<'a>, workers: impl Iterator<Item = Box<dyn Turns<'a> + 'a>>) -> Self {
+        Scheduler { node, workers: workers.map(Mutex::new).collect() }
+    }
+
+    /// Runs a worker on this thread until the node stops.
+    pub fn run(&self, number: usize, mut poll: Poll) -> io::Result<()> {
+        let (mut events, mailbox) = (Events::with_capacity(1024), &self.node.mailboxes[number]);
+        let mut timeout = Duration::ZERO;
+        while !self.node.plan.is_stopping() {
+            let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
+            let polled = poll.poll(&mut events, Some(if sleeps { timeout } else { Duration::ZERO }));
+            mailbox.wake_up();
+            match polled {
+                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+                other => other?,
+            }
+            let (mut own, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
+            let ticking = own.take_events(&events, poll.registry());
+            let is_short = sleeps && !ticking && events.iter().count() <= FEW_EVENTS;
+            own.worker().runner.may_take_a_turn = is_short;
+            own.finish_turn(ticking);
+            if let Some(sleeper) = own.worker().runner.take_sleeper() {
+                self.run_or_wake(sleeper);
+            }
+            timeout = own.patience().min(own.worker().until_tick());
+        }
+        Ok(())
+    }
+
+    fn run_or_wake(&self, number: usize) {
+        let mailbox = &self.node.mailboxes[number];
+        if mailbox.is_asleep()
+            && let Some(mut sleeper) = self.workers[number].try_lock()
+        {
+            sleeper.worker().desk.now = crate::clock::now();
+            sleeper.finish_turn(false);
+            if sleeper.patience() == Duration::MAX {
+                return;
+            }
+        }
+        mailbox.notify();
+    }
+}
+
+impl<'a> Turns<'a> for Worker<'a> {
+    fn worker(&mut self) -> &mut Worker<'a> {
+        self
+    }
+
+    fn patience(&self) -> Duration {
+        if self.is_busy() { Duration::ZERO } else { Duration::MAX }
+    }
+
+    fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
+        self.begin_turn(events, registry, |_, _| false)
+    }
+
+    fn finish_turn(&mut self, ticking: bool) {
+        self.work(ticking);
+        self.write();
+    }
+}

@@ -141,7 +141,7 @@ impl Rig {
             self;
         let now = desk.now;
         for (number, partition) in partitions.iter_mut().enumerate() {
-            partition.handle(dispatcher.inputs(number).drain(..), now);
+            partition.handle(dispatcher.mux.inputs(number).drain(..), now);
             partition.publish();
         }
         desk.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
@@ -182,7 +182,7 @@ impl Rig {
     fn links(&mut self, node: NodeId) -> &mut Links {
         self.leaders
             .get_mut(usize::from(node))
-            .map_or(self.follower.dispatcher.links(), |leader| leader.dispatcher.links())
+            .map_or(self.follower.dispatcher.mux.links(), |leader| leader.dispatcher.mux.links())
     }
 }
 
@@ -214,7 +214,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
 /// Returns whether the leader has more to do.
 fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now) -> disk::Result<bool> {
     for (number, worker) in workers.iter_mut().enumerate() {
-        dispatcher.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
+        dispatcher.mux.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
         for batch in worker.flush(now)? {
             worker.read_done(batch.run()?);
         }
@@ -222,5 +222,5 @@ fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now
         worker.synced(worker.store().sync_wanted());
         dispatcher.collect(worker.take_output());
     }
-    Ok(dispatcher.has_inputs() || workers.iter().any(|worker| worker.store().is_busy()))
+    Ok(dispatcher.mux.has_inputs() || workers.iter().any(|worker| worker.store().is_busy()))
 }

@@ -1,115 +1,52 @@
-//! Stands between a follower's links and its partitions.
-//!
-//! Every partition is told of every link that comes up or goes down, and keeps a [`Links`] of its own. What a slow partition
-//! wrote for a link that has since been replaced is [dropped](Links::forward).
+//! Passes each message of a follower's links to the partition that it concerns.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use liana_graph::cluster::Topology;
 use liana_graph::{Millis, NodeId, ShardId};
-use liana_wire::peer::{HeartbeatEntry, LinkEvent, Links, Message, gossip};
+use liana_wire::peer::{HeartbeatEntry, LinkEvent, Message, Multiplexer};
 
 use super::layout::Layout;
 use super::shared::Shared;
 use super::{Input, Output};
 
 pub struct Dispatcher {
-    topology: Arc<Topology>,
+    pub mux: Multiplexer<Input>,
     layout: Layout,
-    links: Links,
-    /// The peers whose links the partitions have been told are congested.
-    congested: BTreeSet<NodeId>,
-    /// What each partition has yet to be given.
-    inputs: Vec<Vec<Input>>,
 }
 
 impl Dispatcher {
     pub fn new(shared: &Shared) -> Dispatcher {
-        let (topology, layout) = (shared.schema().topology.clone(), shared.layout.clone());
-        let links = Links::new(topology.nodes().len());
-        let inputs = (0..layout.partitions()).map(|_| Vec::new()).collect();
-        Dispatcher { topology, layout, links, congested: BTreeSet::new(), inputs }
-    }
-
-    pub fn links(&mut self) -> &mut Links {
-        &mut self.links
-    }
-
-    pub fn topology(&self) -> &Arc<Topology> {
-        &self.topology
-    }
-
-    pub fn has_inputs(&self) -> bool {
-        self.inputs.iter().any(|inputs| !inputs.is_empty())
-    }
-
-    /// What the partition has yet to be given, for the caller to take.
-    pub fn inputs(&mut self, partition: usize) -> &mut Vec<Input> {
-        &mut self.inputs[partition]
+        let layout = shared.layout.clone();
+        Dispatcher { mux: Multiplexer::new(shared.schema().topology.clone(), layout.partitions()), layout }
     }
 
     #[inline]
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent) {
         match event {
-            LinkEvent::Message(Message::Stream { shard, .. } | Message::Outcome { shard, .. }) => {
-                self.pass(self.partition_of(shard), peer, event)
+            LinkEvent::Message(
+                message @ (Message::Stream { shard, .. } | Message::Outcome { shard, .. }),
+            ) => self.pass(self.partition_of(shard), peer, message),
+            LinkEvent::Message(Message::HedgeAnswer(answer)) => {
+                self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
             }
-            LinkEvent::Message(Message::HedgeAnswer(ref answer)) => {
-                self.pass(self.partition_of(answer.shard), peer, event)
-            }
-            LinkEvent::Message(Message::Scanned { request, .. }) => {
-                self.pass(self.layout.partition_of_request(request), peer, event)
+            LinkEvent::Message(message @ Message::Scanned { request, .. }) => {
+                self.pass(self.layout.partition_of_request(request), peer, message)
             }
             LinkEvent::Message(Message::Heartbeat { stamp, replicas }) => {
                 self.divide_heartbeat(peer, stamp, replicas)
             }
             LinkEvent::Message(Message::Severed { leader }) => {
-                self.tell_all(|| Input::Link(peer, LinkEvent::Message(Message::Severed { leader })))
+                self.mux.tell_all(|| Input::Link(peer, LinkEvent::Message(Message::Severed { leader })))
             }
-            LinkEvent::Message(other) => self.hear_gossip(peer, &other),
-            LinkEvent::Up => self.link_changed(peer, true),
-            LinkEvent::Down => self.link_changed(peer, false),
+            LinkEvent::Message(other) => self.mux.hear_gossip(peer, &other),
+            LinkEvent::Up => self.mux.link_changed(peer, true),
+            LinkEvent::Down => self.mux.link_changed(peer, false),
         }
     }
 
     /// Each partition's outputs must come in the order in which it made them.
     pub fn collect(&mut self, output: Output) {
-        for outgoing in output.outgoing {
-            let peer = outgoing.peer;
-            self.links.forward(outgoing);
-            if self.links.is_backed_up(peer) && self.congested.insert(peer) {
-                self.tell_all(|| Input::Congested(peer, true));
-            }
-        }
-        for peer in output.wanted {
-            self.links.want(peer);
-        }
-    }
-
-    /// To be called after the links have been written to.
-    pub fn note_sent(&mut self) {
-        let drained: Vec<_> =
-            self.congested.iter().copied().filter(|&peer| !self.links.is_backed_up(peer)).collect();
-        for peer in drained {
-            self.congested.remove(&peer);
-            self.tell_all(|| Input::Congested(peer, false));
-        }
-    }
-
-    fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.links.set_up(peer, up);
-        self.congested.remove(&peer);
-        gossip::greet(peer, &self.topology, &mut self.links);
-        self.tell_all(|| Input::Link(peer, if up { LinkEvent::Up } else { LinkEvent::Down }));
-    }
-
-    fn hear_gossip(&mut self, from: NodeId, message: &Message) {
-        let Some(next) = gossip::hear(from, message, &self.topology, &mut self.links) else { return };
-        let next = Arc::new(next);
-        gossip::spread(&next, &mut self.links);
-        self.tell_all(|| Input::Shape(next.clone()));
-        self.topology = next;
+        self.mux.forward(output.outgoing, output.wanted);
     }
 
     fn divide_heartbeat(&mut self, leader: NodeId, stamp: Millis, replicas: Vec<HeartbeatEntry>) {
@@ -118,24 +55,20 @@ impl Dispatcher {
             parts.entry(self.partition_of(replica.shard)).or_default().push(replica);
         }
         for (partition, replicas) in parts {
-            self.pass(partition, leader, LinkEvent::Message(Message::Heartbeat { stamp, replicas }));
+            self.pass(partition, leader, Message::Heartbeat { stamp, replicas });
         }
     }
 
     /// A peer may name a shard that does not exist.
     #[inline]
     fn partition_of(&self, shard: ShardId) -> Option<usize> {
-        self.topology.shards().contains(&shard).then(|| self.layout.partition_of(shard))
+        self.mux.topology().shards().contains(&shard).then(|| self.layout.partition_of(shard))
     }
 
     #[inline]
-    fn pass(&mut self, partition: Option<usize>, peer: NodeId, event: LinkEvent) {
+    fn pass(&mut self, partition: Option<usize>, peer: NodeId, message: Message) {
         if let Some(partition) = partition {
-            self.inputs[partition].push(Input::Link(peer, event));
+            self.mux.pass(partition, peer, message);
         }
-    }
-
-    fn tell_all(&mut self, input: impl Fn() -> Input) {
-        self.inputs.iter_mut().for_each(|inputs| inputs.push(input()));
     }
 }

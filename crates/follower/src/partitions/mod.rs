@@ -28,12 +28,10 @@ pub(crate) mod shared;
 pub(crate) mod usage;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use liana_graph::NodeId;
 use liana_graph::change::Change;
-use liana_graph::cluster::Topology;
-use liana_wire::peer::{LinkEvent, Message, Outgoing, StreamEvent};
+use liana_wire::peer::{LinkEvent, LinkInput, Message, Outgoing, StreamEvent};
 
 pub use self::dispatcher::Dispatcher;
 pub use self::layout::Layout;
@@ -42,13 +40,7 @@ pub use self::partition::Partition;
 pub use self::shared::{Settings, Shared};
 
 /// What the dispatcher tells a partition.
-#[derive(Debug)]
-pub enum Input {
-    Link(NodeId, LinkEvent),
-    /// Whether the peer's link now holds so many unsent bytes that it should be given only what is essential.
-    Congested(NodeId, bool),
-    Shape(Arc<Topology>),
-}
+pub type Input = LinkInput;
 
 /// What a partition's turn leaves for the dispatcher.
 #[derive(Default)]
@@ -57,22 +49,20 @@ pub struct Output {
     wanted: BTreeSet<NodeId>,
 }
 
-impl Input {
-    /// Roughly how much memory it holds while it waits in a queue.
-    pub fn size(&self) -> usize {
-        let Input::Link(_, LinkEvent::Message(Message::Stream { event, .. })) = self else {
-            return size_of::<Input>();
-        };
-        let payload = match event {
-            StreamEvent::Fill { state, .. } => state.len(),
-            StreamEvent::Answer { states, .. } => states.iter().map(|state| state.len()).sum(),
-            StreamEvent::Advance { changes, .. } | StreamEvent::Opened { missed: Some(changes), .. } => {
-                changes.iter().map(Change::size).sum()
-            }
-            _ => 0,
-        };
-        size_of::<Input>() + payload
-    }
+/// Roughly how much memory an input holds while it waits in a queue.
+pub fn input_size(input: &Input) -> usize {
+    let Input::Link(_, LinkEvent::Message(Message::Stream { event, .. })) = input else {
+        return size_of::<Input>();
+    };
+    let payload = match event {
+        StreamEvent::Fill { state, .. } => state.len(),
+        StreamEvent::Answer { states, .. } => states.iter().map(|state| state.len()).sum(),
+        StreamEvent::Advance { changes, .. } | StreamEvent::Opened { missed: Some(changes), .. } => {
+            changes.iter().map(Change::size).sum()
+        }
+        _ => 0,
+    };
+    size_of::<Input>() + payload
 }
 
 impl Output {

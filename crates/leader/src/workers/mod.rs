@@ -28,15 +28,14 @@ use std::sync::Arc;
 use liana_graph::NodeId;
 use liana_graph::cluster::Topology;
 use liana_wire::peer::raft::GroupMessage;
-use liana_wire::peer::{LinkEvent, Message, Outgoing};
+use liana_wire::peer::{LinkEvent, LinkInput, Message, Outgoing};
 
 pub use self::dispatcher::Dispatcher;
 
-/// What the dispatcher tells a worker.
+/// What the dispatcher tells a worker: a [`LinkInput`], or a local message.
 #[derive(Debug)]
 pub enum Input {
     Link(NodeId, LinkEvent),
-    /// Whether the peer's link now holds so many unsent bytes that it should be given only what is essential.
     Congested(NodeId, bool),
     Shape(Arc<Topology>),
     /// An inverse write from another worker, or the outcome of one.
@@ -51,6 +50,17 @@ pub struct Output {
     pub(crate) outgoing: Vec<Outgoing>,
     pub(crate) wanted: BTreeSet<NodeId>,
     pub(crate) local: Vec<Message>,
+}
+
+impl From<LinkInput> for Input {
+    #[inline]
+    fn from(input: LinkInput) -> Input {
+        match input {
+            LinkInput::Link(peer, event) => Input::Link(peer, event),
+            LinkInput::Congested(peer, is_congested) => Input::Congested(peer, is_congested),
+            LinkInput::Shape(topology) => Input::Shape(topology),
+        }
+    }
 }
 
 impl Input {

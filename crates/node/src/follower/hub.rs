@@ -46,7 +46,7 @@ impl<'a> Turns<'a> for Hub<'a> {
     }
 
     fn patience(&self) -> Duration {
-        match (self.dispatcher.has_inputs() || self.worker.is_busy(), self.is_full()) {
+        match (self.dispatcher.mux.has_inputs() || self.worker.is_busy(), self.is_full()) {
             (true, _) => Duration::ZERO,
             (false, true) => WHILE_FULL,
             (false, false) => self.mesh.patience(),
@@ -68,7 +68,7 @@ impl<'a> Turns<'a> for Hub<'a> {
             self.mesh.receive(now);
         }
         if ticking {
-            self.mesh.tick(self.dispatcher.links(), now);
+            self.mesh.tick(self.dispatcher.mux.links(), now);
         }
         ticking
     }
@@ -127,9 +127,9 @@ impl<'a> Hub<'a> {
 
     fn dispatch(&mut self) {
         self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
-        self.mesh.follow(self.dispatcher.topology());
+        self.mesh.follow(self.dispatcher.mux.topology());
         for partition in 0..self.node.partitions.len() {
-            self.worker.runner.send_inputs(partition, self.dispatcher.inputs(partition));
+            self.worker.runner.send_inputs(partition, self.dispatcher.mux.inputs(partition));
         }
     }
 
@@ -141,8 +141,8 @@ impl<'a> Hub<'a> {
         }
         let hits = self.plan.metrics.hits.get();
         self.mesh.hold_until(self.coalescer.hold_until(hits, all_jobs, now.steady));
-        self.mesh.send(self.dispatcher.links(), now);
-        self.dispatcher.note_sent();
+        self.mesh.send(self.dispatcher.mux.links(), now);
+        self.dispatcher.mux.note_sent();
     }
 
     fn report(&mut self, now: Now) {
@@ -160,12 +160,12 @@ impl<'a> Hub<'a> {
     fn post(&mut self) {
         let (metrics, shared) = (&self.plan.metrics, &self.node.shared);
         metrics.requests.learn_types(&shared.schema().catalog);
-        let (topology, status) = (self.dispatcher.topology().clone(), shared.status());
+        let (topology, status) = (self.dispatcher.mux.topology().clone(), shared.status());
         let (follower, cache_bytes) = (Some(status.report(&topology)), shared.cache_bytes() as u64);
         let (node, seen) = (topology.node(self.plan.me).name.clone(), status.seen);
         let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
         self.plan.admin.post_follower_inventory(Inventory { node, seen, ..Inventory::default() });
         self.plan.life.note_shape(&topology);
-        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.links());
+        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.mux.links());
     }
 }

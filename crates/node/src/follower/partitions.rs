@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use liana_follower::{Answer, Input, Job, Partition, Shared};
+use liana_follower::{Answer, Input, Job, Partition, Shared, input_size};
 use liana_graph::Now;
 
 use super::coalescer::JobCounts;
@@ -95,7 +95,7 @@ impl<'a> Runner<'a> {
     pub fn send_inputs(&mut self, partition: usize, inputs: &mut Vec<Input>) {
         let (runnable, count) = (&self.node.partitions[partition], inputs.len());
         if count > 0 {
-            runnable.input_bytes.fetch_add(inputs.iter().map(Input::size).sum(), Relaxed);
+            runnable.input_bytes.fetch_add(inputs.iter().map(input_size).sum(), Relaxed);
             runnable.inputs.push_all(inputs);
             self.have_run(runnable, count);
         }
@@ -151,7 +151,7 @@ impl<'a> Runner<'a> {
     fn update(&mut self, runnable: &Runnable, partition: &mut Partition, now: Now) {
         let inputs = runnable.inputs.take_all(&mut self.inputs);
         if inputs.len() > 0 {
-            runnable.input_bytes.fetch_sub(inputs.as_slice().iter().map(Input::size).sum(), Relaxed);
+            runnable.input_bytes.fetch_sub(inputs.as_slice().iter().map(input_size).sum(), Relaxed);
             partition.handle(inputs, now);
             partition.publish();
         }

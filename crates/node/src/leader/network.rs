@@ -39,7 +39,7 @@ pub fn run(scheduler: &Scheduler, mut poll: Poll) -> Result<(), Stop> {
 
 impl<'a> Network<'a> {
     pub fn new(node: &'a Node, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
-        mesh.follow(dispatcher.topology());
+        mesh.follow(dispatcher.mux.topology());
         Network { node, dispatcher, mesh, ticker: Ticker::new(TICK) }
     }
 
@@ -60,13 +60,14 @@ impl<'a> Network<'a> {
         }
         let ticking = self.ticker.fires(now);
         if ticking {
-            self.mesh.tick(self.dispatcher.links(), now);
+            self.mesh.tick(self.dispatcher.mux.links(), now);
             self.report();
         }
         self.dispatch();
         let worker_timeout = self.feed_workers(ticking, scheduler)?;
         self.send(scheduler, now);
-        let patience = if may_read || self.dispatcher.has_inputs() { self.patience() } else { LOOK_AGAIN };
+        let patience =
+            if may_read || self.dispatcher.mux.has_inputs() { self.patience() } else { LOOK_AGAIN };
         Ok(patience.min(worker_timeout).min(self.ticker.timeout(false)))
     }
 
@@ -74,7 +75,7 @@ impl<'a> Network<'a> {
     fn feed_workers(&mut self, ticking: bool, scheduler: &Scheduler) -> disk::Result<Duration> {
         let (mut fed, mut bytes) = (Vec::new(), 0);
         for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
-            let inputs = self.dispatcher.take_inputs(worker);
+            let inputs = self.dispatcher.mux.take_inputs(worker);
             if ticking || !inputs.is_empty() {
                 bytes += mailbox.put_inputs(inputs, ticking);
                 fed.push(worker);
@@ -100,18 +101,18 @@ impl<'a> Network<'a> {
 
     fn send(&mut self, scheduler: &Scheduler, now: Now) {
         scheduler.take_outputs().for_each(|output| self.dispatcher.collect(output));
-        self.mesh.follow(self.dispatcher.topology());
-        self.mesh.send(self.dispatcher.links(), now);
-        self.dispatcher.note_sent();
+        self.mesh.follow(self.dispatcher.mux.topology());
+        self.mesh.send(self.dispatcher.mux.links(), now);
+        self.dispatcher.mux.note_sent();
     }
 
     fn patience(&self) -> Duration {
-        if self.dispatcher.has_inputs() { Duration::ZERO } else { self.mesh.patience() }
+        if self.dispatcher.mux.has_inputs() { Duration::ZERO } else { self.mesh.patience() }
     }
 
     fn report(&mut self) {
         let metrics = &self.node.plan.metrics;
         metrics.tier(Role::Leader).links.set(self.mesh.links() as i64);
-        metrics.board.count_sent(&self.dispatcher.topology().clone(), self.dispatcher.links());
+        metrics.board.count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.links());
     }
 }

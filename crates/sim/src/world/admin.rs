@@ -79,7 +79,7 @@ impl World {
                 ..report
             }),
             Process::Follower(it) => {
-                Ok(Report { follower: Some(it.status(now).report(it.dispatcher.topology())), ..report })
+                Ok(Report { follower: Some(it.status(now).report(it.dispatcher.mux.topology())), ..report })
             }
         }
     }

@@ -80,9 +80,9 @@ impl FollowerProcess {
     /// Returns whether there is more to do at once.
     pub fn turn(&mut self, ticking: bool, now: Now, mesh: &mut Mesh, outside: &mut Outside) -> bool {
         self.desks.iter_mut().for_each(|desk| desk.now = now);
-        mesh.receive(self.dispatcher.topology(), outside);
+        mesh.receive(self.dispatcher.mux.topology(), outside);
         if ticking {
-            mesh.tick(self.dispatcher.links(), outside);
+            mesh.tick(self.dispatcher.mux.links(), outside);
         }
         mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         self.update_views(ticking, now);
@@ -93,21 +93,21 @@ impl FollowerProcess {
             self.owners[self.shared.partition_for(&job)].jobs.push(job);
         }
         self.run_partitions(now);
-        mesh.send(self.dispatcher.links(), outside);
-        self.dispatcher.note_sent();
+        mesh.send(self.dispatcher.mux.links(), outside);
+        self.dispatcher.mux.note_sent();
         let resumed = self.write();
         self.crossing.0.append(&mut self.desks[1].jobs);
         resumed
             || !(self.input.is_empty() || self.sessions.values().any(Session::is_paused))
             || !(self.desks[0].jobs.is_empty() && self.crossing.0.is_empty() && self.crossing.1.is_empty())
-            || self.dispatcher.has_inputs()
+            || self.dispatcher.mux.has_inputs()
             || self.owners.iter().any(|owner| owner.has_work() || owner.has_results())
     }
 
     fn update_views(&mut self, ticking: bool, now: Now) {
         let has_threads = self.owners.len() > 1;
         for (number, owner) in self.owners.iter_mut().enumerate() {
-            owner.inputs.append(self.dispatcher.inputs(number));
+            owner.inputs.append(self.dispatcher.mux.inputs(number));
             owner.tick_due |= ticking;
             owner.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
             if !owner.is_late {

@@ -92,7 +92,7 @@ impl LeaderProcess {
     pub fn is_busy(&self) -> bool {
         let is_busy =
             |worker: &Worker| worker.is_late || !worker.outputs.is_empty() || worker.leader.store().is_busy();
-        self.dispatcher.has_inputs() || self.workers.iter().any(is_busy)
+        self.dispatcher.mux.has_inputs() || self.workers.iter().any(is_busy)
     }
 
     /// Returns the work that it has for the disk.
@@ -104,22 +104,22 @@ impl LeaderProcess {
         disk: &MemoryEngine,
         outside: &mut Outside,
     ) -> Result<Vec<DiskWork>> {
-        mesh.receive(self.dispatcher.topology(), outside);
+        mesh.receive(self.dispatcher.mux.topology(), outside);
         if ticking {
-            mesh.tick(self.dispatcher.links(), outside);
+            mesh.tick(self.dispatcher.mux.links(), outside);
         }
         mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         let mut work = self.run_workers(ticking, now)?;
         work.extend(self.begin_sync(disk));
-        mesh.send(self.dispatcher.links(), outside);
-        self.dispatcher.note_sent();
+        mesh.send(self.dispatcher.mux.links(), outside);
+        self.dispatcher.mux.note_sent();
         Ok(work)
     }
 
     fn run_workers(&mut self, ticking: bool, now: Now) -> Result<Vec<DiskWork>> {
         let (mut work, has_threads) = (Vec::new(), self.workers.len() > 1);
         for (number, worker) in self.workers.iter_mut().enumerate() {
-            worker.inputs.extend(self.dispatcher.take_inputs(number));
+            worker.inputs.extend(self.dispatcher.mux.take_inputs(number));
             worker.tick_due |= ticking;
             if !worker.has_work() && worker.outputs.is_empty() && has_threads {
                 continue;

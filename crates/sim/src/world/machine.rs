@@ -75,8 +75,8 @@ impl Machine {
     /// The one that its process has.
     pub fn shape(&self) -> Option<&Arc<Topology>> {
         Some(match self.process.as_ref()? {
-            Process::Leader(process) => process.dispatcher.topology(),
-            Process::Follower(process) => process.dispatcher.topology(),
+            Process::Leader(process) => process.dispatcher.mux.topology(),
+            Process::Follower(process) => process.dispatcher.mux.topology(),
         })
     }
 
@@ -161,7 +161,7 @@ impl Machine {
         let (ticking, node, life) = (std::mem::take(&mut self.tick_due), self.me, self.life);
         let (period, busy) = match process {
             Process::Follower(process) => {
-                self.file = process.dispatcher.topology().clone();
+                self.file = process.dispatcher.mux.topology().clone();
                 (liana_follower::TICK, process.turn(ticking, now, &mut self.mesh, outside))
             }
             Process::Leader(process) => match process.turn(ticking, now, &mut self.mesh, &self.disk, outside)

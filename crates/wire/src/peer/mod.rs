@@ -4,10 +4,11 @@
 //! by breaking. Both ends learn of each new link before anything travels on it.
 
 mod codec;
-pub mod gossip;
+mod gossip;
 mod hello;
 mod links;
 mod message;
+mod multiplexer;
 pub mod raft;
 pub mod timing;
 
@@ -15,3 +16,4 @@ pub use codec::{Malformed, decode, encode};
 pub use hello::Hello;
 pub use links::{LinkEvent, Links, Outgoing};
 pub use message::{Health, HeartbeatEntry, Hedge, HedgeAnswer, Lead, Message, Proposal, StreamEvent};
+pub use multiplexer::{LinkInput, Multiplexer};

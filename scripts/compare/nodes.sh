@@ -35,3 +35,18 @@ await_nodes() {
     has_history=yes
     for name in "${!pids[@]}"; do await_line ' ready$' "$scratch/$name.log"; done
 }
+
+# show_threads NAME... waits for a load to warm up, and then prints how busy those nodes' threads are over two seconds.
+show_threads() {
+    sleep 1.5
+    for name in "$@"; do
+        top -bH -n 2 -d 2 -w 200 -p "${pids[$name]}" | awk -v node="$name" '
+            /^top/ { sample++ }
+            sample == 2 && $1 ~ /^[0-9]+$/ && $9 >= 3 { sum[$NF] += $9; if ($9 > most[$NF]) most[$NF] = $9 }
+            END {
+                for (name in sum) line = line sprintf(" %s %.0f%% (%.0f%%)", name, sum[name], most[name])
+                print "    " node ", all threads (and the busiest):" line
+            }' &
+    done
+    wait
+}

@@ -36,6 +36,7 @@ for _ in $(seq "$runs"); do
         start_follower "$threads"
         load=(--connections $((16 * threads)) --threads $((threads == 1 ? 2 : others * 5 / 8)))
         render "${load[@]}" --seconds $((threads == 1 ? 8 : 3)) >/dev/null
+        show_threads leader-1 follower-1 &
         record "$threads cores" "$(render "${load[@]}" --seconds 3)"
     done
 done

@@ -26,6 +26,7 @@ for _ in $(seq "$runs"); do
         start_leader "$threads"
         await_nodes
         for load in misses:0 writes:100; do
+            show_threads leader-1 follower-1 &
             record "$threads cores, ${load%:*}" "$("$liana" bench objects --address "$addresses" --ids "$ids" --seconds 3 \
                 --pid "${pids[leader-1]}" --writes "${load#*:}" --threads "$followers" --connections $((4 * followers)) \
                 --in-flight $((32 * threads)))"

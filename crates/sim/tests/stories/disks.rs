@@ -53,15 +53,23 @@ fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_fol
     save(&mut cluster, HOME.follower, put(unread, "a miss"))?;
     save(&mut cluster, FAR.follower, put(id, "the last"))?;
     let reader = cluster.connect(FAR.follower);
-    let receipt = cluster.send_read(reader, get_fresh(id));
-    assert_eq!(gist(cluster.reply(receipt)?), "the last");
     let applied = |cluster: &Cluster| cluster.world.store(FAR.leader)?.replica(SHARD).map(|it| it.applied());
-    let before = applied(&cluster);
+    // A sync may happen to end between the read and the cut, and then the leader forgets nothing.
+    for attempt in 1.. {
+        let receipt = cluster.send_read(reader, get_fresh(id));
+        assert_eq!(gist(cluster.reply(receipt)?), "the last");
+        let before = applied(&cluster);
 
-    cluster.world.isolate(&FAR.nodes());
-    cluster.world.cut_power(FAR.leader);
-    cluster.world.start(FAR.leader)?;
-    assert!(applied(&cluster) < before);
+        cluster.world.isolate(&FAR.nodes());
+        cluster.world.cut_power(FAR.leader);
+        cluster.world.start(FAR.leader)?;
+        if applied(&cluster) < before {
+            break;
+        }
+        assert!(attempt < 5, "no power cut took the leader back");
+        cluster.world.heal()?;
+        cluster.await_well()?;
+    }
     let receipt = cluster.send_read(reader, get(unread));
     assert_eq!(gist(cluster.reply(receipt)?), "a miss");
     cluster.audit()

@@ -40,9 +40,9 @@ await_nodes() {
 show_threads() {
     sleep 1.5
     for name in "$@"; do
-        top -bH -n 2 -d 2 -w 200 -p "${pids[$name]}" | awk -v node="$name" '
+        top -bH -n 2 -d 2 -w 200 -p "${pids[$name]}" | awk -v node="$name" -v main="${pids[$name]}" '
             /^top/ { sample++ }
-            sample == 2 && $1 ~ /^[0-9]+$/ && $9 >= 3 { sum[$NF] += $9; if ($9 > most[$NF]) most[$NF] = $9 }
+            sample == 2 && $1 ~ /^[0-9]+$/ && $1 != main && $9 >= 3 { sum[$NF] += $9; if ($9 > most[$NF]) most[$NF] = $9 }
             END {
                 for (name in sum) line = line sprintf(" %s %.0f%% (%.0f%%)", name, sum[name], most[name])
                 print "    " node ", all threads (and the busiest):" line

@@ -103,7 +103,7 @@ impl Fill {
         if layout == Layout::Liana {
             Liana::discover(address, &[], 1)?.prepare()?;
         }
-        let pump = Pump { address, connections: 16, in_flight: 32 };
+        let pump = Pump { address, connections: 16, in_flight: 128 };
         let all = Query::Range { offset: 0, limit: LINKS };
         for &items in &self.items {
             ensure!(items != Items::EmptyLists || layout == Layout::Liana, "only Liana caches empty lists");

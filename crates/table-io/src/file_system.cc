@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 
@@ -49,9 +51,9 @@ class Table : public FSRandomAccessFile {
   uint64_t size_;
 };
 
-// A sync of a file that has grown must also write the file's new length, which takes a second trip to the disk. So after
-// a small write, the log is extended with zeros to the end of its present block, and the next few dozen small writes
-// leave its length alone. That allocates space, and writes nothing. RocksDB trims the file when it closes it.
+// A sync of a file that has grown must also save the file's length and extents, which takes a second trip to the disk.
+// So while syncs are small, the log is padded with zeros ahead of its end, and its records overwrite those. Large syncs
+// are not worth writing every byte twice for. RocksDB trims the file when it closes it.
 class PaddedLog : public FSWritableFileOwnerWrapper {
  public:
   PaddedLog(std::unique_ptr<FSWritableFile> log, int descriptor)
@@ -62,11 +64,8 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
     IOStatus status = target()->Append(data, options, debug);
     if (!status.ok()) return status;
     written_ += data.size();
-    if (data.size() <= kSmallWrite && written_ > padded_) {
-      padded_ = (written_ + kBlock - 1) / kBlock * kBlock;
-      // If this fails, the log grows with each write, which is only slower.
-      if (padded_ > written_) fallocate(descriptor_, 0, written_, padded_ - written_);
-    }
+    uint64_t unsynced = unsynced_ += data.size();
+    if (written_ > padded_ && std::max(unsynced, last_sync_.load()) <= kSmallSync) Pad();
     return status;
   }
 
@@ -75,14 +74,33 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
     return Append(data, options, debug);
   }
 
+  // It may run on another thread, during an Append.
+  IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
+    last_sync_ = unsynced_.exchange(0);
+    return target()->Sync(options, debug);
+  }
+
  private:
-  // A block of the log's format. The engine's inspection at a start expects padding to end where one does.
+  static constexpr uint64_t kPage = 4 << 10, kSmallSync = 8 << 10, kMostPadding = 256 << 10;
+  // RocksDB's reader skips zeros only if they end where a block of its format does.
   static constexpr uint64_t kBlock = 32 << 10;
-  static constexpr uint64_t kSmallWrite = kBlock / 4;
+
+  // Writes a page at a time, since a larger write makes larger pages in the kernel's cache, which are dearer to sync.
+  // After a failure the log grows with each write, which is only slower.
+  void Pad() {
+    static const char zeros[kPage] = {};
+    padded_ = (written_ + std::min(written_ / 4, kMostPadding) + kBlock - 1) / kBlock * kBlock;
+    for (uint64_t at = written_; at < padded_;) {
+      ssize_t count = pwrite(descriptor_, zeros, kPage - at % kPage, at);
+      if (count <= 0) return;
+      at += count;
+    }
+  }
 
   int descriptor_;
-  uint64_t written_ = 0;
-  uint64_t padded_ = 0;
+  uint64_t written_ = 0, padded_ = 0;
+  // The bytes written since the last sync began, and those that it covered.
+  std::atomic<uint64_t> unsynced_ = 0, last_sync_ = 0;
 };
 
 class TableFileSystem : public FileSystemWrapper {

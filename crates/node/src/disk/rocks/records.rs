@@ -12,7 +12,7 @@ use std::path::Path;
 
 use super::errors::is_bad_sector;
 
-const BLOCK: usize = 32 << 10;
+pub const BLOCK: usize = 32 << 10;
 const HEADER: usize = 7;
 
 const WHOLE: u8 = 1;
@@ -67,17 +67,17 @@ impl Reader {
         }
     }
 
-    /// Whether the file has nothing after that position but zeros, up to the end of the same block. A write-ahead
-    /// log is padded so while it is open, to make its syncs quicker.
-    pub fn is_padded_from(&self, position: u64) -> io::Result<bool> {
-        let end = position.next_multiple_of(BLOCK as u64);
-        let mut rest = vec![0; (end - position) as usize];
-        if self.file.metadata()?.len() != end {
-            return Ok(false);
-        }
-        match self.file.read_exact_at(&mut rest, position) {
-            Err(error) if is_bad_sector(&error) => Ok(false),
-            result => result.map(|()| rest.iter().all(|&byte| byte == 0)),
+    /// Whether the file has only zeros after that position. A write-ahead log is padded so while it is open, to make
+    /// its syncs quicker.
+    pub fn is_padded_from(&self, mut position: u64) -> io::Result<bool> {
+        let mut bytes = vec![0; BLOCK];
+        loop {
+            match self.file.read_at(&mut bytes, position) {
+                Ok(0) => return Ok(true),
+                Ok(count) if bytes[..count].iter().all(|&byte| byte == 0) => position += count as u64,
+                Err(error) if !is_bad_sector(&error) => return Err(error),
+                _ => return Ok(false),
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use super::files::wal_name;
 use super::manifest::Manifest;
-use super::records::{Reader, Record};
+use super::records::{BLOCK, Reader, Record};
 
 #[derive(Default)]
 pub struct WalChain {
@@ -19,7 +19,7 @@ pub struct WalChain {
     /// Of the last write in the chain.
     pub last_sequence: Option<u64>,
     /// Whether the chain takes in every byte of every file that is still needed, but for the last file's padding.
-    /// RocksDB skips that, but would take an earlier file's padding for damage.
+    /// RocksDB skips that if it ends with a block, but would take any other padding for damage.
     pub is_whole: bool,
 }
 
@@ -36,7 +36,8 @@ impl WalChain {
                 if !reader.is_padded_from(length)? {
                     return Ok(chain);
                 }
-                needs_trimming |= wals.keys().next_back() != Some(&number);
+                needs_trimming |=
+                    wals.keys().next_back() != Some(&number) || !file_length.is_multiple_of(BLOCK as u64);
             }
         }
         Ok(WalChain { is_whole: !needs_trimming && chain.missing_end(manifest).is_none(), ..chain })

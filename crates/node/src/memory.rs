@@ -1,7 +1,9 @@
 //! Finds how much memory the process may use, and divides a leader's `--memory` among its uses.
 //!
 //! A follower's setting is all for its cache. A leader's covers everything that grows with its data or its load: the
-//! cache of items, the buffer of recent changes, and RocksDB's indexes, filters and write buffers.
+//! cache of items, the buffer of recent changes, and RocksDB's indexes, filters and write buffers. The indexes and
+//! filters grow with the store, and a get reads the disk two or three times once they do not fit. So they borrow what
+//! they need from the cache of items, which answers few misses when followers have caches of their own.
 
 use std::fs::read_to_string;
 use std::path::Path;
@@ -34,6 +36,7 @@ fn control_group_limit(groups: &str, root: &Path) -> Option<usize> {
 
 #[derive(Clone, Copy, Debug)]
 pub struct LeaderBudget {
+    /// The store may borrow most of this.
     pub items: usize,
     /// For recent changes, from which a follower resumes after a short gap.
     pub replay: usize,
@@ -44,6 +47,8 @@ pub struct LeaderBudget {
 pub struct StoreBudget {
     /// For indexes and filters, which take about 1% of the data's size, and for the most popular data blocks.
     pub blocks: usize,
+    /// How much more the indexes and filters may take, at the expense of the cache of items.
+    pub borrowable: usize,
     /// The size of one of the graph's write buffers. There are up to three.
     pub write_buffer: usize,
     /// What the process's limit leaves over. A store that is larger than this is read with direct I/O.
@@ -59,7 +64,8 @@ impl LeaderBudget {
         let replay = (setting / 16).max(8 * MIB);
         let items = setting.saturating_sub(blocks + 3 * write_buffer + replay).max(setting / 4);
         let page_cache = available.saturating_sub(setting);
-        LeaderBudget { items, replay, store: StoreBudget { blocks, write_buffer, page_cache } }
+        let borrowable = items / 4 * 3;
+        LeaderBudget { items, replay, store: StoreBudget { blocks, borrowable, write_buffer, page_cache } }
     }
 }
 

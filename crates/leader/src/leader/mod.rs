@@ -72,6 +72,10 @@ impl Leader {
         &mut self.router.links
     }
 
+    pub fn set_cache_limit(&mut self, bytes: usize) {
+        self.fills.cache.set_limit(bytes);
+    }
+
     pub fn store(&self) -> &Store {
         &self.router.store
     }

@@ -45,12 +45,14 @@ impl From<io::Error> for Stop {
 pub struct Node<'a> {
     pub plan: &'a Plan,
     pub rocks: Arc<Rocks>,
-    /// A worker's lock is held for each turn. Only the supervisor competes for it, and the lock is fair, so a busy
-    /// worker cannot keep the supervisor out.
+    /// A worker's lock is held for each turn. Only the supervisor and the upkeep thread compete for it, and the lock is
+    /// fair, so a busy worker cannot keep them out.
     pub leaders: Vec<Mutex<Leader>>,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
     network_waker: Arc<Waker>,
+    /// For all workers' caches together, before the store borrows any.
+    cache_bytes: usize,
     /// How the first thread to end did so.
     ending: OnceLock<Result<(), Stop>>,
 }
@@ -132,8 +134,9 @@ impl<'a> Node<'a> {
             mailboxes.push(mailbox);
             inboxes.push((inbox, parker));
         }
+        let (cache_bytes, ending) = (settings.cache_bytes, OnceLock::new());
         Ok((
-            Node { plan, rocks, leaders, write_queues, mailboxes, network_waker, ending: OnceLock::new() },
+            Node { plan, rocks, leaders, write_queues, mailboxes, network_waker, cache_bytes, ending },
             inboxes,
         ))
     }
@@ -150,6 +153,17 @@ impl<'a> Node<'a> {
     pub fn topology(&self) -> Arc<Topology> {
         let shapes = self.leaders.iter().map(|leader| leader.lock().topology().clone());
         shapes.min_by_key(|shape| shape.epoch()).expect("a leader has a worker")
+    }
+
+    /// Gives the store's indexes the memory that they need now, and the workers' caches the rest.
+    pub fn fit_to_memory(&self) {
+        let borrowed_before = self.rocks.borrowed_memory();
+        self.rocks.fit_to_memory();
+        let borrowed = self.rocks.borrowed_memory();
+        if borrowed != borrowed_before {
+            let limit = (self.cache_bytes - borrowed) / self.leaders.len();
+            self.leaders.iter().for_each(|leader| leader.lock().set_cache_limit(limit));
+        }
     }
 
     /// Holds every worker between two turns, and has each take a turn afterwards.

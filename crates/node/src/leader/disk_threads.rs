@@ -140,7 +140,8 @@ fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<(
 
 fn run_upkeep(node: &Node, tasks: Receiver<Upkeep>) -> Result<()> {
     loop {
-        node.rocks.fit_to_memory();
+        node.fit_to_memory();
+        node.rocks.report();
         node.rocks.pace_compaction();
         node.rocks.purge_tombstones();
         let task = match tasks.recv_timeout(FIT_TO_MEMORY_EVERY) {

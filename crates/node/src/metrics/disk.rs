@@ -1,4 +1,4 @@
-//! What a leader's storage engine reports about its scrub and its repairs.
+//! What a leader's storage engine reports about its compactions, its scrub and its repairs.
 
 use prometheus::{IntCounter, IntGauge, Registry};
 
@@ -6,6 +6,9 @@ use super::add;
 
 #[derive(Clone)]
 pub struct DiskMetrics {
+    pub table_bytes: IntGauge,
+    pub compaction_backlog: IntGauge,
+    pub write_stalls: IntCounter,
     pub scrubbed_bytes: IntCounter,
     pub scrub_completed: IntGauge,
     pub unreadable_ranges: IntGauge,
@@ -17,6 +20,15 @@ impl DiskMetrics {
         let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
         let gauge = |name: &str, help: &str| add(registry, IntGauge::new(name, help));
         DiskMetrics {
+            table_bytes: gauge("liana_store_bytes", "The size of the store's table files"),
+            compaction_backlog: gauge(
+                "liana_store_compaction_backlog_bytes",
+                "How much RocksDB expects to rewrite before its levels are within their sizes",
+            ),
+            write_stalls: counter(
+                "liana_store_write_stalls_total",
+                "Times that RocksDB slowed or stopped writes, because flushes or compactions were behind",
+            ),
             scrubbed_bytes: counter(
                 "liana_scrub_bytes_total",
                 "Bytes of table files that the scrub has checked",

@@ -10,10 +10,13 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 use liana_store::disk::{Batch, RawKey, Result, Space};
-use rocksdb::properties::{ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE, num_files_at_level};
+use rocksdb::properties::{
+    ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
+};
 use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, WriteBatch,
     WriteOptions,
@@ -24,9 +27,10 @@ use super::tombstones::Reported;
 use super::tuning::{self, Indexes, Memory, NEW_TABLES_IN_A_BURST, USUAL_NEW_TABLES};
 use super::unreadable::{self, Unreadable};
 use crate::disk::scratch::Scratch;
-use crate::memory::StoreBudget;
+use crate::metrics::DiskMetrics;
 
 pub const SPACES: [Space; 2] = [Space::Graph, Space::Log];
+const WRITE_STALLS: &str = "rocksdb.cf-write-stall-stats";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Mode {
@@ -51,6 +55,7 @@ pub struct Instance {
     pub retired: OnceLock<Scratch>,
     pub mostly_tombstones: Reported,
     indexes: Mutex<Indexes>,
+    reported_stalls: AtomicU64,
     /// How many tables the graph had at level 0 at the last look, and how many were allowed.
     new_tables: Mutex<(u64, u64)>,
 }
@@ -77,6 +82,7 @@ impl Instance {
             retired: OnceLock::new(),
             mostly_tombstones: Reported::default(),
             indexes: Indexes::InPieces.into(),
+            reported_stalls: AtomicU64::new(0),
             new_tables: (0, USUAL_NEW_TABLES).into(),
         })
     }
@@ -169,19 +175,39 @@ impl Instance {
         }
     }
 
-    /// Adapts to the size of the graph: how new tables keep their indexes, and whether reads use the page cache.
-    pub fn fit_to_memory(&self, budget: StoreBudget) {
+    pub fn report(&self, metrics: &DiskMetrics) {
+        let stalls = SPACES.map(|space| self.db.property_value_cf(self.family(space), WRITE_STALLS));
+        let stalls: u64 = stalls.into_iter().flatten().flatten().map(|text| count_stalls(&text)).sum();
+        metrics.write_stalls.inc_by(stalls.saturating_sub(self.reported_stalls.swap(stalls, Relaxed)));
+        let total = |property| SPACES.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
+        metrics.table_bytes.set(total(LIVE_SST_FILES_SIZE));
+        metrics.compaction_backlog.set(total(ESTIMATE_PENDING_COMPACTION_BYTES));
+    }
+
+    fn property(&self, space: Space, name: &PropName) -> u64 {
+        self.db.property_int_value_cf(self.family(space), name).ok().flatten().unwrap_or(0)
+    }
+
+    /// Adapts to the size of the graph: the size of the block cache, how new tables keep their indexes, and whether
+    /// reads use the page cache.
+    pub fn fit_to_memory(&self, memory: &Memory) {
         let graph = self.family(Space::Graph);
-        let [keys, bytes] = [ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE]
-            .map(|property| self.db.property_int_value_cf(graph, property).ok().flatten().unwrap_or(0));
+        let [keys, bytes] =
+            [ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE].map(|name| self.property(Space::Graph, name));
         // A page cache that holds little of the store saves few reads, and makes each of the others dearer.
-        liana_table_io::bypass_page_cache(bytes > budget.page_cache as u64);
-        let fitting = Indexes::fitting(budget.blocks as u64, keys, bytes);
+        liana_table_io::bypass_page_cache(bytes > memory.budget.page_cache as u64);
+        let fitting = memory.make_room_for_indexes(keys, bytes);
         let mut indexes = self.indexes.lock().expect("a panic ends the process");
         if *indexes != fitting && self.db.set_options_cf(graph, &[fitting.option()]).is_ok() {
             *indexes = fitting;
         }
     }
+}
+
+/// The text is a list of counts by cause, which ends with `total-delays: 1, total-stops: 2`.
+fn count_stalls(text: &str) -> u64 {
+    let totals = text.split(", ").filter(|field| field.starts_with("total-"));
+    totals.filter_map(|field| field.split_once(": ")?.1.trim().parse::<u64>().ok()).sum()
 }
 
 fn lasting_path(folder: &File) -> io::Result<PathBuf> {

@@ -100,7 +100,17 @@ impl Rocks {
 
     /// To be called every few seconds, since the graph grows and shrinks. A failure is tried again then.
     pub fn fit_to_memory(&self) {
-        self.view().instance.fit_to_memory(self.memory.budget);
+        self.view().instance.fit_to_memory(&self.memory);
+    }
+
+    /// How much memory the store's indexes and filters have taken from the cache of items.
+    pub fn borrowed_memory(&self) -> usize {
+        self.memory.borrowed()
+    }
+
+    /// To be called every few seconds.
+    pub fn report(&self) {
+        self.view().instance.report(&self.metrics);
     }
 
     /// To be called every few seconds.

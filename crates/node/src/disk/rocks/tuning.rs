@@ -1,5 +1,7 @@
 //! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use liana_store::disk::Space;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
@@ -20,11 +22,32 @@ pub const NEW_TABLES_IN_A_BURST: u64 = 24;
 pub struct Memory {
     pub budget: StoreBudget,
     cache: Cache,
+    /// How much of `budget.borrowable` the block cache has now.
+    borrowed: AtomicUsize,
 }
 
 impl Memory {
     pub fn new(budget: StoreBudget) -> Memory {
-        Memory { budget, cache: Cache::new_hyper_clock_cache(budget.blocks, 0) }
+        // The capacity that the cache is made with limits how many entries it can ever hold.
+        let mut cache = Cache::new_hyper_clock_cache(budget.blocks + budget.borrowable, 0);
+        cache.set_capacity(budget.blocks);
+        Memory { budget, cache, borrowed: AtomicUsize::new(0) }
+    }
+
+    pub fn borrowed(&self) -> usize {
+        self.borrowed.load(Relaxed)
+    }
+
+    /// Sizes the block cache so that the indexes and filters of such a graph leave a quarter of it free, if the budget
+    /// allows that. Returns how new tables should keep them.
+    pub fn make_room_for_indexes(&self, keys: u64, file_bytes: u64) -> Indexes {
+        // A filter has ten bits for each key, and an index up to about 14 bytes for each block.
+        let indexes = (keys / 4 * 5 + file_bytes / 150) as usize;
+        let lacking = (indexes / 3 * 4).saturating_sub(self.budget.blocks);
+        let borrowed = lacking.min(self.budget.borrowable);
+        self.borrowed.store(borrowed, Relaxed);
+        self.cache.clone().set_capacity(self.budget.blocks + borrowed);
+        if borrowed == lacking { Indexes::Whole } else { Indexes::InPieces }
     }
 }
 
@@ -39,12 +62,6 @@ pub enum Indexes {
 }
 
 impl Indexes {
-    /// Whole, while all of them would leave a quarter of the cache free.
-    pub fn fitting(cache_bytes: u64, keys: u64, file_bytes: u64) -> Indexes {
-        // A filter has ten bits for each key, and an index up to about 14 bytes for each block.
-        if keys / 4 * 5 + file_bytes / 150 < cache_bytes / 4 * 3 { Indexes::Whole } else { Indexes::InPieces }
-    }
-
     /// To change a store that is open.
     pub fn option(self) -> (&'static str, &'static str) {
         let value = match self {
@@ -128,4 +145,23 @@ fn with_hints(space: Space) -> Options {
     let hints =
         format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", space.table_prefix());
     Options::default().get_options_from_string(hints).expect("RocksDB knows the option")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::LeaderBudget;
+
+    #[test]
+    fn growing_indexes_borrow_from_the_cache_of_items_before_they_are_split() {
+        let budget = LeaderBudget::new(1 << 30, usize::MAX);
+        let memory = Memory::new(budget.store);
+        let fit = |gib: u64| (memory.make_room_for_indexes(gib * 3_000_000, gib << 30), memory.borrowed());
+
+        assert_eq!(fit(5), (Indexes::Whole, 0));
+        assert!(matches!(fit(30), (Indexes::Whole, borrowed) if borrowed > 0));
+        assert_eq!(fit(100), (Indexes::InPieces, budget.store.borrowable));
+        assert!(budget.store.borrowable < budget.items);
+        assert_eq!(fit(5), (Indexes::Whole, 0));
+    }
 }

@@ -21,6 +21,8 @@ mod linux;
 mod portable;
 
 #[cfg(target_os = "linux")]
-pub use linux::{batched, bypass_page_cache, check_direct_io, check_io_uring, environment};
+pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment};
 #[cfg(not(target_os = "linux"))]
-pub use portable::{batched, bypass_page_cache, check_direct_io, check_io_uring, environment};
+pub use portable::{
+    batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+};

@@ -13,6 +13,13 @@ pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     (0..count).map(get).collect()
 }
 
+pub fn batched_together<T, E>(
+    get_all: impl FnOnce() -> Vec<Result<T, E>>,
+    _: impl FnMut(usize) -> Result<T, E>,
+) -> Vec<Result<T, E>> {
+    get_all()
+}
+
 pub fn bypass_page_cache(_: bool) {}
 
 pub fn check_io_uring() -> io::Result<()> {

@@ -28,18 +28,43 @@ pub fn batched<T>(count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     if count < 2 || RING.with_borrow(Option::is_none) {
         return (0..count).map(get).collect();
     }
-    let mut attempt = |number| {
-        MODE.set(Mode::Defer);
-        let result = get(number);
-        MODE.set(Mode::Block);
-        (!HAS_DEFERRED.take()).then_some(result)
-    };
-    let mut results: Vec<_> = (0..count).map(&mut attempt).collect();
+    let first = (0..count).map(|number| attempt(|| get(number))).collect();
+    finish(first, get)
+}
+
+/// Like [`batched`], with one call of `get_all` as the first pass. That call must give an error for each get that met a
+/// failed read, as RocksDB's `MultiGet` does, and `get` then repeats those.
+pub fn batched_together<T, E>(
+    get_all: impl FnOnce() -> Vec<Result<T, E>>,
+    get: impl FnMut(usize) -> Result<T, E>,
+) -> Vec<Result<T, E>> {
+    if RING.with_borrow(Option::is_none) {
+        return get_all();
+    }
+    let (first, _) = deferring(get_all);
+    finish(first.into_iter().map(|result| result.ok().map(Ok)).collect(), get)
+}
+
+/// Also returns whether any read was deferred.
+fn deferring<T>(work: impl FnOnce() -> T) -> (T, bool) {
+    MODE.set(Mode::Defer);
+    let result = work();
+    MODE.set(Mode::Block);
+    (result, HAS_DEFERRED.take())
+}
+
+fn attempt<T>(get: impl FnOnce() -> T) -> Option<T> {
+    let (result, has_deferred) = deferring(get);
+    (!has_deferred).then_some(result)
+}
+
+/// Repeats the gets that have no result yet, until all have one.
+fn finish<T>(mut results: Vec<Option<T>>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     // Each round adds a read to the ring, and reads block once the ring is full, so this ends.
     while results.iter().any(Option::is_none) {
         with_ring(Ring::run);
         for (number, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
-            *result = attempt(number);
+            *result = attempt(|| get(number));
         }
     }
     with_ring(Ring::clear);

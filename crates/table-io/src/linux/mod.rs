@@ -5,7 +5,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-pub use batch::batched;
+pub use batch::{batched, batched_together};
 pub use ffi::environment;
 pub use ring::check_io_uring;
 pub use table::{bypass_page_cache, check_direct_io};

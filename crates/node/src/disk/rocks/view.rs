@@ -19,6 +19,9 @@ use super::unreadable::{Unreadable, just_after, refusal};
 /// again, and keeping one costs nearly half as much as reading it. A block that is wanted often, as those of
 /// the index are, gets in soon enough if only one get in this many keeps what it reads.
 const KEEP_ONE_IN: u32 = 16;
+/// From this many keys on, a `MultiGet` makes the first pass. It checks each table's Bloom filter for all the keys at
+/// once, which halves the cost of the gets of a bulk load: they look for new keys, past many tables at level 0.
+const FEWEST_TOGETHER: usize = 8;
 
 pub struct View {
     pub instance: Arc<Instance>,
@@ -57,9 +60,14 @@ impl View {
         }
         let (db, family) = (&self.instance.db, self.instance.family(space));
         let options = seldom_keeping(options);
-        let found = liana_table_io::batched(keys.len(), |at| {
-            copied(db.get_pinned_cf_opt(family, &keys[at], &options))
-        });
+        let get = |at: usize| copied(db.get_pinned_cf_opt(family, &keys[at], &options));
+        let get_all =
+            || db.batched_multi_get_cf_opt(family, keys, false, &options).into_iter().map(copied).collect();
+        let found = if keys.len() < FEWEST_TOGETHER {
+            liana_table_io::batched(keys.len(), get)
+        } else {
+            liana_table_io::batched_together(get_all, get)
+        };
         found.into_iter().collect::<Result<_>>().map(Ok)
     }
 

@@ -154,11 +154,8 @@ impl Replica {
             recovery_nonces: office.recovering_peers.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
-        if self
-            .raft
-            .propose(Vec::new(), postcard::to_stdvec(&entry).expect("an entry always encodes"))
-            .is_err()
-        {
+        let data = postcard::to_extend(&entry, Vec::with_capacity(bundle.bytes));
+        if self.raft.propose(Vec::new(), data.expect("an entry always encodes")).is_err() {
             return Err(bundle);
         }
         if entry.members.is_some() {

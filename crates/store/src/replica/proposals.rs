@@ -16,7 +16,8 @@ const BACKLOG_BYTES: usize = 8 << 20;
 pub struct Bundle {
     pub commands: Vec<Command>,
     pub tickets: Vec<Option<Ticket>>,
-    bytes: usize,
+    /// Usually a little more than the commands take when they are encoded.
+    pub bytes: usize,
 }
 
 #[derive(Default)]

@@ -23,13 +23,15 @@ mod rows;
 use std::collections::VecDeque;
 
 use liana_graph::cluster::Topology;
+use liana_graph::list::List;
 
 pub use self::queue::{Fetched, PrefetchQueue, PrefetchRead, PrefetchResults};
-use self::queue::{Memory, Request};
+use self::queue::{Memory, Request, Wanted};
 use self::read_set::Lookup;
+use self::rows::Handle;
 pub use self::rows::{RowCache, Rows};
 use super::{Entry, Machine};
-use crate::disk::{RawKey, decode};
+use crate::disk::decode;
 
 /// What a replica has prepared for the entries that it has not applied yet.
 #[derive(Default)]
@@ -51,7 +53,7 @@ struct Prepared {
     entry: Option<Entry>,
     bytes: usize,
     new_objects: usize,
-    read_set: Vec<RawKey>,
+    read_set: Vec<Handle>,
     unfinished_reads: usize,
 }
 
@@ -91,8 +93,8 @@ impl Lookahead {
         let Some(applied) = self.entries.pop_front() else { return };
         self.entry_bytes -= applied.bytes;
         self.new_objects -= applied.new_objects;
-        for key in &applied.read_set {
-            self.rows.release(key, applied.number);
+        for handle in applied.read_set {
+            self.rows.release(handle);
         }
     }
 
@@ -101,8 +103,38 @@ impl Lookahead {
             return;
         };
         self.entries[at].unfinished_reads -= 1;
-        for (key, value) in fetched.rows {
-            self.rows.fill(&key, value);
+        // The entry has not been applied, so its handles are still valid.
+        for (handle, value) in fetched.rows {
+            self.rows.fill(handle, value);
+        }
+    }
+
+    /// Reserves the lookup's rows, and adds them to the read set. Returns what must be read for them, if anything.
+    fn reserve(&mut self, lookup: Lookup, read_set: &mut Vec<Handle>) -> Option<Wanted> {
+        let mut reserve = |key| {
+            let (handle, is_new) = self.rows.reserve(&key);
+            read_set.push(handle);
+            ((key, handle), is_new)
+        };
+        let ((head, _), (time, is_time_new)) = match lookup {
+            Lookup::Row(key) => {
+                let (row, is_new) = reserve(key);
+                return is_new.then_some(Wanted::Row(row));
+            }
+            Lookup::Link { head, time } => (reserve(head), reserve(time)),
+        };
+        // A time is only ever reserved together with its head.
+        if !is_time_new {
+            return None;
+        }
+        match self.rows.value(head.1) {
+            None => Some(Wanted::Link { head, time }),
+            Some(Some(state)) if !List::decode(state).is_whole() => Some(Wanted::Row(time)),
+            // A list that fits in its head has no times.
+            Some(_) => {
+                self.rows.fill(time.1, None);
+                None
+            }
         }
     }
 }
@@ -115,21 +147,10 @@ impl Machine {
         let (lookups, new_objects) = self.read_set(commands, topology);
 
         let (lookahead, number) = (&mut self.lookahead, queue.next_entry_number());
-        let (mut read_set, mut unfinished_reads) = (Vec::with_capacity(lookups.len()), 0);
-        let mut reserve = |key: RawKey| {
-            read_set.push(key.clone());
-            lookahead.rows.reserve(&key, number).then_some(key)
-        };
+        let (mut read_set, mut unfinished_reads) = (Vec::with_capacity(2 * lookups.len()), 0);
         for lookup in lookups {
-            let missing = match lookup {
-                Lookup::Row(key) => reserve(key).map(Lookup::Row),
-                Lookup::Link { head, time } => match (reserve(head), reserve(time)) {
-                    (Some(head), Some(time)) => Some(Lookup::Link { head, time }),
-                    (head, time) => head.or(time).map(Lookup::Row),
-                },
-            };
-            if let Some(lookup) = missing {
-                queue.push(Request { shard: self.area.shard, entry: number, lookup });
+            if let Some(wanted) = lookahead.reserve(lookup, &mut read_set) {
+                queue.push(Request { shard: self.area.shard, entry: number, wanted });
                 unfinished_reads += 1;
             }
         }

@@ -6,28 +6,49 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liana_graph::list::List;
 use liana_graph::{Map, ShardId};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use super::read_set::Lookup;
+use super::rows::Handle;
 use crate::disk::{DiskError, Engine, RawKey, Read, Result, Space};
 
 /// One reader thread takes this many lookups at a time.
-const BATCH: usize = 32;
+const BATCH: usize = 64;
 /// Misses share the reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
+/// A worker prepares no more entries than this. Those of a longer backlog would leave the processor's cache before they
+/// were applied.
+const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
 
 pub struct Request {
     pub shard: ShardId,
     /// The number of the entry that waits for it.
     pub entry: u64,
-    pub lookup: Lookup,
+    pub wanted: Wanted,
+}
+
+/// Each row is given by its key, and by where the replica will keep it.
+pub enum Wanted {
+    Row((RawKey, Handle)),
+    /// The time is read only if the list is too long for its head.
+    Link {
+        head: (RawKey, Handle),
+        time: (RawKey, Handle),
+    },
+}
+
+impl Wanted {
+    fn first_key(&self) -> &RawKey {
+        match self {
+            Wanted::Row((key, _)) | Wanted::Link { head: (key, _), .. } => key,
+        }
+    }
 }
 
 /// The answer to one request. It has no rows if they could not be read.
 pub struct Fetched {
     pub shard: ShardId,
     pub entry: u64,
-    pub rows: SmallVec<[(RawKey, Option<Bytes>); 2]>,
+    pub rows: SmallVec<[(Handle, Option<Bytes>); 2]>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -60,7 +81,7 @@ impl PrefetchQueue {
 
     /// Whether a replica may prepare entries beyond its small reserve.
     pub fn has_room_for_entries(&self) -> bool {
-        self.total.entries + self.total.values < self.limit / 4
+        self.total.entries < MAX_LOOKAHEAD_BYTES && self.total.entries + self.total.values < self.limit / 4
     }
 
     pub fn has_room_for_rows(&self) -> bool {
@@ -164,12 +185,12 @@ impl PrefetchRead {
             values => values?,
         };
         let mut values = values.into_iter();
-        let answer = |Request { shard, entry, lookup }| {
-            let rows = match (lookup, values.next()) {
+        let answer = |Request { shard, entry, wanted }| {
+            let rows = match (wanted, values.next()) {
                 (_, None) => SmallVec::new(),
-                (Lookup::Row(key), Some([value, _])) => [(key, value)].into_iter().collect(),
-                (Lookup::Link { head, time }, Some([first, second])) => {
-                    [(head, first), (time, second)].into()
+                (Wanted::Row(row), Some([value, _])) => smallvec![(row.1, value)],
+                (Wanted::Link { head, time }, Some([first, second])) => {
+                    smallvec![(head.1, first), (time.1, second)]
                 }
             };
             Fetched { shard, entry, rows }
@@ -179,16 +200,17 @@ impl PrefetchRead {
 
     /// For each request, its row or its list's head, and then its link's time.
     fn read(&self) -> Result<Vec<[Option<Bytes>; 2]>> {
-        let first_key = |request: &Request| match &request.lookup {
-            Lookup::Row(key) | Lookup::Link { head: key, .. } => key.clone(),
-        };
-        let keys: Vec<_> = self.requests.iter().map(first_key).collect();
-        let firsts = self.snapshot.get_many(Space::Graph, &keys)?;
-        let mut values: Vec<_> = firsts.into_iter().map(|first| [first, None]).collect();
+        // Several links of one list often come together.
+        let runs = || self.requests.chunk_by(|a, b| a.wanted.first_key() == b.wanted.first_key());
+        let keys: Vec<_> = runs().map(|run| RawKey::from_slice(run[0].wanted.first_key())).collect();
+        let mut values = Vec::with_capacity(self.requests.len());
+        for (run, first) in runs().zip(self.snapshot.get_many(Space::Graph, &keys)?) {
+            values.extend(std::iter::repeat_n([first, None], run.len()));
+        }
 
         let (mut time_keys, mut times) = (Vec::new(), Vec::new());
         for (request, [first, second]) in self.requests.iter().zip(&mut values) {
-            if let (Lookup::Link { time, .. }, Some(head)) = (&request.lookup, first)
+            if let (Wanted::Link { time: (time, _), .. }, Some(head)) = (&request.wanted, first)
                 && !List::decode(head).is_whole()
             {
                 time_keys.push(time.clone());
@@ -206,11 +228,14 @@ impl PrefetchRead {
 
 #[cfg(test)]
 mod tests {
+    use super::super::RowCache;
     use super::*;
 
     #[test]
     fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
-        let request = |shard, entry| Request { shard, entry, lookup: Lookup::Row(RawKey::default()) };
+        let (handle, _) = RowCache::default().reserve(&RawKey::default());
+        let request =
+            |shard, entry| Request { shard, entry, wanted: Wanted::Row((RawKey::default(), handle)) };
         let mut waiting = Waiting::default();
         (0..10 * BATCH).for_each(|_| waiting.push(request(1, 1)));
         waiting.push(request(2, 2));

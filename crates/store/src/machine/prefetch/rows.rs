@@ -1,29 +1,40 @@
 //! The prefetched rows of one replica, and the state machine's only way to its rows, which keeps them current.
 
-use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::Bytes;
-use liana_graph::Map;
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use slab::Slab;
 
 use crate::disk::{Draft, RawKey, Result, Space, decode};
 
-/// A table that has grown past this many slots is freed when it empties.
-const SMALL_TABLE: usize = 64;
+/// A cache that has grown past this many rows is freed when it empties.
+const FEW_ROWS: usize = 64;
 
+/// Where a row is kept, from its reservation to its release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Handle(u32);
+
+/// Under a bulk load it has tens of thousands of rows, and a search by key then waits for main memory. So the rows lie
+/// in about the order in which they are used, and only reserving a row and applying an entry search for them.
 #[derive(Default)]
 pub struct RowCache {
-    rows: Map<RawKey, Row>,
+    rows: Slab<Row>,
+    index: HashTable<Handle>,
     value_bytes: usize,
 }
 
 struct Row {
+    key: RawKey,
+    hash: u64,
     /// The outer `None` means that the row has been neither read nor written yet.
     value: Option<Option<Bytes>>,
-    /// The number of the last entry that needs it.
-    needed_by: u64,
+    /// How many reservations have not been released.
+    reservations: u32,
 }
 
 impl Row {
@@ -32,57 +43,77 @@ impl Row {
     }
 }
 
+fn hash_of(key: &RawKey) -> u64 {
+    FixedState::default().hash_one(&key[..])
+}
+
 impl RowCache {
     pub(super) fn table_bytes(&self) -> usize {
-        self.rows.len() * size_of::<(RawKey, Row)>()
+        self.rows.len() * (size_of::<Row>() + size_of::<Handle>())
     }
 
     pub(super) fn value_bytes(&self) -> usize {
         self.value_bytes
     }
 
-    /// Keeps the row until that entry has been applied. Returns whether it is new, and so must be read.
-    pub(super) fn reserve(&mut self, key: &RawKey, entry: u64) -> bool {
-        match self.rows.entry(key.clone()) {
-            Entry::Occupied(mut row) => {
-                row.get_mut().needed_by = entry;
-                false
-            }
-            Entry::Vacant(slot) => {
-                slot.insert(Row { value: None, needed_by: entry });
-                true
-            }
+    /// Keeps the row until the handle is released. Also returns whether the row is new, and so must be read.
+    pub(super) fn reserve(&mut self, key: &RawKey) -> (Handle, bool) {
+        if let Some(handle) = self.find(key) {
+            self.rows[handle.0 as usize].reservations += 1;
+            return (handle, false);
         }
+        let hash = hash_of(key);
+        let row = Row { key: RawKey::from_slice(key), hash, value: None, reservations: 1 };
+        let handle = Handle(self.rows.insert(row) as u32);
+        self.index.insert_unique(hash, handle, |other| self.rows[other.0 as usize].hash);
+        (handle, true)
     }
 
-    pub(super) fn release(&mut self, key: &RawKey, entry: u64) {
-        if let Entry::Occupied(row) = self.rows.entry(key.clone())
-            && row.get().needed_by == entry
-        {
-            self.value_bytes -= row.remove().value_bytes();
+    pub(super) fn release(&mut self, handle: Handle) {
+        let row = &mut self.rows[handle.0 as usize];
+        row.reservations -= 1;
+        if row.reservations > 0 {
+            return;
         }
-        if self.rows.is_empty() {
-            self.rows.shrink_to(SMALL_TABLE);
+        let row = self.rows.remove(handle.0 as usize);
+        self.value_bytes -= row.value_bytes();
+        self.index.find_entry(row.hash, |other| *other == handle).ok().expect("each row is indexed").remove();
+        if self.rows.is_empty() && self.rows.capacity() > FEW_ROWS {
+            *self = RowCache::default();
         }
     }
 
     /// Takes the result of a read, unless a write has overtaken it.
-    pub(super) fn fill(&mut self, key: &RawKey, value: Option<Bytes>) {
-        if self.get(key).is_none() {
-            self.update(key, || value);
+    pub(super) fn fill(&mut self, handle: Handle, value: Option<Bytes>) {
+        if self.value(handle).is_none() {
+            self.set(handle, value);
         }
+    }
+
+    /// `None` if the row has been neither read nor written yet.
+    pub(super) fn value(&self, handle: Handle) -> Option<&Option<Bytes>> {
+        self.rows[handle.0 as usize].value.as_ref()
+    }
+
+    fn find(&self, key: &RawKey) -> Option<Handle> {
+        self.index.find(hash_of(key), |handle| self.rows[handle.0 as usize].key == *key).copied()
     }
 
     fn get(&self, key: &RawKey) -> Option<&Option<Bytes>> {
-        self.rows.get(key)?.value.as_ref()
+        self.value(self.find(key)?)
     }
 
     fn update(&mut self, key: &RawKey, value: impl FnOnce() -> Option<Bytes>) {
-        if let Some(row) = self.rows.get_mut(key) {
-            self.value_bytes -= row.value_bytes();
-            row.value = Some(value());
-            self.value_bytes += row.value_bytes();
+        if let Some(handle) = self.find(key) {
+            self.set(handle, value());
         }
+    }
+
+    fn set(&mut self, handle: Handle, value: Option<Bytes>) {
+        let row = &mut self.rows[handle.0 as usize];
+        self.value_bytes -= row.value_bytes();
+        row.value = Some(value);
+        self.value_bytes += row.value_bytes();
     }
 }
 
@@ -125,9 +156,10 @@ impl<'a> Rows<'a> {
     }
 
     pub fn clear(&mut self, range: Range<RawKey>) {
-        let cleared: Vec<_> = self.cache.rows.keys().filter(|key| range.contains(key)).cloned().collect();
-        for key in &cleared {
-            self.cache.update(key, || None);
+        let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
+        let cleared: Vec<_> = rows.map(|(at, _)| Handle(at as u32)).collect();
+        for handle in cleared {
+            self.cache.set(handle, None);
         }
         self.draft.clear(Space::Graph, range);
     }

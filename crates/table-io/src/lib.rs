@@ -19,6 +19,7 @@
 mod linux;
 #[cfg(not(target_os = "linux"))]
 mod portable;
+mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment};
@@ -26,3 +27,4 @@ pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, c
 pub use portable::{
     batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
 };
+pub use waits::{WaitObserver, observe_waits, waiting};

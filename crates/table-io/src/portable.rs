@@ -10,14 +10,15 @@ pub fn environment() -> Result<Env, Error> {
 }
 
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
-    (0..count).map(get).collect()
+    // There is no telling whether these gets will wait for the disk.
+    crate::waiting(|| (0..count).map(get).collect())
 }
 
 pub fn batched_together<T, E>(
     get_all: impl FnOnce() -> Vec<Result<T, E>>,
     _: impl FnMut(usize) -> Result<T, E>,
 ) -> Vec<Result<T, E>> {
-    get_all()
+    crate::waiting(get_all)
 }
 
 pub fn bypass_page_cache(_: bool) {}

@@ -1,6 +1,7 @@
 //! What a node keeps on disk.
 
 mod folder;
+mod reader_pool;
 mod readers;
 mod rocks;
 mod scratch;
@@ -8,6 +9,7 @@ mod synced;
 mod write_queue;
 
 pub use folder::DataFolder;
+pub use reader_pool::ReaderPool;
 pub use readers::reader_threads;
 pub use rocks::{Rocks, Scrub};
 pub use write_queue::WriteQueue;

@@ -211,7 +211,11 @@ impl Drop for WriteQueue {
 
 impl Promised {
     fn view(&self) -> Result<&dyn Read> {
-        self.0.wait().as_deref().map_err(DiskError::clone)
+        self.0
+            .get()
+            .unwrap_or_else(|| liana_table_io::waiting(|| self.0.wait()))
+            .as_deref()
+            .map_err(DiskError::clone)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The threads that wait for the disk, so that the workers need not. All workers share them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::thread::Scope;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use liana_store::disk::{Result, keys_of_replica};
 use super::assembly::Node;
 use super::scheduler::Scheduler;
 use crate::clock;
+use crate::disk::ReaderPool;
 use crate::spacing::Spacing;
 use crate::stall::Watch;
 
@@ -34,7 +36,7 @@ enum SyncRequest {
 #[derive(Clone)]
 pub struct DiskThreads {
     syncs: Sender<SyncRequest>,
-    quick_reads: Sender<(usize, ReadBatch)>,
+    quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     slow_reads: Sender<(usize, ReadBatch)>,
     upkeep: Sender<Upkeep>,
 }
@@ -42,17 +44,22 @@ pub struct DiskThreads {
 /// The other ends of those queues, before the threads have started.
 pub struct DiskQueues {
     syncs: Receiver<SyncRequest>,
-    quick_reads: Receiver<(usize, ReadBatch)>,
+    quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     slow_reads: Receiver<(usize, ReadBatch)>,
     upkeep: Receiver<Upkeep>,
 }
 
 impl DiskQueues {
     pub fn start_threads<'s>(self, scope: &'s Scope<'s, '_>, scheduler: &'s Scheduler, readers: usize) {
-        let (node, quick) = (scheduler.node, std::iter::repeat_n(("read", self.quick_reads), readers));
-        for (name, batches) in quick.chain([("slow-read", self.slow_reads)]) {
-            node.spawn(scope, name, move || Ok(run_reads(scheduler, batches)?));
+        let node = scheduler.node;
+        for _ in 0..readers {
+            let batches = self.quick_reads.add_reader();
+            node.spawn(scope, "read", move || {
+                liana_table_io::observe_waits(batches.observer());
+                Ok(run_reads(scheduler, batches)?)
+            });
         }
+        node.spawn(scope, "slow-read", move || Ok(run_reads(scheduler, self.slow_reads.into_iter())?));
         node.spawn(scope, "sync", move || Ok(run_syncs(scheduler, self.syncs)?));
         node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, self.upkeep)?));
     }
@@ -60,10 +67,11 @@ impl DiskQueues {
 
 impl DiskThreads {
     pub fn new() -> (DiskThreads, DiskQueues) {
-        let (syncs, quick, slow, upkeep) = (unbounded(), unbounded(), unbounded(), unbounded());
+        let (syncs, slow, upkeep) = (unbounded(), unbounded(), unbounded());
+        let quick = Arc::new(ReaderPool::new());
         (
-            DiskThreads { syncs: syncs.0, quick_reads: quick.0, slow_reads: slow.0, upkeep: upkeep.0 },
-            DiskQueues { syncs: syncs.1, quick_reads: quick.1, slow_reads: slow.1, upkeep: upkeep.1 },
+            DiskThreads { syncs: syncs.0, quick_reads: quick.clone(), slow_reads: slow.0, upkeep: upkeep.0 },
+            DiskQueues { syncs: syncs.1, quick_reads: quick, slow_reads: slow.1, upkeep: upkeep.1 },
         )
     }
 
@@ -83,11 +91,15 @@ impl DiskThreads {
     }
 
     pub fn read(&self, worker: usize, batch: ReadBatch) {
-        _ = if batch.is_slow() { &self.slow_reads } else { &self.quick_reads }.send((worker, batch));
+        if batch.is_slow() {
+            _ = self.slow_reads.send((worker, batch));
+        } else {
+            self.quick_reads.push((worker, batch));
+        }
     }
 }
 
-fn run_reads(scheduler: &Scheduler, batches: Receiver<(usize, ReadBatch)>) -> Result<()> {
+fn run_reads(scheduler: &Scheduler, batches: impl Iterator<Item = (usize, ReadBatch)>) -> Result<()> {
     for (worker, batch) in batches {
         let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
         let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);

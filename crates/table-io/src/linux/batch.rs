@@ -8,6 +8,7 @@ use rustix::io::Errno;
 
 use super::ring::Ring;
 use super::table::Table;
+use crate::waiting;
 
 /// What this thread's reads do when their bytes are not in memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,7 +63,7 @@ fn attempt<T>(get: impl FnOnce() -> T) -> Option<T> {
 fn finish<T>(mut results: Vec<Option<T>>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     // Each round adds a read to the ring, and reads block once the ring is full, so this ends.
     while results.iter().any(Option::is_none) {
-        with_ring(Ring::run);
+        waiting(|| with_ring(Ring::run));
         for (number, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
             *result = attempt(|| get(number));
         }
@@ -79,7 +80,8 @@ pub fn stop_deferring() {
 /// Fails with `EINPROGRESS` if the read is deferred.
 pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
     if MODE.get() == Mode::Block {
-        return table.read(offset, buffer);
+        let is_cached = table.read_cached(offset, buffer);
+        return if is_cached { Ok(buffer.len()) } else { waiting(|| table.read(offset, buffer)) };
     }
     match with_ring(|ring| ring.take(table, offset, buffer)) {
         Some(true) => Ok(buffer.len()),
@@ -89,7 +91,7 @@ pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<us
             Err(Errno::INPROGRESS.into())
         }
         // A read that failed in the batch is made again by itself, which gives its error.
-        _ => table.read(offset, buffer),
+        _ => waiting(|| table.read(offset, buffer)),
     }
 }
 

@@ -42,7 +42,7 @@ impl RocksSnapshot {
         if let Err(DiskError::Damaged(complaint)) = &attempt
             && let Some(engine) = self.engine.upgrade()
         {
-            engine.repair(&view.instance, complaint)?;
+            liana_table_io::waiting(|| engine.repair(&view.instance, complaint))?;
         }
         attempt?
     }

@@ -3,7 +3,7 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test defects fuzz trials model-check bench bench-disk bench-stalls
+.PHONY: build demo test test-cluster-clients defects fuzz trials model-check bench bench-disk bench-stalls
 
 build:
 	@scripts/install.sh build
@@ -27,6 +27,10 @@ test: build
 	@scripts/conformance.sh
 	@scripts/web.sh
 	@scripts/test-clients.sh
+
+# `make test` leaves out the two that need Java.
+test-cluster-clients: build
+	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test-clients.sh cluster
 
 defects:
 	@scripts/defects.sh

@@ -63,6 +63,10 @@ node)
 go)
     has go || install Go golang-go golang go
     ;;
+java)
+    has javac || install "a Java 17 development kit" default-jdk-headless java-latest-openjdk-devel openjdk
+    has mvn || install Maven maven maven maven
+    ;;
 browser)
     [ -n "${CHROMIUM:-}" ] || has chromium || has chromium-browser || install Chromium chromium chromium chromium
     ;;
@@ -81,6 +85,6 @@ postgres)
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|node|go|browser|disk|stalls|compare|postgres"
+    fail "usage: $0 build|demo|test|conformance|node|go|java|browser|disk|stalls|compare|postgres"
     ;;
 esac

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/.."
 . scripts/server.sh
 . scripts/venv.sh
 
-suites=${*:-python typescript go threadleaf tutorial}
+suites=${*:-python typescript go threadleaf tutorial cluster}
 port=${PORT:-14000}
 export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev PYTHONDONTWRITEBYTECODE=1
 LIANA_BIN=$(realpath "$liana")
@@ -51,6 +51,30 @@ test_tutorial() {
     use_venv clients scripts/requirements.txt
     stop_server
     PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_tutorial.py
+}
+
+# Stock Redis Cluster clients, each against a cluster of its own. CLIENTS names them; `make test-cluster-clients` has all.
+test_cluster() {
+    local clients=${CLIENTS:-redis_py ioredis go_redis} here=examples/cluster-clients libraries
+    use_venv clients scripts/requirements.txt
+    libraries=$(realpath "$venv")/cluster-clients
+    mkdir -p "$libraries"
+    if [[ $clients == *ioredis* ]]; then
+        scripts/install.sh node
+        (cd $here/node && npm ci --ignore-scripts --no-audit --no-fund)
+    fi
+    if [[ $clients == *go_redis* ]]; then
+        scripts/install.sh go
+        (cd examples/go && CGO_ENABLED=0 go build -o "$libraries/go-example" ./cluster)
+    fi
+    if [[ $clients =~ jedis|lettuce ]]; then
+        scripts/install.sh java
+        mvn --batch-mode --quiet --file $here/java dependency:copy-dependencies -DoutputDirectory="$libraries/java"
+    fi
+    "$venv/bin/ruff" format --quiet --no-cache --diff $here
+    "$venv/bin/ruff" check --quiet --no-cache $here
+    stop_server
+    LIBRARIES=$libraries PORT=$port "$venv/bin/pytest" -v -s -p no:cacheprovider $here -k "${clients// / or } or document"
 }
 
 for suite in $suites; do

@@ -50,7 +50,13 @@ impl Folder {
             "localhost".into(),
             "127.0.0.1".into(),
         ];
-        names.extend(node.client.iter().chain([&node.http]).map(|address| host_of(address).to_owned()));
+        names.extend(
+            node.client
+                .iter()
+                .chain(&node.cluster_client)
+                .chain([&node.http])
+                .map(|address| host_of(address).to_owned()),
+        );
         names.dedup();
         let (mut certificate, key) = (CertificateParams::new(names)?, KeyPair::generate()?);
         certificate.distinguished_name.push(DnType::CommonName, &node.name);

@@ -21,7 +21,8 @@ pub struct Args {
     /// A leader: other nodes reach it on PORT (7381), and HTTP is on the next. Repeat for each
     #[arg(long = "leader", value_name = "REGION=HOST[:PORT]", required = true)]
     leaders: Vec<Machine>,
-    /// A follower: clients reach it on PORT (7379), and HTTP is on the next. Repeat for each
+    /// A follower: clients reach it on PORT (7379), HTTP is on the next, and its cluster port is PORT + 4 or the
+    /// next that is free. Repeat for each
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
     followers: Vec<Machine>,
     /// Make no keys: the cluster will have neither TLS nor passwords
@@ -108,7 +109,11 @@ impl Args {
         }
         let leaders = nodes(&self.leaders, Role::Leader, LEADER_PORT);
         let followers = nodes(&self.followers, Role::Follower, FOLLOWER_PORT);
-        self.shape.cluster(regions, leaders.chain(followers).collect())
+        let mut nodes: Vec<_> = leaders.chain(followers).collect();
+        for index in 0..nodes.len() {
+            nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
+        }
+        self.shape.cluster(regions, nodes)
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Args {
     /// The port for HTTP; 0 picks a free one
     #[arg(long, value_name = "PORT", default_value_t = 0, conflicts_with = "cluster")]
     http_port: u16,
+    /// The port that CLUSTER SLOTS names to Redis Cluster clients [default: a free one, the same after a restart]
+    #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
+    cluster_port: Option<u16>,
     /// Listen on this address, such as 0.0.0.0, instead of the node's host in the cluster file
     #[arg(long, value_name = "IP", requires = "cluster")]
     bind: Option<IpAddr>,
@@ -171,6 +174,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),
-        None => liana_node::serve_alone(args.port, args.http_port, options),
+        None => liana_node::serve_alone(args.port, args.http_port, args.cluster_port, options),
     }
 }

@@ -1,6 +1,7 @@
 //! Starts a node. Everything that can be refused is checked before anything is changed.
 
 use std::net::TcpListener;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,18 +11,21 @@ use anyhow::{Context, Result, anyhow, ensure};
 use liana_graph::NodeId;
 use liana_graph::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use tokio::task::JoinSet;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admin::{self, AdminChannel};
 use crate::descriptors::{self, Connections};
 use crate::disk::DataFolder;
 use crate::life::{Life, StopSignals};
 use crate::metrics::Metrics;
-use crate::net::listen;
+use crate::net::{Ports, listen};
 use crate::plan::{Options, Plan};
 use crate::{follower, http, leader};
 
 const ALONE_REGION: &str = "local";
 const ALONE_SHARDS: u16 = 4;
+/// Above the ports that Linux gives to outgoing connections.
+const DYNAMIC_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 
 /// The addresses of a process that holds every tier.
 struct LoneServer {
@@ -48,27 +52,40 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     let address =
         [&node.client, &node.peer_listen, &node.peer].into_iter().flatten().next().expect("it is validated");
     let (listener, http) = (listen(address, options.bind)?, listen(&node.http, options.bind)?);
-    for address in [listener.local_addr()?, http.local_addr()?] {
+    let cluster = node.cluster_client.as_ref().map(|address| listen(address, options.bind)).transpose()?;
+    for listener in [&listener, &http].into_iter().chain(&cluster) {
+        let address = listener.local_addr()?;
         ensure!(
             options.identity.is_some() || options.insecure || address.ip().is_loopback(),
             "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
         );
     }
-    run(topology, vec![(me, listener)], http, options, None)
+    run(topology, vec![(me, Ports { main: listener, cluster })], http, options, None)
 }
 
 /// Runs a leader and a follower in one process, as a cluster of their own.
-pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()> {
+pub fn serve_alone(port: u16, http_port: u16, cluster_port: Option<u16>, mut options: Options) -> Result<()> {
     let id =
         DataFolder::cluster_of(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
     let client = listen(&format!("127.0.0.1:{port}"), options.bind)?;
     let (http, peer) =
         (listen(&format!("127.0.0.1:{http_port}"), options.bind)?, listen("127.0.0.1:0", None)?);
+    let cluster = listen_for_cluster_clients(cluster_port, &id, &options)?;
+    let cluster_client = Some(cluster.local_addr()?.to_string());
     let [client_at, http_at, peer_at] = [&client, &http, &peer].map(TcpListener::local_addr);
     let (client_at, http_at) = (client_at?.to_string(), http_at?.to_string());
     let node = |role: Role, peer, client| {
         let (name, region) = (format!("{ALONE_REGION}-{}-1", role.as_str()), ALONE_REGION.into());
-        NodeSpec { name, role, region, peer, peer_listen: None, client, http: http_at.clone() }
+        NodeSpec {
+            name,
+            role,
+            region,
+            peer,
+            peer_listen: None,
+            client,
+            cluster_client: None,
+            http: http_at.clone(),
+        }
     };
     let topology = Topology::new(ClusterSpec {
         id,
@@ -79,13 +96,23 @@ pub fn serve_alone(port: u16, http_port: u16, mut options: Options) -> Result<()
         rtt_ms: vec![vec![0.0]],
         nodes: vec![
             node(Role::Leader, Some(peer_at?.to_string()), None),
-            node(Role::Follower, None, Some(client_at.clone())),
+            NodeSpec { cluster_client, ..node(Role::Follower, None, Some(client_at.clone())) },
         ],
         changes: None,
     })?;
     options.memory /= 2;
     let lone = LoneServer { clients: client_at, http: http_at };
-    run(topology, vec![(0, peer), (1, client)], http, options, Some(lone))
+    let tiers =
+        vec![(0, Ports { main: peer, cluster: None }), (1, Ports { main: client, cluster: Some(cluster) })];
+    run(topology, tiers, http, options, Some(lone))
+}
+
+/// Cluster clients remember this port, so it should outlast a restart; but a port near the client port may be meant for
+/// something else. So by default the graph's id picks one of the dynamic ports, and if that is taken any port will do.
+fn listen_for_cluster_clients(port: Option<u16>, id: &str, options: &Options) -> Result<TcpListener> {
+    let listen_on = |port: u16| listen(&format!("127.0.0.1:{port}"), options.bind);
+    let usual = DYNAMIC_PORTS.start() + xxh3_64(id.as_bytes()) as u16 % DYNAMIC_PORTS.len() as u16;
+    port.map_or_else(|| listen_on(usual).or_else(|_| listen_on(0)), listen_on)
 }
 
 fn read_cluster(file: &Path) -> Result<Topology> {
@@ -100,7 +127,7 @@ fn read_cluster(file: &Path) -> Result<Topology> {
 /// The data folder belongs to the first of the tiers.
 fn run(
     topology: Topology,
-    tiers: Vec<(NodeId, TcpListener)>,
+    tiers: Vec<(NodeId, Ports)>,
     http: TcpListener,
     options: Options,
     lone: Option<LoneServer>,
@@ -130,15 +157,15 @@ fn run(
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let signals = StopSignals::listen()?;
         let mut running = JoinSet::new();
-        for ((me, listener), role) in tiers.into_iter().zip(roles) {
+        for ((me, ports), role) in tiers.into_iter().zip(roles) {
             let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
             running.spawn(async move {
                 if plan.is_lone_server && role == Role::Follower {
                     admin::bootstrap_if_new(&plan, &folder).await?;
                 }
                 let tier = tokio::task::spawn_blocking(move || match role {
-                    Role::Leader => leader::run(&plan, &folder, &listener),
-                    Role::Follower => follower::run(&plan, listener, &door),
+                    Role::Leader => leader::run(&plan, &folder, &ports.main),
+                    Role::Follower => follower::run(&plan, ports, &door),
                 });
                 tier.await?
             });

@@ -45,6 +45,9 @@ pub struct Newcomer {
     /// Where it serves its metrics and probes, and a follower the console
     #[arg(long, value_name = "HOST:PORT")]
     http: String,
+    /// Where Redis Cluster clients reach a follower [default: four ports above --address, or the next that is free]
+    #[arg(long, value_name = "HOST:PORT")]
+    cluster_address: Option<String>,
     /// Where a leader listens, if a proxy or NAT stands between
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -65,7 +68,7 @@ impl Wish {
             Wish::Add(new) => {
                 let is_new_name = new.replace.as_ref() != Some(&new.name);
                 ensure!(is_new_name, "a node cannot replace itself; give the new one a new name");
-                [Ok(Edit::Add(new.spec()))].into_iter().chain(new.replace.iter().map(remove)).collect()
+                [Ok(Edit::Add(new.spec(shape)))].into_iter().chain(new.replace.iter().map(remove)).collect()
             }
             Wish::Remove { nodes } => nodes.iter().map(remove).collect(),
             Wish::Home { region, shards } => {
@@ -97,17 +100,21 @@ impl Wish {
 }
 
 impl Newcomer {
-    fn spec(&self) -> NodeSpec {
+    fn spec(&self, shape: &Topology) -> NodeSpec {
         let address = |role| (self.role == role).then(|| self.address.clone());
-        NodeSpec {
+        let node = NodeSpec {
             name: self.name.clone(),
             role: self.role,
             region: self.region.clone(),
             peer: address(Role::Leader),
             peer_listen: self.listen.clone(),
             client: address(Role::Follower),
+            cluster_client: None,
             http: self.http.clone(),
-        }
+        };
+        let cluster_client =
+            self.cluster_address.clone().or_else(|| node.usual_cluster_client(shape.nodes()));
+        NodeSpec { cluster_client, ..node }
     }
 }
 

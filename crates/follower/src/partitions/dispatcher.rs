@@ -1,23 +1,30 @@
 //! Passes each message of a follower's links to the partition that it concerns.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use liana_graph::{Millis, NodeId, ShardId};
 use liana_wire::peer::{HeartbeatEntry, LinkEvent, Message, Multiplexer};
 
+use super::directory::Directory;
 use super::layout::Layout;
-use super::shared::Shared;
+use super::shared::{Shared, lock};
 use super::{Input, Output};
 
 pub struct Dispatcher {
     pub mux: Multiplexer<Input>,
     layout: Layout,
+    directory: Arc<Mutex<Directory>>,
 }
 
 impl Dispatcher {
     pub fn new(shared: &Shared) -> Dispatcher {
         let layout = shared.layout.clone();
-        Dispatcher { mux: Multiplexer::new(shared.schema().topology.clone(), layout.partitions()), layout }
+        Dispatcher {
+            mux: Multiplexer::new(shared.schema().topology.clone(), layout.partitions()),
+            layout,
+            directory: shared.directory.clone(),
+        }
     }
 
     #[inline]
@@ -38,15 +45,23 @@ impl Dispatcher {
             LinkEvent::Message(Message::Severed { leader }) => {
                 self.mux.tell_all(|| Input::Link(peer, LinkEvent::Message(Message::Severed { leader })))
             }
+            LinkEvent::Message(Message::Followers(followers)) => {
+                lock(&self.directory).note(peer, Some(followers))
+            }
             LinkEvent::Message(other) => self.mux.hear_gossip(peer, &other),
-            LinkEvent::Up => self.mux.link_changed(peer, true),
-            LinkEvent::Down => self.mux.link_changed(peer, false),
+            LinkEvent::Up => self.link_changed(peer, true),
+            LinkEvent::Down => self.link_changed(peer, false),
         }
     }
 
     /// Each partition's outputs must come in the order in which it made them.
     pub fn collect(&mut self, output: Output) {
         self.mux.forward(output.outgoing, output.wanted);
+    }
+
+    fn link_changed(&mut self, peer: NodeId, up: bool) {
+        lock(&self.directory).note(peer, None);
+        self.mux.link_changed(peer, up);
     }
 
     fn divide_heartbeat(&mut self, leader: NodeId, stamp: Millis, replicas: Vec<HeartbeatEntry>) {

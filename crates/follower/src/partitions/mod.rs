@@ -19,6 +19,7 @@
 //!   node's totals once in a turn. The cache's memory [moves](cache_share) to the partitions that need it.
 
 mod cache_share;
+pub(crate) mod directory;
 mod dispatcher;
 mod layout;
 mod lock;

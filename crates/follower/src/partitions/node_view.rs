@@ -1,5 +1,6 @@
 //! What the sessions of one thread see of the whole follower.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use liana_graph::catalog::Catalog;
@@ -8,7 +9,7 @@ use liana_graph::owners::Owners;
 use liana_graph::{NodeId, RegionId, ShardId, Version};
 
 use super::lock::Held;
-use super::shared::{Schema, Shared};
+use super::shared::{Schema, Shared, lock};
 use super::usage::Use;
 use crate::view::View;
 
@@ -17,12 +18,19 @@ pub struct NodeView<'a> {
     shared: &'a Shared,
     schema: Arc<Schema>,
     views: Held<'a, View>,
+    /// Fetched only if a cluster client needs it.
+    working_owners: OnceCell<Arc<Owners>>,
 }
 
 impl<'a> NodeView<'a> {
     /// Each thread has a `reader` number of its own.
     pub fn open(shared: &'a Shared, reader: usize) -> NodeView<'a> {
-        NodeView { shared, schema: shared.schema(), views: shared.views.read(reader) }
+        NodeView {
+            shared,
+            schema: shared.schema(),
+            views: shared.views.read(reader),
+            working_owners: OnceCell::new(),
+        }
     }
 
     /// To be called between batches, so that the owners can change their views.
@@ -53,6 +61,14 @@ impl<'a> NodeView<'a> {
 
     pub(crate) fn owners(&self, region: RegionId) -> &Owners {
         self.schema.owners(region)
+    }
+
+    /// The owners among the working followers of this follower's region.
+    pub(crate) fn working_owners(&self) -> &Owners {
+        self.working_owners.get_or_init(|| {
+            let all = self.owners(self.topology().region_of(self.me()));
+            lock(&self.shared.directory).owners(all, self.topology().epoch(), self.me())
+        })
     }
 
     /// It may be lower than the truth, which only puts off the pruning of a record.

@@ -9,6 +9,7 @@ use liana_graph::owners::Owners;
 use liana_graph::{Millis, NodeId, RegionId, ShardId};
 use liana_wire::peer::Lead;
 
+use super::directory::Directory;
 use super::layout::Layout;
 use super::lock::Locks;
 use super::usage::{Totals, Use};
@@ -46,6 +47,7 @@ pub struct Shared {
     pub(crate) settings: Settings,
     pub(super) views: Locks<View>,
     schema: RwLock<Arc<Schema>>,
+    pub(super) directory: Arc<Mutex<Directory>>,
     /// For each shard.
     standings: Box<[Mutex<Standing>]>,
     /// For each partition, as of its last tick.
@@ -93,6 +95,7 @@ impl Shared {
             standings: topology.shards().map(|_| Mutex::default()).collect(),
             statuses: (0..layout.partitions()).map(|_| Mutex::default()).collect(),
             schema: RwLock::new(Schema::new(topology, Catalog::default())),
+            directory: Arc::default(),
             totals: Totals::default(),
             write_window: Window::default(),
             spare_cache_bytes: AtomicUsize::new(0),
@@ -163,6 +166,6 @@ impl Shared {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }

@@ -159,7 +159,12 @@ impl Session {
         {
             return false;
         }
-        let request = self.parse(words, view, desk.batch.vacancy());
+        let mut request = self.parse(words, view, desk.batch.vacancy());
+        if matches!(request, Ok(Request::Read))
+            && let Some(moved) = self.redirect(desk.batch.vacancy(), view, desk.now)
+        {
+            request = Err(ParseError::Invalid(moved));
+        }
         if matches!(request, Ok(Request::Read)) {
             self.admit_read(view, desk);
             if desk.batch.items() < self.batch_items {

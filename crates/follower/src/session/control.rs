@@ -1,9 +1,10 @@
 //! Commands about the connection and the cluster.
 
 use liana_graph::cluster::Survive;
-use liana_graph::{Id, RegionId, ShardId};
+use liana_graph::{Id, ShardId};
 use liana_wire::client::{Code, Control, Error, Protocol, Reply};
 
+use super::cluster;
 use super::state::Session;
 use crate::partitions::NodeView;
 use crate::partitions::usage::Use;
@@ -17,6 +18,7 @@ impl Session {
             return;
         }
         let (client, protocol) = (self.client, self.protocol);
+        let mode = if self.terms.is_cluster_port { "cluster" } else { "standalone" };
         let reply = &mut self.reply();
         match control {
             Control::Ping => _ = reply.status("PONG"),
@@ -24,13 +26,12 @@ impl Session {
             Control::Auth(_) | Control::Courtesy | Control::Tickets | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Queued => _ = reply.status("QUEUED"),
-            Control::Command { docs: true } => _ = reply.map(0),
-            Control::Command { docs: false } => _ = reply.array(0),
-            Control::Hello(..) => hello(reply, client, protocol),
+            Control::Command(request) => cluster::answer_command(reply, request),
+            Control::Hello(..) => hello(reply, client, protocol, mode),
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
-            Control::Slots(region) => slots(reply, region, view),
+            Control::Cluster(request) => self.answer_cluster(request, view),
             Control::Shape => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
@@ -53,10 +54,10 @@ impl Session {
     }
 }
 
-fn hello(reply: &mut Reply, client: u64, protocol: Protocol) {
+fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
     reply.map(7).bulk("server").bulk("liana").bulk("version").bulk(VERSION);
     reply.bulk("proto").integer(if protocol == Protocol::Resp3 { 3 } else { 2 }).bulk("id").integer(client);
-    reply.bulk("mode").bulk("standalone").bulk("role").bulk("master").bulk("modules").array(0);
+    reply.bulk("mode").bulk(mode).bulk("role").bulk("master").bulk("modules").array(0);
 }
 
 fn info(view: &NodeView) -> String {
@@ -69,7 +70,7 @@ fn info(view: &NodeView) -> String {
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("node:{}\r\nregion:{}", node.name, node.region),
-        format!("# Cluster\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
+        format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
         format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
@@ -91,23 +92,6 @@ fn topology(reply: &mut Reply, view: &NodeView) {
         reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
         reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
     }
-}
-
-fn slots(reply: &mut Reply, region: RegionId, view: &NodeView) {
-    let ranges = view.owners(region).ranges();
-    reply.array(ranges.len());
-    for (slots, follower) in ranges {
-        let node = view.topology().node(follower);
-        let (host, port) = host_and_port(node.client.as_deref().expect("a follower has a client address"));
-        reply.array(3).integer((*slots.start()).into()).integer((*slots.end()).into());
-        reply.array(3).bulk(host).integer(port.into()).bulk(&node.name);
-    }
-}
-
-/// An IPv6 host loses its brackets.
-fn host_and_port(address: &str) -> (&str, u16) {
-    let (host, port) = address.rsplit_once(':').expect("addresses are validated");
-    (host.trim_matches(['[', ']']), port.parse().expect("addresses are validated"))
 }
 
 fn locate(reply: &mut Reply, id: Id, view: &NodeView) {

@@ -4,6 +4,7 @@ mod ahead;
 mod batch;
 mod block;
 mod catalog;
+mod cluster;
 mod commands;
 mod control;
 mod login;

@@ -120,6 +120,8 @@ pub struct Session {
     pub(super) defines: BTreeSet<Hole>,
     pub(super) catalog_check: CatalogCheck,
     pub(super) block: Block,
+    /// When a read may next be answered with `MOVED`. On an ordinary port, that time never comes.
+    pub(super) may_redirect_at: Millis,
 }
 
 impl Session {
@@ -132,6 +134,7 @@ impl Session {
         Session {
             access: terms.users.is_none().then_some(Access::Admin),
             sizes: if terms.users.is_none() { terms.sizes } else { Sizes::STRANGER },
+            may_redirect_at: if terms.is_cluster_port { 0 } else { Millis::MAX },
             terms,
             client,
             protocol: Protocol::default(),

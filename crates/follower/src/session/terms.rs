@@ -9,6 +9,8 @@ pub struct Terms {
     pub sizes: Sizes,
     /// Its reads see every write that this follower has acknowledged, on any connection. HTTP promises that.
     pub sees_all_writes: bool,
+    /// It came to the cluster port, so it understands `MOVED`.
+    pub is_cluster_port: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

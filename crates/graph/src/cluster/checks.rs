@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::addresses;
 use super::changes::Changes;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use crate::slot::SLOTS;
@@ -66,7 +67,7 @@ impl ClusterSpec {
                 continue;
             }
             let peer = node.peer_listen.is_none().then_some(&node.peer).into_iter().flatten();
-            for address in peer.chain(&node.client).chain([&node.http]) {
+            for address in peer.chain(&node.client).chain(&node.cluster_client).chain([&node.http]) {
                 // A leader and a follower in one process share their HTTP address.
                 let shared = |other: &NodeSpec| {
                     other.role != node.role && other.http == node.http && node.http == *address
@@ -137,7 +138,7 @@ impl NodeSpec {
         let name = &self.name;
         match self.role {
             Role::Leader => require!(
-                self.peer.is_some() && self.client.is_none(),
+                self.peer.is_some() && self.client.is_none() && self.cluster_client.is_none(),
                 "leader {name} must have a peer address, and no client address"
             ),
             Role::Follower => require!(
@@ -145,9 +146,8 @@ impl NodeSpec {
                 "follower {name} must have a client address, and no peer address"
             ),
         }
-        for address in self.peer.iter().chain(&self.peer_listen).chain(&self.client).chain([&self.http]) {
-            let parts = address.rsplit_once(':');
-            let valid = parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+        for address in self.addresses() {
+            let valid = addresses::split(address).is_some();
             require!(valid, "node {name} has the address '{address}', which is not host:port");
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The shape of a cluster: what the operator writes down, where that puts each shard, and how it changes.
 
+mod addresses;
 mod balance;
 mod changes;
 mod checks;
@@ -11,6 +12,7 @@ mod spec;
 mod tests;
 mod topology;
 
+pub use addresses::host_and_port;
 pub use changes::{Changes, LogPosition, Placement};
 pub use checks::InvalidCluster;
 pub use edit::Edit;

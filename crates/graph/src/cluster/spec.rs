@@ -61,6 +61,9 @@ pub struct NodeSpec {
     /// Where clients reach a follower.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client: Option<String>,
+    /// The follower's cluster port, which `CLUSTER SLOTS` names to Redis Cluster clients.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_client: Option<String>,
     pub http: String,
 }
 
@@ -108,7 +111,16 @@ impl ClusterSpec {
                     let address = |owner| (role == owner).then(|| format!("{name}:1"));
                     let (peer, client) = (address(Role::Leader), address(Role::Follower));
                     let (region, http) = (region.clone(), format!("{name}:2"));
-                    NodeSpec { name, role, region, peer, peer_listen: None, client, http }
+                    NodeSpec {
+                        name,
+                        role,
+                        region,
+                        peer,
+                        peer_listen: None,
+                        client,
+                        cluster_client: None,
+                        http,
+                    }
                 }));
             }
         }

@@ -42,7 +42,16 @@ fn a_shard_drawn_for_a_home_is_homed_there_and_is_not_the_catalogs() {
 fn leader(name: &str, region: &str) -> Edit {
     let (peer, http) = (Some(format!("{name}:1")), format!("{name}:2"));
     let (name, region) = (name.into(), region.into());
-    Edit::Add(NodeSpec { name, role: Role::Leader, region, peer, peer_listen: None, client: None, http })
+    Edit::Add(NodeSpec {
+        name,
+        role: Role::Leader,
+        region,
+        peer,
+        peer_listen: None,
+        client: None,
+        cluster_client: None,
+        http,
+    })
 }
 
 /// Makes the edits, and takes steps until none is left. Returns the shape, and how many moves it took.

@@ -25,8 +25,8 @@ const SLACK: usize = 4;
 /// The owner of each slot in one region.
 #[derive(Clone, Debug)]
 pub struct Owners {
-    /// For each slot. It is empty if the region has no follower.
-    owner_of: Box<[NodeId]>,
+    /// The longest runs of slots with one owner, in order. There are none if the region has no follower.
+    ranges: Vec<(RangeInclusive<Slot>, NodeId)>,
 }
 
 impl Owners {
@@ -50,21 +50,37 @@ impl Owners {
         Owners::from_shares(&table.slots)
     }
 
+    /// Shares out the slots of the followers that are not working. No other slot moves, so a follower that comes back
+    /// gets its own slots again.
+    pub fn among(&self, is_working: impl Fn(NodeId) -> bool) -> Owners {
+        let (mut shares, mut left) = (Shares::new(), Vec::new());
+        for (slots, follower) in self.ranges.iter().cloned() {
+            match is_working(follower) {
+                true => shares.entry(follower).or_default().extend(slots),
+                false => left.extend(slots),
+            }
+        }
+        share_out(left, &mut shares);
+        Owners::from_shares(&shares)
+    }
+
     /// Returns `None` if the region has no follower.
     #[inline]
     pub fn of(&self, slot: Slot) -> Option<NodeId> {
-        self.owner_of.get(usize::from(slot)).copied()
+        let position = self.ranges.partition_point(|(slots, _)| *slots.end() < slot);
+        self.ranges.get(position).map(|&(_, follower)| follower)
     }
 
-    /// The longest runs of slots with one owner, in order.
-    pub fn ranges(&self) -> Vec<(RangeInclusive<Slot>, NodeId)> {
-        let mut end = 0;
-        let range = |run: &[NodeId]| {
-            let start = end;
-            end += run.len() as Slot;
-            (start..=end - 1, run[0])
-        };
-        self.owner_of.chunk_by(|one, next| one == next).map(range).collect()
+    pub fn ranges(&self) -> &[(RangeInclusive<Slot>, NodeId)] {
+        &self.ranges
+    }
+
+    pub fn by_follower(&self) -> BTreeMap<NodeId, Vec<RangeInclusive<Slot>>> {
+        let mut followers = BTreeMap::<_, Vec<_>>::new();
+        for (slots, follower) in &self.ranges {
+            followers.entry(*follower).or_default().push(slots.clone());
+        }
+        followers
     }
 
     fn from_shares(shares: &Shares) -> Owners {
@@ -72,7 +88,13 @@ impl Owners {
         for (&follower, slots) in shares {
             slots.iter().for_each(|&slot| owner_of[usize::from(slot)] = follower);
         }
-        Owners { owner_of: owner_of.into() }
+        let mut end = 0;
+        let range = |run: &[NodeId]| {
+            let start = end;
+            end += run.len() as Slot;
+            (start..=end - 1, run[0])
+        };
+        Owners { ranges: owner_of.chunk_by(|one, next| one == next).map(range).collect() }
     }
 }
 

@@ -13,7 +13,7 @@ struct Region {
 
 fn shares(topology: &Topology) -> Shares {
     let mut shares = Shares::new();
-    for (slots, follower) in Owners::new(topology, 0).ranges() {
+    for (slots, follower) in Owners::new(topology, 0).ranges {
         shares.entry(follower).or_default().extend(slots);
     }
     shares
@@ -149,5 +149,19 @@ fn followers_own_few_ranges_at_first_after_growth_and_after_replacements() {
             region.add();
         }
         assert!(region.ranges() <= 10 * region.owners.len(), "{} in the end", region.ranges());
+    }
+}
+
+#[test]
+fn the_slots_of_followers_that_are_down_are_shared_evenly_and_no_other_slot_moves() {
+    let all = Owners::new(&Region::new((3, 12)).topology, 0);
+    let is_working = |follower| ![4, 9].contains(&follower);
+    let working = all.among(is_working);
+    for slot in all_slots() {
+        let (before, after) = (all.of(slot).unwrap(), working.of(slot).unwrap());
+        assert!(is_working(after) && (after == before || !is_working(before)));
+    }
+    for ranges in working.by_follower().into_values() {
+        assert!(ranges.into_iter().flatten().count().abs_diff(SLOTS / 10) <= 1);
     }
 }

@@ -21,6 +21,7 @@ pub fn record(node: &NodeSpec, replace: Option<&str>, cluster: &ClusterSpec, fol
     command.args(["--role", node.role.as_str(), "--region", &node.region, "--http", &node.http]);
     command.arg("--address").args(node.peer.iter().chain(&node.client));
     command.args(node.peer_listen.iter().flat_map(|address| ["--listen", address]));
+    command.args(node.cluster_client.iter().flat_map(|address| ["--cluster-address", address]));
     command.args(replace.iter().flat_map(|old| ["--replace", old]));
     let output = command.arg("--write").arg(folder.grown_file()).output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);

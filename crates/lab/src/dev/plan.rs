@@ -41,19 +41,22 @@ pub struct Plan {
 }
 
 impl Layout {
-    /// The followers' client ports come first, so that they are P, P+1 and so on.
+    /// The followers' client ports come first, so that they are P, P+1 and so on. Their cluster ports come last.
     pub fn plan(&self) -> Result<Plan> {
         let needed = self.shape.leaders_needed(self.regions.len());
         let followers = self.each_region(Role::Follower, self.followers.into());
         let leaders = self.each_region(Role::Leader, self.leaders.map_or(needed, usize::from));
         let nodes: Vec<_> = followers.chain(leaders).collect();
 
-        let addresses = loopback_addresses(self.port, 2 * nodes.len() + 2)?;
+        let followers = self.regions.len() * usize::from(self.followers);
+        let addresses = loopback_addresses(self.port, ports_for(nodes.len(), followers))?;
         let (services, rest) = addresses.split_at(nodes.len());
         let (relay, control) = (rest[nodes.len()], rest[nodes.len() + 1]);
+        let mut cluster_ports = rest[nodes.len() + 2..].iter().map(SocketAddr::to_string);
         let nodes =
             nodes.into_iter().zip(services).zip(rest).map(|(((region, role, number), service), http)| {
-                behind(relay, shape::node(region, role, number, service.to_string(), http.to_string()))
+                let node = shape::node(region, role, number, service.to_string(), http.to_string());
+                behind(relay, NodeSpec { cluster_client: cluster_ports.next(), ..node })
             });
         let cluster = self.shape.cluster(self.regions.clone(), nodes.collect())?;
         Ok(Plan { cluster, relay, control, addresses })
@@ -69,10 +72,19 @@ impl Plan {
     pub fn newcomer(&self, present: &ClusterSpec, region: &str, role: Role) -> Result<NodeSpec> {
         let number =
             1 + present.nodes.iter().filter(|node| node.region == region && node.role == role).count();
-        let mut addresses = loopback_addresses(self.addresses[0].port(), 2 * present.nodes.len() + 4)?;
-        let mut next = || addresses.pop().expect("there are at least two").to_string();
-        Ok(behind(self.relay, shape::node(region, role, number, next(), next())))
+        let followers = present.nodes.iter().filter(|node| node.role == Role::Follower).count();
+        let used = ports_for(present.nodes.len(), followers);
+        let addresses = loopback_addresses(self.addresses[0].port(), used + 3)?;
+        let address = |number: usize| addresses[used + number].to_string();
+        let cluster_client = (role == Role::Follower).then(|| address(2));
+        let node = shape::node(region, role, number, address(0), address(1));
+        Ok(behind(self.relay, NodeSpec { cluster_client, ..node }))
     }
+}
+
+/// Each node has two ports and a follower has a third. The relay and its control take two more.
+fn ports_for(nodes: usize, followers: usize) -> usize {
+    2 * nodes + followers + 2
 }
 
 /// A leader listens where it did, but other nodes are told to reach it through the relay.
@@ -144,7 +156,7 @@ mod tests {
     fn a_thousand_nodes_stay_within_a_thousand_ports() {
         let Plan { addresses, .. } = plan("--leaders 40 --followers 160 --port 9000").unwrap();
         assert!(addresses.iter().all(|a| a.ip().is_loopback() && (9000..10_000).contains(&a.port())));
-        assert_eq!(BTreeSet::from_iter(addresses).len(), 2002);
+        assert_eq!(BTreeSet::from_iter(addresses).len(), 2802);
     }
 
     #[test]

@@ -77,7 +77,16 @@ pub fn node(region: &str, role: Role, number: usize, service: String, http: Stri
         Role::Follower => (None, Some(service)),
     };
     let name = format!("{region}-{}-{number}", role.as_str());
-    NodeSpec { name, role, region: region.to_owned(), peer, peer_listen: None, client, http }
+    NodeSpec {
+        name,
+        role,
+        region: region.to_owned(),
+        peer,
+        peer_listen: None,
+        client,
+        cluster_client: None,
+        http,
+    }
 }
 
 /// Writes a new cluster file. It never replaces one: the id in it is the key to that cluster's disks.

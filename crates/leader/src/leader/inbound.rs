@@ -67,6 +67,7 @@ impl Leader {
             Message::Ping
             | Message::Epoch(_)
             | Message::Shape(_)
+            | Message::Followers(_)
             | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use liana_graph::cluster::Topology;
+use liana_graph::cluster::{Role, Topology};
 use liana_graph::{Millis, NodeId, ShardId};
 use liana_store::Assignment;
 use liana_wire::peer::{LinkEvent, Message, Multiplexer};
@@ -25,8 +25,8 @@ impl Dispatcher {
 
     pub fn handle(&mut self, peer: NodeId, event: LinkEvent) {
         match event {
-            LinkEvent::Up => self.mux.link_changed(peer, true),
-            LinkEvent::Down => self.mux.link_changed(peer, false),
+            LinkEvent::Up => self.link_changed(peer, true),
+            LinkEvent::Down => self.link_changed(peer, false),
             LinkEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
@@ -47,6 +47,17 @@ impl Dispatcher {
         for message in output.local {
             let worker = self.worker_for(&message).expect("a local message concerns a shard");
             self.mux.inputs(worker).push(Input::Local(message));
+        }
+    }
+
+    /// Followers have no links to each other, so a leader tells each which of its region's followers it is linked to.
+    fn link_changed(&mut self, peer: NodeId, up: bool) {
+        self.mux.link_changed(peer, up);
+        let (topology, links) = (self.mux.topology().clone(), self.mux.links());
+        if topology.node(peer).role == Role::Follower {
+            let followers = topology.present_in(topology.region_of(peer), Role::Follower);
+            let linked: Vec<_> = followers.filter(|&follower| links.is_up(follower)).collect();
+            links.broadcast(linked.iter().copied(), &Message::Followers(linked.clone()));
         }
     }
 
@@ -80,6 +91,7 @@ impl Dispatcher {
             | Message::HeartbeatRequest { .. }
             | Message::Epoch(_)
             | Message::Shape(_)
+            | Message::Followers(_)
             | Message::Heartbeat { .. }
             | Message::Severed { .. }
             | Message::Stream { .. }

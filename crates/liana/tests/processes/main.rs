@@ -7,6 +7,7 @@ mod bench;
 mod bootstrap;
 mod check;
 mod clocks;
+mod cluster_clients;
 mod dev;
 mod disks;
 mod fallback;

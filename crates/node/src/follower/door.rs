@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use mio::net::TcpStream;
 use tokio::net::UnixStream;
 
-use super::mail::{Mailbox, NewClient};
+use super::mail::{Mailbox, NewClient, Origin};
 use crate::metrics::Metrics;
 
 /// It is shut until the workers have started.
@@ -25,7 +25,7 @@ impl Door {
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.connections.inc();
-        worker.send_client(NewClient { stream: theirs, is_from_outside: false });
+        worker.send_client(NewClient { stream: theirs, origin: Origin::Inside });
         Ok(ours)
     }
 }

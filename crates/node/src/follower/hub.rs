@@ -12,14 +12,14 @@ use mio::net::TcpListener;
 use mio::{Events, Registry, Token};
 
 use super::coalescer::{Coalescer, JobCounts};
-use super::mail::{MAIL, NewClient, TurnOutput};
+use super::mail::{MAIL, NewClient, Origin, TurnOutput};
 use super::partitions::Runnable;
 use super::scheduler::Turns;
 use super::worker::Worker;
 use super::{HUB, Node};
 use crate::clock::Ticker;
 use crate::metrics::POST_EVERY;
-use crate::net::Mesh;
+use crate::net::{Mesh, Ports};
 use crate::plan::Plan;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
@@ -30,7 +30,7 @@ pub struct Hub<'a> {
     plan: &'a Plan,
     node: &'a Node<'a>,
     worker: Worker<'a>,
-    listener: TcpListener,
+    listeners: Vec<(TcpListener, Origin)>,
     accepted: usize,
     mesh: Mesh,
     coalescer: Coalescer,
@@ -86,15 +86,20 @@ impl<'a> Turns<'a> for Hub<'a> {
 }
 
 impl<'a> Hub<'a> {
-    pub fn new(node: &'a Node<'a>, registry: &Registry, listener: std::net::TcpListener) -> io::Result<Self> {
-        let mut listener = TcpListener::from_std(listener);
-        registry.register(&mut listener, CLIENTS, mio::Interest::READABLE)?;
+    pub fn new(node: &'a Node<'a>, registry: &Registry, ports: Ports) -> io::Result<Self> {
+        let mut listeners = vec![(TcpListener::from_std(ports.main), Origin::ClientPort)];
+        if let Some(listener) = ports.cluster {
+            listeners.push((TcpListener::from_std(listener), Origin::ClusterPort));
+        }
+        for (listener, _) in &mut listeners {
+            registry.register(listener, CLIENTS, mio::Interest::READABLE)?;
+        }
         Ok(Hub {
             plan: node.plan,
             node,
             mesh: Mesh::new(node.plan, registry, None)?,
             worker: Worker::new(node, HUB),
-            listener,
+            listeners,
             accepted: 0,
             coalescer: Coalescer::default(),
             dispatcher: Dispatcher::new(&node.shared),
@@ -108,7 +113,8 @@ impl<'a> Hub<'a> {
     }
 
     fn accept(&mut self) {
-        while let Ok((mut stream, _)) = self.listener.accept() {
+        let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
+        while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {
             let connections = &self.plan.metrics.connections;
             if self.plan.life.is_leaving() {
                 continue;
@@ -120,7 +126,7 @@ impl<'a> Hub<'a> {
             connections.inc();
             let serving = &self.node.serving;
             let worker = &self.node.mailboxes[serving.start + self.accepted % serving.len()];
-            worker.send_client(NewClient { stream, is_from_outside: true });
+            worker.send_client(NewClient { stream, origin });
             self.accepted += 1;
         }
     }

@@ -51,8 +51,16 @@ impl<T> Queue<T> {
 
 pub struct NewClient {
     pub stream: TcpStream,
-    /// The other kind is within the process, and has checked its own callers.
-    pub is_from_outside: bool,
+    pub origin: Origin,
+}
+
+/// How a client has reached the follower.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    ClientPort,
+    ClusterPort,
+    /// From within the process, which has checked its own callers.
+    Inside,
 }
 
 pub struct TurnOutput {

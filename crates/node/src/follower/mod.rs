@@ -13,7 +13,6 @@ mod scheduler;
 mod worker;
 
 use std::io;
-use std::net::TcpListener;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,6 +26,7 @@ use self::mail::Mailbox;
 use self::partitions::Runnable;
 use self::scheduler::{Scheduler, Turns};
 use self::worker::Worker;
+use crate::net::Ports;
 use crate::plan::Plan;
 
 pub use self::door::Door;
@@ -72,12 +72,12 @@ impl<'a> Node<'a> {
     }
 }
 
-pub fn run(plan: &Plan, listener: TcpListener, door: &Door) -> Result<()> {
+pub fn run(plan: &Plan, ports: Ports, door: &Door) -> Result<()> {
     let polls = (0..plan.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let node = &Node::new(plan, &polls)?;
     tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
     door.open(node.mailboxes[polls.len() - 1].clone(), plan.metrics.clone());
-    let hub: Box<dyn Turns> = Box::new(Hub::new(node, polls[HUB].registry(), listener)?);
+    let hub: Box<dyn Turns> = Box::new(Hub::new(node, polls[HUB].registry(), ports)?);
     let others = (1..polls.len()).map(|number| Box::new(Worker::new(node, number)) as _);
     let scheduler = Scheduler::new(node, std::iter::once(hub).chain(others));
     // The first thread to end stops the others.

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::Node;
 use super::budget::Budget;
 use super::client::Client;
-use super::mail::{Mailbox, NewClient};
+use super::mail::{Mailbox, NewClient, Origin};
 use super::partitions::Runner;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
@@ -77,7 +77,7 @@ impl<'a> Worker<'a> {
             ticker,
             clients,
             admitted: 0,
-            terms: Arc::new(Terms { users, sizes, sees_all_writes: false }),
+            terms: Arc::new(Terms { users, sizes, ..Terms::default() }),
             budget: Budget::new(limits.memory, node.serving.len(), &node.client_bytes),
             stirred,
             scratch,
@@ -132,7 +132,8 @@ impl<'a> Worker<'a> {
         ticking
     }
 
-    fn admit(&mut self, NewClient { stream, is_from_outside }: NewClient, registry: &Registry) {
+    fn admit(&mut self, NewClient { stream, origin }: NewClient, registry: &Registry) {
+        let is_from_outside = origin != Origin::Inside;
         let place = self.clients.vacant_entry();
         let tls = self.plan.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, registry, Token(place.key()));
@@ -141,9 +142,10 @@ impl<'a> Worker<'a> {
         };
         self.admitted += 1;
         let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
-        let terms = match is_from_outside {
-            true => self.terms.clone(),
-            false => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
+        let terms = match origin {
+            Origin::ClientPort => self.terms.clone(),
+            Origin::ClusterPort => Terms { is_cluster_port: true, ..Terms::clone(&self.terms) }.into(),
+            Origin::Inside => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
         };
         place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now)).is_inside =
             !is_from_outside;

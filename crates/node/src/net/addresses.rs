@@ -9,6 +9,14 @@ use crossbeam_channel::{Sender, bounded};
 
 const BACKLOG: i32 = 4096;
 
+/// Where one tier listens, apart from HTTP.
+pub struct Ports {
+    /// For a leader's peers, or for a follower's clients.
+    pub main: TcpListener,
+    /// A follower's cluster port.
+    pub cluster: Option<TcpListener>,
+}
+
 /// `bind` takes the place of the address's host.
 pub fn listen(address: &str, bind: Option<IpAddr>) -> Result<TcpListener> {
     let open = || -> Result<TcpListener> {

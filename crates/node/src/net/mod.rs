@@ -6,7 +6,7 @@ mod mesh;
 mod socket;
 mod tls;
 
-pub use addresses::listen;
+pub use addresses::{Ports, listen};
 pub use https::serve_http;
 pub use mesh::Mesh;
 pub use socket::{SCRATCH, Socket};

@@ -123,5 +123,5 @@ pub fn newcomer(shape: &Topology, region: RegionId, role: Role) -> Edit {
     let address = |owner| (role == owner).then(|| format!("{name}:1"));
     let (peer, client, http) = (address(Role::Leader), address(Role::Follower), format!("{name}:2"));
     let region = shape.regions()[usize::from(region)].clone();
-    Edit::Add(NodeSpec { name, role, region, peer, peer_listen: None, client, http })
+    Edit::Add(NodeSpec { name, role, region, peer, peer_listen: None, client, cluster_client: None, http })
 }

@@ -14,6 +14,7 @@ pub enum Code {
     WrongPass,
     NoPerm,
     ExecAbort,
+    Moved,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +43,7 @@ impl Code {
             Code::WrongPass => "WRONGPASS",
             Code::NoPerm => "NOPERM",
             Code::ExecAbort => "EXECABORT",
+            Code::Moved => "MOVED",
         }
     }
 

@@ -3,6 +3,7 @@
 
 mod access;
 mod arguments;
+mod cluster;
 mod decimal;
 mod error;
 mod frame;
@@ -14,6 +15,7 @@ mod write;
 
 pub use access::{Access, Login, User, Users};
 pub use arguments::{PRIORITIES, Priority};
+pub use cluster::{COMMANDS, ClusterRequest, CommandInfo, CommandRequest};
 pub use error::{Code, Error, ParseError};
 pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};

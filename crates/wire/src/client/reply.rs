@@ -94,6 +94,10 @@ impl<'a> Reply<'a> {
         self.line(b':', number)
     }
 
+    pub fn negative(&mut self, magnitude: u64) -> &mut Self {
+        self.raw(b":").line(b'-', magnitude)
+    }
+
     #[inline]
     pub fn array(&mut self, length: usize) -> &mut Self {
         self.line(b'*', length as u64)

@@ -3,10 +3,11 @@
 use liana_graph::catalog::Catalog;
 use liana_graph::cluster::Topology;
 use liana_graph::command::Operation;
-use liana_graph::{Id, RegionId, ShardId};
+use liana_graph::{Id, ShardId};
 
 use super::access::{Access, Login};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
+use super::cluster::{self, ClusterRequest, CommandRequest};
 use super::error::{Code, ParseError, invalid, quoted};
 use super::read::{Form, ReadRequest};
 use super::reply::Protocol;
@@ -33,9 +34,7 @@ pub enum Control<'w> {
     Courtesy,
     /// From now on, whatever must wait is answered with a ticket.
     Tickets,
-    Command {
-        docs: bool,
-    },
+    Command(CommandRequest),
     Info,
     Quit,
     Multi,
@@ -45,8 +44,7 @@ pub enum Control<'w> {
     Queued,
     LinkTypes,
     Topology,
-    /// `CLUSTER SLOTS region`, which is for clients that watch the followers' health themselves.
-    Slots(RegionId),
+    Cluster(ClusterRequest),
     Locate(Id),
     Replicas(ShardId),
     Shape,
@@ -85,8 +83,10 @@ impl<'w> Request<'w> {
         use Operation::{Add, Link, Object};
         match self {
             Request::Read
-            | Request::Control(Tickets | LinkTypes | Topology | Slots(_) | Locate(_) | Info) => Access::Read,
-            Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command { .. } | Quit) => {
+            | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
+                Access::Read
+            }
+            Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command(_) | Quit) => {
                 Access::Read
             }
             Request::Control(Multi | Exec | Discard | Queued) => Access::Read,
@@ -110,10 +110,8 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"CLIENT" => client(arguments)?,
         b"SELECT" if arguments.number("the database")? == 0 => Control::Courtesy,
         b"SELECT" => return Err(invalid("there is only database 0")),
-        b"COMMAND" => {
-            let docs = std::mem::take(&mut arguments.words).first();
-            Control::Command { docs: docs.is_some_and(|word| word.eq_ignore_ascii_case(b"DOCS")) }
-        }
+        b"COMMAND" => Control::Command(cluster::command_request(arguments)?),
+        b"READONLY" | b"READWRITE" => Control::Courtesy,
         b"INFO" => {
             arguments.words = &[];
             Control::Info
@@ -125,7 +123,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"WATCH" => return Err(invalid("there is no WATCH; give the write an IFVERSION instead")),
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
-        b"CLUSTER" => cluster(arguments)?,
+        b"CLUSTER" => Control::Cluster(cluster::cluster(arguments)?),
         b"SHAPE.GET" => Control::Shape,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
         b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
@@ -156,14 +154,6 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         }
     }
     Ok(Control::Hello(protocol, login))
-}
-
-fn cluster<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
-    let word = arguments.word("the subcommand")?;
-    match Keyword::new(word).as_bytes() {
-        b"SLOTS" => Ok(Control::Slots(write::region(arguments)?)),
-        _ => Err(invalid(format!("unknown subcommand {} of CLUSTER", quoted(word)))),
-    }
 }
 
 fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {

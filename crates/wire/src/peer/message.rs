@@ -117,6 +117,9 @@ pub enum Message {
     /// Asks a replica that is not the follower's source about one item. It needs no stream.
     Hedge(Hedge),
     HedgeAnswer(HedgeAnswer),
+
+    /// The followers of the receiver's region that the leader is linked to. It is sent whenever they change.
+    Followers(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

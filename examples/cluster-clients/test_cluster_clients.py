@@ -147,3 +147,11 @@ def test_it_reads_from_the_owners_while_followers_die_return_and_are_added(examp
         cluster.fault(*fault)
         seconds[fault[0]] = seconds_to_follow(example, cluster, followers)
     print("seconds to follow:", seconds)
+
+
+def test_the_document_quotes_the_examples_as_they_are():
+    document = HERE / "../../docs/cluster-clients.md"
+    quotes = re.findall(r"^From \[.*?\]\((.*?)\).*?```\w+\n(.*?)```", document.read_text(), re.M | re.S)
+    assert len(quotes) == len(EXAMPLES)
+    for path, code in quotes:
+        assert " ".join(code.split()) in " ".join((document.parent / path).read_text().split())

@@ -33,6 +33,18 @@ def on_time(report):
     return f"{worst:.3%} on time in the worst region, {window:.3%} in its worst {WINDOW} s"
 
 
+def cost(report):
+    """The servers' CPU for each render, by tier."""
+    servers, renders = report["servers"], rate(report) * report["seconds"]
+    total = lambda field, tier: sum(server[field] for name, server in servers.items() if tier in name)
+    followers, leaders = (total("cpu_seconds", tier) / renders * 1e6 for tier in ("follower", "leader"))
+    hits, misses = total("hits", "follower"), total("misses", "follower")
+    return (
+        f"{followers + leaders:.0f} µs a render (followers {followers:.0f}, leaders {leaders:.0f}), "
+        f"{hits / (hits + misses):.1%} hits, {float(worst_region(report)):.3%} on time"
+    )
+
+
 def useful(report, peak):
     per_second = sum(s["on_time"] for seconds in regions(report) for s in seconds) / report["seconds"]
     return f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate"
@@ -50,6 +62,7 @@ with open(path) as file:
         "worst-region": worst_region,
         "cores": cores,
         "on-time": on_time,
+        "cost": cost,
         "useful": useful,
         "recovery": recovery,
     }

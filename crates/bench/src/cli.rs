@@ -125,6 +125,10 @@ pub(crate) struct Setup {
     /// Take no tickets, so that hits wait behind misses
     #[arg(long, requires = "route")]
     pub in_order: bool,
+    /// Do as a stock Redis Cluster client does: send each id to its owner in a command of its own, one at a time on each
+    /// connection of a pool
+    #[arg(long, conflicts_with_all = ["route", "redis"])]
+    pub stock_cluster: bool,
     /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
     #[arg(long)]
     pub no_metrics: bool,

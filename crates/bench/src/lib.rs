@@ -36,7 +36,7 @@ use cli::{Action, Peak, Run, Setup};
 use drive::{Bench, Pace, Trial};
 use graph::Graph;
 use report::Report;
-use targets::{Liana, LookAside, Target};
+use targets::{Liana, LookAside, StockCluster, Target};
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match &arguments.action {
@@ -61,7 +61,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
                 (liana.routed, liana.watched) = (setup.route, !setup.no_metrics);
                 liana.in_order = setup.in_order;
-                drive(&liana, setup, action)
+                match setup.stock_cluster {
+                    true => drive(&StockCluster(liana), setup, action),
+                    false => drive(&liana, setup, action),
+                }
             }
         },
     }

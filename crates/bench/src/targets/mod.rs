@@ -7,7 +7,7 @@ mod process;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use liana::Liana;
+pub use liana::{Liana, StockCluster};
 pub use lookaside::LookAside;
 pub use process::{Process, family_usage};
 

@@ -33,3 +33,13 @@ fn a_run_against_another_graph_fails() {
     let mut run = site.spawn(&format!("bench run {graph} --seed 2 --warm-up 0 --seconds 1"));
     assert!(!run.wait().success() && run.output().contains("answers were wrong"));
 }
+
+#[test]
+fn a_stock_cluster_client_is_never_redirected_and_gets_right_answers() {
+    let site = Site::new();
+    let _dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 2");
+    let graph = format!("--address {} --users 200", site.address());
+    site.run(&format!("bench load {graph}"));
+    let report = site.run(&format!("bench run {graph} --stock-cluster --rate 300 --warm-up 0 --seconds 3"));
+    assert!(report.contains(" in 3 s, 0 failed") && report.contains("answers:   0 wrong"), "{report}");
+}

@@ -4,6 +4,7 @@ mod client;
 mod gathering;
 mod inbox;
 pub mod protocol;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, TcpStream};
@@ -21,6 +22,7 @@ use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
 use client::LianaClient;
+pub use stock::StockCluster;
 
 struct Node {
     name: String,

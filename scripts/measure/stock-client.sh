@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# What the main job costs the servers when a stock Redis Cluster client drives it, against our own client at the same
+# rate. The two take turns on one cluster.
+#
+#   RATES    renders/s over all regions   1,000 for each core
+#   RUNS     of each client at each rate  3
+#   LENGTH   seconds for each run         10
+. "$(dirname "$0")/common.sh"
+
+own=("${load[@]}")
+# A short turn, since the renders that one turn starts arrive together, and real users' would not.
+stock=(--address "127.0.0.1:$port" "${graph[@]}" --stock-cluster --turn-us 50)
+
+# run CLIENT RATE prints one run's figures.
+run() {
+    local -n flags=$1
+    "$liana" bench run "${flags[@]}" --threads "$threads" --rate "$2" --seconds "${LENGTH:-10}" --json "$scratch/run.json" >/dev/null
+    echo "$1 client, $2 renders/s: $(scripts/measure/summary.py cost "$scratch/run.json")"
+}
+
+start_and_load
+"$liana" bench run "${own[@]}" --threads "$threads" --rate $((3000 * cores)) --seconds 20 >/dev/null
+for rate in ${RATES:-$((1000 * cores))}; do
+    for _ in $(seq "${RUNS:-3}"); do
+        run own "$rate"
+        run stock "$rate"
+    done
+done

@@ -131,6 +131,9 @@ mod tests {
         let (mut dispatcher, mut links) = linked();
         dispatcher.handle(FOLLOWER, LinkEvent::Down);
         dispatcher.handle(FOLLOWER, LinkEvent::Up);
+        // The dispatcher's own first message on the new link is sent.
+        let announcement = dispatcher.mux.links().pending(FOLLOWER).len();
+        dispatcher.mux.links().consume(FOLLOWER, announcement);
         dispatcher.collect(output(&mut links, &Message::Ping));
         assert!(dispatcher.mux.links().pending(FOLLOWER).is_empty());
 

@@ -71,7 +71,8 @@ impl Witness {
             self.histories[usize::from(shard)] = history;
             self.watch_log(node, replica, model, now)?;
             if let Some(Lead { term, .. }) = replica.lead().filter(|_| replica.leads()) {
-                let first = *self.leaders.entry((shard, history, term)).or_insert(node);
+                // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
+                let first = self.leaders.insert((shard, history, term), node).unwrap_or(node);
                 demand!(
                     first == node || model.losses.may_fork.contains(&shard),
                     Promise::OneLeader,

@@ -119,12 +119,15 @@ pub(crate) struct Setup {
     /// Each thread sends one batch this often. Lengthen it where packets are dear; the wait counts as latency
     #[arg(long, default_value_t = 500)]
     pub turn_us: u16,
-    /// Do as Liana's own clients can: ask each id of its owner, give each page a priority, and take tickets for misses
+    /// Do as Liana's own clients can: ask each id of its owner, give each page a priority, take tickets for misses, and hedge
     #[arg(long)]
     pub route: bool,
     /// Take no tickets, so that hits wait behind misses
     #[arg(long, requires = "route")]
     pub in_order: bool,
+    /// Never ask a second follower, and never avoid a slow one
+    #[arg(long, requires = "route")]
+    pub no_hedging: bool,
     /// Do as a stock Redis Cluster client does: send each id to its owner in a command of its own, one at a time on each
     /// connection of a pool
     #[arg(long, conflicts_with_all = ["route", "redis"])]

@@ -60,7 +60,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             None => {
                 let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
                 (liana.routed, liana.watched) = (setup.route, !setup.no_metrics);
-                liana.in_order = setup.in_order;
+                (liana.in_order, liana.hedges) = (setup.in_order, !setup.no_hedging);
+                liana.is_loading = matches!(action, Action::Load { .. });
                 match setup.stock_cluster {
                     true => drive(&StockCluster(liana), setup, action),
                     false => drive(&liana, setup, action),

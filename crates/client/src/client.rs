@@ -100,6 +100,6 @@ impl Client {
     /// Sends any other command, such as `LOCATE`. It is retried, so it must be harmless to repeat. All go
     /// to one follower, for as long as that is well.
     pub async fn call<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
-        parse(self.pool.ask(Lane::Writes, 0.into(), command).await?)
+        parse(self.pool.ask(Lane::Writes, 0.into(), command).await?.reply)
     }
 }

@@ -24,7 +24,7 @@ impl Config {
             password: None,
             authority: None,
             retry_for: Duration::from_secs(10),
-            gather_reads: false,
+            gather_reads: true,
         }
     }
 
@@ -41,11 +41,11 @@ impl Config {
         Config { authority: Some(pem.into()), ..self }
     }
 
-    /// Lets reads wait a moment, so that those of many users share a packet: up to 0.1 ms for each follower of the
-    /// region, 8 ms at most, and then until Tokio's next millisecond. For a busy client of many followers, it saves
-    /// most of their CPU.
-    pub fn gather_reads(self) -> Config {
-        Config { gather_reads: true, ..self }
+    /// Sends each read at once. By default, while 64 batches or more are in flight, reads wait a moment so that those of
+    /// many users share a packet: up to 0.1 ms for each follower of the region, 8 ms at most, and then until Tokio's next
+    /// millisecond. That saves much of the followers' CPU, but slows a bulk job that keeps only that many in flight.
+    pub fn without_gathering(self) -> Config {
+        Config { gather_reads: false, ..self }
     }
 
     /// No new attempt at a command begins after this long. The default, ten seconds, outlasts a failover.

@@ -19,13 +19,14 @@
 //! ```
 //!
 //! Make one [`Client`] for a process, and clone it freely. It finds the followers of its region, and
-//! pipelines the commands of all its callers onto two connections to each. When a follower fails, it
-//! goes on at another. Every write carries a `ONCE` key, so a retry never applies it twice.
+//! pipelines the commands of all its callers onto two connections to each. When a follower fails or is
+//! [slow](hedging), it goes on at another. Every write carries a `ONCE` key, so a retry never applies it twice.
 
 mod client;
 mod config;
 mod error;
 mod graph;
+pub mod hedging;
 mod pool;
 mod read;
 mod reply;

@@ -18,6 +18,14 @@ pub fn parse<T: FromRedisValue>(reply: Value) -> Result<T> {
     T::from_redis_value(reply).map_err(|error| Error::Protocol(error.to_string()))
 }
 
+/// The version in one item's answer. An absent object has none.
+pub fn version(reply: &Value) -> Option<u64> {
+    match reply.as_sequence()?.first()? {
+        Value::Int(version) => u64::try_from(*version).ok(),
+        _ => None,
+    }
+}
+
 pub fn object(reply: Value) -> Result<Option<Object>> {
     Ok(parse::<Option<_>>(reply)?.map(|(version, kind, data)| Object { version, kind, data }))
 }

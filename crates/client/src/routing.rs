@@ -17,6 +17,7 @@ const WINDOW: usize = 64;
 const COUNTS: usize = 256;
 /// An id that is half of one follower's share hovers between 32 and 64.
 const HOT: u16 = 48;
+const BUSY: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 const LONGEST_GATHER: Duration = Duration::from_millis(8);
 
@@ -74,9 +75,18 @@ impl Routes {
         }
     }
 
+    /// Whether reads of the id are being spread over several followers, or were until lately.
+    pub fn is_hot(&self, id: Id) -> bool {
+        self.counts[mix(id) as usize & (self.counts.len() - 1)].load(Relaxed) >= HOT / 2
+    }
+
     /// How long a busy client should gather reads for each follower, before it sends them together. A packet costs a
     /// follower more than the reads in it, and the more followers there are, the fewer reads each gets at a time.
-    pub fn gather_for(&self) -> Duration {
+    /// A client with few batches in flight would only add delay.
+    pub fn gather_for(&self, batches_in_flight: usize) -> Duration {
+        if batches_in_flight < BUSY {
+            return Duration::ZERO;
+        }
         LONGEST_GATHER.min(GATHER_PER_FOLLOWER * self.names.len() as u32)
     }
 }

@@ -139,7 +139,7 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
         // Even an empty one, or the connection would be the session of all the users who share it.
         command.arg("SESSION").arg(session.as_ref().map_or("", |session| session.as_str()));
         Box::pin(async move {
-            let reply = pool.send(Lane::Writes, id.into(), &command).await;
+            let reply = pool.send(Lane::Writes, id.into(), &command).await.map(|answer| answer.reply);
             let (result, version, token) = parse(reply.map_err(|failure| judge(failure, once, if_version))?)?;
             if let Some(session) = session {
                 *session = Session(token);

@@ -104,6 +104,7 @@ impl<'a> Lane<'a> {
             self.end_render(flight, Err(Failure::Refused(b"no answer came")));
         }
         self.tally.busiest_thread_cpu_seconds = self.tally.generator_cpu_seconds;
+        self.tally.hedges = client.hedges();
         Ok(self.tally)
     }
 

@@ -35,6 +35,9 @@ pub struct Pipe<T> {
     awaited_oks: usize,
     /// How many times it has been opened.
     pub openings: u32,
+    /// How many requests it has ever taken, and how many of those it has tried to send.
+    requested: u64,
+    pub sent: u64,
     /// When it was last opened, closed, idle or heard from.
     since: Instant,
     output: Vec<u8>,
@@ -53,8 +56,19 @@ impl<T> Pipe<T> {
         self.waiting.len()
     }
 
+    /// How many requests have ever had a reply, or been lost.
+    pub fn replied(&self) -> u64 {
+        self.requested - self.waiting.len() as u64
+    }
+
+    /// The tags of the requests and tickets that have no answer yet.
+    pub fn awaited(&self) -> impl Iterator<Item = &T> {
+        self.tickets.values().chain(&self.waiting)
+    }
+
     /// The buffer to append one request to.
     pub fn request(&mut self, tag: T) -> &mut Vec<u8> {
+        self.requested += 1;
         self.waiting.push_back(tag);
         &mut self.output
     }
@@ -106,6 +120,7 @@ impl<T> Pipe<T> {
     }
 
     fn send(&mut self) -> io::Result<()> {
+        self.sent = self.requested;
         let Some(stream) = &mut self.stream else { return Ok(()) };
         let mut write = || {
             while !self.output.is_empty() {
@@ -183,6 +198,8 @@ impl<T> Pipes<T> {
             greeting,
             awaited_oks: 0,
             openings: 0,
+            requested: 0,
+            sent: 0,
             since: Instant::now(),
             output: Vec::new(),
             input: Vec::new(),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::tally::NEVER;
 use super::{Report, Tally};
-use crate::targets::Process;
+use crate::targets::{Hedges, Process};
 use crate::workload::READS_PER_RENDER;
 
 /// A generator thread that is busier than this may be what limits the rate.
@@ -68,6 +68,7 @@ impl Report {
             100.0 * total.stale_reads as f64 / (renders * u64::from(READS_PER_RENDER)).max(1) as f64,
             total.stalest_seconds,
         )?;
+        self.hedges(out)?;
         writeln!(
             out,
             "servers:   {} of {} answered; {:.2} cores, {:.0} MiB resident, {:.0} MiB in caches",
@@ -85,6 +86,22 @@ impl Report {
             100.0 * busiest,
             millis(total.start_delay.quantile(0.999)),
             if busiest > BUSY { "\n           it may be the limit: give it more --threads" } else { "" },
+        )
+    }
+
+    fn hedges(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let most = |share: fn(&Hedges) -> f64| {
+            100.0 * self.regions.values().map(|tally| share(&tally.hedges)).fold(0.0, f64::max)
+        };
+        if self.total().hedges.reads == 0 {
+            return Ok(());
+        }
+        writeln!(
+            out,
+            "hedges:    in any region, at most {:.3}% of reads hedged, {:.3}% repeated as too old, and {:.2}% kept off a slow follower",
+            most(|it| it.hedged as f64 / it.reads as f64),
+            most(|it| it.discarded as f64 / it.reads as f64),
+            most(|it| it.ids_moved as f64 / it.ids as f64),
         )
     }
 

@@ -6,7 +6,7 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::check::{CONVERGENCE, Staleness};
-use crate::targets::Failure;
+use crate::targets::{Failure, Hedges};
 
 pub const DEADLINE: Duration = Duration::from_millis(100);
 /// The latency of a render that failed, so that percentiles count it as the slowest.
@@ -21,6 +21,9 @@ pub struct Tally {
     pub failed: u64,
     pub first_error: Option<String>,
     pub retried_rounds: u64,
+    /// These include the time before measuring starts.
+    #[serde(default)]
+    pub hedges: Hedges,
     pub wrong: u64,
     pub first_wrong: Option<String>,
     pub stale_reads: u64,
@@ -111,6 +114,7 @@ impl Tally {
         self.failed += other.failed;
         self.first_error = self.first_error.take().or(other.first_error.clone());
         self.retried_rounds += other.retried_rounds;
+        self.hedges.add(other.hedges);
         self.wrong += other.wrong;
         self.first_wrong = self.first_wrong.take().or(other.first_wrong.clone());
         self.stale_reads += other.stale_reads;

@@ -7,6 +7,8 @@ mod process;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 pub use liana::{Liana, StockCluster};
 pub use lookaside::LookAside;
 pub use process::{Process, family_usage};
@@ -52,6 +54,32 @@ pub trait Client {
 
     /// Hands over what has arrived, after waiting at most `timeout` for the first of it.
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()>;
+
+    fn hedges(&self) -> Hedges {
+        Hedges::default()
+    }
+}
+
+/// What hedging has done since a client connected.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Hedges {
+    /// Items read. Of those, the ones sent to a second follower, and the ones sent again because an answer was too old.
+    pub reads: u64,
+    pub hedged: u64,
+    pub discarded: u64,
+    /// Ids routed, and those of them that avoided a slow follower.
+    pub ids: u64,
+    pub ids_moved: u64,
+}
+
+impl Hedges {
+    pub fn add(&mut self, other: Hedges) {
+        self.reads += other.reads;
+        self.hedged += other.hedged;
+        self.discarded += other.discarded;
+        self.ids += other.ids;
+        self.ids_moved += other.ids_moved;
+    }
 }
 
 #[derive(Clone, Copy)]

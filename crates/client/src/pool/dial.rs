@@ -25,8 +25,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn ask(&mut self, command: &Cmd) -> RedisResult<Value> {
+    /// Calls `on_reply` when the follower first replies, if only with tickets.
+    pub async fn ask(&mut self, command: &Cmd, on_reply: impl FnOnce()) -> RedisResult<Value> {
         let reply = self.shared.send_packed_command(command).await?;
+        on_reply();
         let has_items = matches!(command.args_iter().next(), Some(Arg::Simple(b"READ")));
         self.tickets
             .redeem(reply, has_items)

@@ -1,6 +1,6 @@
 //! The connections to one follower, and whether it is worth using.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use redis::{Cmd, Value};
 use tokio::sync::OnceCell;
 
 use super::dial::{Connection, Dialer};
+use super::watch::{Activity, Tracked};
 use crate::error::{Error, Result};
 use crate::reply;
 
@@ -27,14 +28,30 @@ type Line = Arc<OnceCell<Result<Connection>>>;
 
 pub struct Follower {
     pub name: String,
+    /// Tells it from the others, whatever its place among them.
+    pub number: u16,
     pub dialer: Dialer,
+    pub activity: Activity,
     lines: [Mutex<Line>; 2],
     suspect: AtomicBool,
 }
 
 impl Follower {
     pub fn new(name: String, dialer: Dialer) -> Follower {
-        Follower { name, dialer, lines: Default::default(), suspect: AtomicBool::new(false) }
+        static COUNT: AtomicU16 = AtomicU16::new(0);
+        let (number, activity) = (COUNT.fetch_add(1, Relaxed), Activity::default());
+        Follower {
+            name,
+            number,
+            dialer,
+            activity,
+            lines: Default::default(),
+            suspect: AtomicBool::new(false),
+        }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        !self.is_suspect() && !self.activity.is_avoided()
     }
 
     /// It has let a command down, and has not answered a probe since.
@@ -54,11 +71,19 @@ impl Follower {
 
     /// A command that was sent and not answered is [`Error::Unknown`], whether it is a write or not.
     pub async fn send(&self, lane: Lane, command: &Cmd, patience: Duration) -> Result<Value> {
+        let mut tracked = (lane == Lane::Reads).then(|| self.activity.track());
+        let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
         let line = self.line(lane).clone();
         let dialled = line.get_or_init(|| self.dialer.dial()).await.clone();
         let mut connection = dialled.inspect_err(|_| self.hang_up(lane, &line))?;
-        let reason = match tokio::time::timeout(patience, connection.ask(command)).await {
-            Ok(Ok(reply)) => return reply::checked(reply),
+        let reason = match tokio::time::timeout(patience, connection.ask(command, on_reply)).await {
+            Ok(Ok(reply)) => {
+                let outcome = reply::checked(reply);
+                if lane == Lane::Reads && matches!(outcome, Err(Error::Overloaded(_))) {
+                    self.activity.note_overloaded();
+                }
+                return outcome;
+            }
             Ok(Err(error)) => {
                 self.hang_up(lane, &line);
                 format!("the connection to {} broke: {error}", self.dialer.address())

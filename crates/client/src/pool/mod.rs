@@ -3,23 +3,29 @@
 mod dial;
 mod discovery;
 mod follower;
+mod hedge;
 mod tickets;
+mod watch;
 
 use std::collections::HashMap;
-use std::sync::{Arc, RwLock, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use redis::{Cmd, Value};
+use redis::Cmd;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::dial::Dialer;
 use self::discovery::{Region, discover};
 pub use self::follower::Lane;
 use self::follower::{ANSWER_WITHIN, Follower};
+pub use self::hedge::Answer;
+use self::hedge::Attempt;
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
+use crate::hedging::{Budget, Versions};
 
 /// A plain read that takes this long is tried at another follower, if there is one.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
@@ -35,11 +41,13 @@ pub struct Aim {
     pub first: Option<usize>,
     /// If it is shed, it is not tried again. Another follower would miss, and add to the load.
     pub yields: bool,
+    /// How many items it reads. A command with none is never hedged.
+    pub items: usize,
 }
 
 impl From<Id> for Aim {
     fn from(id: Id) -> Aim {
-        Aim { id, first: None, yields: false }
+        Aim { id, first: None, yields: false, items: 0 }
     }
 }
 
@@ -49,6 +57,23 @@ pub struct Pool {
     retry_for: Duration,
     /// If reads gather, the moment from which their departures are counted.
     timetable: Option<Instant>,
+    /// Each batch in flight holds a clone.
+    batches: Arc<()>,
+    reads: Mutex<Reads>,
+    read_began: Arc<Notify>,
+}
+
+/// What the client remembers of its reads.
+#[derive(Default)]
+pub struct Reads {
+    pub budget: Budget,
+    pub versions: Versions,
+}
+
+impl Drop for Pool {
+    fn drop(&mut self) {
+        self.read_began.notify_one();
+    }
 }
 
 /// The last error, and whether any attempt was left without an outcome.
@@ -62,7 +87,16 @@ impl Pool {
         let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
         let region = RwLock::new(ask_seeds(&seeds, &[]).await?);
         let timetable = config.gather_reads.then(Instant::now);
-        let pool = Arc::new(Pool { region, seeds, retry_for: config.retry_for, timetable });
+        let pool = Arc::new(Pool {
+            region,
+            seeds,
+            retry_for: config.retry_for,
+            timetable,
+            batches: Arc::default(),
+            reads: Mutex::default(),
+            read_began: Arc::default(),
+        });
+        tokio::spawn(watch::watch(Arc::downgrade(&pool), pool.read_began.clone()));
         tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
         tokio::spawn(every(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
         Ok(pool)
@@ -78,26 +112,44 @@ impl Pool {
         }
     }
 
-    /// Returns at the next departure. Commands that are sent together on a connection share a packet.
-    pub async fn gather(&self) {
-        let Some(began) = self.timetable else { return };
-        let period = self.region().routes.gather_for().as_micros();
-        sleep(Duration::from_micros((period - began.elapsed().as_micros() % period) as u64)).await;
+    /// Counts a batch as in flight until the result is dropped. If many are, it returns at the next departure, since
+    /// commands that are sent together on a connection share a packet.
+    pub async fn gather(&self) -> Arc<()> {
+        let batch = self.batches.clone();
+        let period = self.region().routes.gather_for(Arc::strong_count(&batch) - 1).as_micros();
+        if let Some(began) = self.timetable.filter(|_| period > 0) {
+            sleep(Duration::from_micros((period - began.elapsed().as_micros() % period) as u64)).await;
+        }
+        batch
+    }
+
+    pub fn reads(&self) -> MutexGuard<'_, Reads> {
+        self.reads.lock().expect("nothing panics while holding it")
+    }
+
+    pub fn is_hot(&self, id: Id) -> bool {
+        self.region().routes.is_hot(id)
+    }
+
+    /// The place of the follower with that number, if it is still in the region.
+    pub fn place_of(&self, number: u16) -> Option<usize> {
+        self.region().followers.iter().position(|follower| follower.number == number)
     }
 
     /// Tries until there is an answer, an error that will not pass, or no more time.
-    pub async fn send(&self, lane: Lane, aim: Aim, command: &Cmd) -> std::result::Result<Value, Failure> {
+    pub async fn send(&self, lane: Lane, aim: Aim, command: &Cmd) -> std::result::Result<Answer, Failure> {
         let (deadline, mut pause) = (Instant::now() + self.retry_for, FIRST_PAUSE);
         let (mut tried, mut in_doubt) = (Vec::new(), false);
         loop {
             let region = self.region();
             let (followers, chosen) = (&region.followers, region.choose(aim, &tried));
             tried.push(chosen);
-            let has_stand_in =
+            let has_alternative =
                 (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
-            let patience = if lane == Lane::Reads && has_stand_in { READ_PATIENCE } else { ANSWER_WITHIN };
-            let error = match followers[chosen].send(lane, command, patience).await {
-                Ok(reply) => return Ok(reply),
+            let patience = if lane == Lane::Reads && has_alternative { READ_PATIENCE } else { ANSWER_WITHIN };
+            let attempt = Attempt { pool: self, region: &region, lane, aim, command, patience };
+            let error = match attempt.send_to(chosen).await {
+                Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
             in_doubt |= matches!(error, Error::Unknown { .. });
@@ -105,7 +157,7 @@ impl Pool {
             if has_yielded || !error.is_transient() || Instant::now() >= deadline {
                 return Err(Failure { error, in_doubt });
             }
-            if !has_stand_in {
+            if !has_alternative {
                 tried.clear();
             }
             sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
@@ -114,7 +166,7 @@ impl Pool {
     }
 
     /// For a command that is harmless to repeat, so that an attempt with no outcome does not matter.
-    pub async fn ask(&self, lane: Lane, aim: Aim, command: &Cmd) -> Result<Value> {
+    pub async fn ask(&self, lane: Lane, aim: Aim, command: &Cmd) -> Result<Answer> {
         self.send(lane, aim, command).await.map_err(|failure| harmless(failure.error))
     }
 
@@ -145,8 +197,11 @@ impl Pool {
 
 impl Region {
     fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
-        let fitness = |at: usize| (!self.followers[at].is_suspect(), !tried.contains(&at));
-        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true));
+        let fitness = |at: usize| {
+            let follower = &self.followers[at];
+            (!follower.is_suspect(), !tried.contains(&at), !follower.activity.is_avoided())
+        };
+        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true, true));
         let best =
             || (0..self.followers.len()).max_by_key(|&at| (fitness(at), self.routes.weight(at, aim.id)));
         first.or_else(best).expect("there is always a follower")

@@ -1,5 +1,7 @@
 //! The things that can be read. Pass one to [`Client::read`](crate::Client::read), or a tuple or `Vec` of them.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use redis::{Cmd, Value};
 
 use crate::error::Result;
@@ -22,6 +24,13 @@ pub struct Question {
 }
 
 impl Question {
+    /// Stands for the object or the list that it reads.
+    pub(super) fn item(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.id, &self.kind).hash(&mut hasher);
+        hasher.finish()
+    }
+
     pub(super) fn append_to(&self, command: &mut Cmd) {
         command.arg(self.form).arg(self.id).arg(&self.kind).arg(&self.numbers);
     }

@@ -10,8 +10,9 @@ use super::batch::Batch;
 use super::item::{self, Question};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
-use crate::pool::{Aim, Lane, Pool};
-use crate::reply::parse;
+use crate::hedging::{Older, RETRIES_BEFORE_FRESH};
+use crate::pool::{Aim, Answer, Lane, Pool};
+use crate::reply::{self, parse};
 use crate::session::Session;
 
 /// The most that one `READ` takes.
@@ -115,7 +116,7 @@ impl Asker<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut questions = Vec::new();
         batch.ask(&mut questions);
-        self.pool.gather().await;
+        let _in_flight = self.pool.gather().await;
         let mut route = self.pool.router();
         let mut routed: Vec<_> = (questions.into_iter().enumerate())
             .map(|(place, question)| Routed { follower: route(question.id), place, question })
@@ -129,7 +130,40 @@ impl Asker<'_> {
         batch.answer(&mut replies.into_iter())
     }
 
+    /// Asks until no answer is older than one that the client has returned.
     async fn send(self, part: &[Routed<'_>]) -> Result<Vec<Value>> {
+        self.pool.reads().budget.note_reads(part.len());
+        let mut discarded: Option<Older> = None;
+        for _ in 0..=RETRIES_BEFORE_FRESH {
+            if self.fresh {
+                break;
+            }
+            let first = discarded.and_then(|older| self.pool.place_of(older.follower));
+            let (replies, follower) = self.ask(part, first.unwrap_or(part[0].follower)).await?;
+            discarded = self.admit(part, &replies, follower).err();
+            if discarded.is_none() {
+                return Ok(replies);
+            }
+        }
+        let (replies, follower) = Asker { fresh: true, ..self }.ask(part, part[0].follower).await?;
+        let versions = &mut self.pool.reads().versions;
+        for (routed, reply) in part.iter().zip(&replies) {
+            versions.admit_fresh(routed.question.item(), reply::version(reply), follower, discarded);
+        }
+        Ok(replies)
+    }
+
+    /// A hot id is exempt. It is read from several followers on purpose, and one of them is nearly always a little behind.
+    fn admit(self, part: &[Routed<'_>], replies: &[Value], follower: u16) -> std::result::Result<(), Older> {
+        let versions = &mut self.pool.reads().versions;
+        part.iter().zip(replies).try_for_each(|(Routed { question, .. }, reply)| {
+            let outcome = versions.admit(question.item(), reply::version(reply), follower);
+            outcome.or_else(|older| if self.pool.is_hot(question.id) { Ok(()) } else { Err(older) })
+        })
+    }
+
+    /// Gives the replies, and the number of the follower that they came from.
+    async fn ask(self, part: &[Routed<'_>], first: usize) -> Result<(Vec<Value>, u16)> {
         let mut command = redis::cmd("READ");
         part.iter().for_each(|routed| routed.question.append_to(&mut command));
         command.arg(self.session.map(|session| ("SESSION", session.as_str())));
@@ -139,11 +173,14 @@ impl Asker<'_> {
         // A short `MAXAGE` is met in the same way as `FRESH`.
         let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
         let lane = if may_cross { Lane::Writes } else { Lane::Reads };
-        let aim =
-            Aim { id: part[0].question.id, first: Some(part[0].follower), yields: self.priority.is_some() };
-        let replies: Vec<Value> = parse(self.pool.ask(lane, aim, &command).await?)?;
-        let is_whole = replies.len() == part.len();
-        is_whole.then_some(replies).ok_or_else(|| Error::Protocol("READ left out an item".into()))
+        let yields = self.priority.is_some();
+        let aim = Aim { id: part[0].question.id, first: Some(first), yields, items: part.len() };
+        let Answer { reply, follower } = self.pool.ask(lane, aim, &command).await?;
+        let replies: Vec<Value> = parse(reply)?;
+        if replies.len() != part.len() {
+            return Err(Error::Protocol("READ left out an item".into()));
+        }
+        Ok((replies, follower))
     }
 }
 

@@ -1,9 +1,10 @@
 //! A Liana cluster, found through `TOPOLOGY` and watched through `/metrics`.
 
 mod client;
-mod gathering;
+mod hedger;
 mod inbox;
 pub mod protocol;
+mod rounds;
 mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,7 @@ use crate::check::CONVERGENCE;
 use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
-use client::LianaClient;
+use client::{LianaClient, Manner};
 pub use stock::StockCluster;
 
 struct Node {
@@ -44,6 +45,10 @@ pub struct Liana {
     pub routed: bool,
     /// Whether it takes no tickets, even so.
     pub in_order: bool,
+    /// Whether it hedges its reads, if it takes tickets.
+    pub hedges: bool,
+    /// Whether it loads the graph, and so needs more room for writes than one connection has.
+    pub is_loading: bool,
     /// Whether the servers' metrics are read.
     pub watched: bool,
 }
@@ -71,6 +76,8 @@ impl Liana {
             read_connections,
             routed: false,
             in_order: false,
+            hedges: true,
+            is_loading: false,
             watched: true,
         })
     }
@@ -106,7 +113,13 @@ impl Target for Liana {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
-        LianaClient::connect(&self.followers(region)?, self.read_connections, routes, self.in_order, payloads)
+        let takes_tickets = self.routed && !self.in_order && !self.is_loading;
+        let manner = Manner {
+            read_connections: self.read_connections,
+            takes_tickets,
+            hedges: takes_tickets && self.hedges,
+        };
+        LianaClient::connect(&self.followers(region)?, routes, manner, payloads)
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {

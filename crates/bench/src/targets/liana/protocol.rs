@@ -8,7 +8,19 @@ use crate::targets::{Failure, WriteReply, WriteSession};
 /// Sent first on a connection, so that its hits do not wait behind its misses.
 pub const TAKE_TICKETS: &[u8] = b"*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n*2\r\n$6\r\nCLIENT\r\n$7\r\nTICKETS\r\n";
 
+pub const PING: &[u8] = b"*1\r\n$4\r\nPING\r\n";
+
 pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: Option<u64>) {
+    encode_reads_maybe_fresh(out, reads.iter(), token, priority, false);
+}
+
+pub fn encode_reads_maybe_fresh<'r>(
+    out: &mut Vec<u8>,
+    reads: impl Iterator<Item = &'r Read> + Clone,
+    token: &[u8],
+    priority: Option<u64>,
+    is_fresh: bool,
+) {
     let words = |read: &Read| match read {
         Read::Object(_) => 2,
         Read::List(_, Query::Count) => 3,
@@ -16,8 +28,9 @@ pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: O
         Read::List(_, Query::Range { .. }) => 5,
         Read::List(_, Query::Since { .. } | Query::Page { .. }) => 6,
     };
-    let options = 2 * (usize::from(!token.is_empty()) + usize::from(priority.is_some()));
-    let command = &mut Command::new(out, 1 + reads.iter().map(words).sum::<usize>() + options);
+    let options =
+        2 * (usize::from(!token.is_empty()) + usize::from(priority.is_some())) + usize::from(is_fresh);
+    let command = &mut Command::new(out, 1 + reads.clone().map(words).sum::<usize>() + options);
     command.word("READ");
     for read in reads {
         match *read {
@@ -37,6 +50,9 @@ pub fn encode_reads(out: &mut Vec<u8>, reads: &[Read], token: &[u8], priority: O
     }
     if !token.is_empty() {
         command.word("SESSION").word(token);
+    }
+    if is_fresh {
+        command.word("FRESH");
     }
     if let Some(priority) = priority {
         command.word("PRIORITY").number(priority);

@@ -13,7 +13,7 @@ use anyhow::bail;
 use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
 
-use super::gathering::{Gatherings, Part, Places};
+use super::rounds::{Part, Places, Rounds};
 use super::{Liana, Slots, protocol, text};
 use crate::graph::{Id, Payloads};
 use crate::net::resp::{self, Parsed, Reader, Unreadable};
@@ -32,7 +32,7 @@ pub struct StockClient<'a> {
     routes: Routes,
     /// For each follower, the commands that wait for a connection. The lane's limit on flights bounds them.
     waiting: Vec<VecDeque<(Request, Vec<u8>)>>,
-    gatherings: Gatherings,
+    rounds: Rounds,
     answers: Answers,
     payloads: &'a Payloads,
 }
@@ -68,7 +68,7 @@ impl Target for StockCluster {
             pipes: Pipes::open(addresses.iter().flat_map(|&address| [address; POOL]))?,
             routes: Routes::new(&followers, &slots),
             waiting: followers.iter().map(|_| VecDeque::new()).collect(),
-            gatherings: Gatherings::default(),
+            rounds: Rounds::default(),
             answers: Answers::default(),
             payloads,
         })
@@ -109,7 +109,7 @@ impl StockClient<'_> {
                 let outcome = protocol::parse_reads(&mut reader, &mut self.answers)?;
                 let connections = [u64::from(pipe.openings) << 32 | index as u64; MOST_READS];
                 let reply = ReadReply { answers: &self.answers, bytes: &bytes[..reader.at], connections };
-                self.gatherings.add(part, outcome.map(|()| reply), replies);
+                self.rounds.add(*part, outcome.map(|()| reply), replies);
             }
         }
         pipe.consume(reader.at);
@@ -119,13 +119,13 @@ impl StockClient<'_> {
 
 impl Client for StockClient<'_> {
     fn read(&mut self, flight: Flight, _route: usize, reads: &[Read], token: &[u8]) -> bool {
-        self.gatherings.begin(flight, reads.len());
+        self.rounds.begin(flight, 0, reads, token);
         for (first, id) in reads.iter().map(Read::subject).enumerate() {
-            let places: Places =
-                (0..).zip(reads).filter(|(_, it)| it.subject() == id).map(|(at, _)| at).collect();
-            if usize::from(places[0]) == first {
-                let part: ArrayVec<_, MOST_READS> = places.iter().map(|&at| reads[usize::from(at)]).collect();
-                let request = Request::Read(Part { flight, places });
+            let mut places = Places::default();
+            (0..reads.len()).filter(|&at| reads[at].subject() == id).for_each(|at| places.add(at));
+            if places.iter().next() == Some(first) {
+                let part: ArrayVec<_, MOST_READS> = places.iter().map(|at| reads[at]).collect();
+                let request = Request::Read(self.rounds.assign(flight, places));
                 self.queue(id, request, |out| protocol::encode_reads(out, &part, token, None));
             }
         }
@@ -157,7 +157,7 @@ impl Client for StockClient<'_> {
                 bail!(Unreadable::describe(self.pipes.all[index].unread()));
             }
             match self.pipes.all[index].lost() {
-                Some(Request::Read(part)) => self.gatherings.add(&part, Err(Failure::Lost), replies),
+                Some(Request::Read(part)) => self.rounds.add(part, Err(Failure::Lost), replies),
                 Some(Request::Write(flight)) => replies.written(flight, Err(Failure::Lost)),
                 None => {}
             }

@@ -1,0 +1,254 @@
+//! Decides which followers are late, and which to avoid. This is outlier ejection, as load balancers do it.
+//!
+//! The monitor counts ticks, not time. A client that was itself stalled misses its ticks, so it reads the replies that have
+//! piled up before it can blame a follower for them.
+
+use std::time::Duration;
+
+pub const TICK: Duration = Duration::from_millis(5);
+/// A follower is late once it has owed a reply for this many whole ticks, so no read waits over 25 ms to be hedged.
+const LATE_AFTER: usize = 4;
+/// A follower that has caught up is avoided for this long still. The time doubles with each ejection.
+const SHORTEST_PENALTY: u32 = 10;
+const LONGEST_PENALTY: u32 = 2000;
+/// The next penalty halves after this many ticks of prompt service.
+const PENALTY_HALF_LIFE: u32 = 200;
+/// An `OVERLOADED` reply stops hedging for this long.
+const OVERLOAD_LASTS: u32 = 200;
+
+/// Running totals of a client's reads and pings at one follower.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    pub sent: u64,
+    /// Commands that have had a reply, if only a ticket, or that have failed.
+    pub replied: u64,
+    pub overloaded: u64,
+    /// Whether any command still lacks its answer, as one with a ticket does.
+    pub is_awaited: bool,
+}
+
+/// What to do about one follower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    /// Send new commands elsewhere.
+    pub avoid: bool,
+    /// Hedge the reads that wait for it now.
+    pub hedge: bool,
+    /// Send it a `PING` now, behind those reads.
+    pub ping: bool,
+}
+
+pub struct Monitor {
+    followers: Vec<Health>,
+}
+
+#[derive(Clone, Default)]
+struct Health {
+    /// As of the last few ticks, oldest first.
+    history: [Progress; LATE_AFTER],
+    /// While it is late: the count of replies that shows that it has caught up.
+    late_until: Option<u64>,
+    /// The ticks left of its last refusal, and of its penalty.
+    overloaded_for: u32,
+    avoided_for: u32,
+    last_penalty: u32,
+    prompt_for: u32,
+    advice: Advice,
+}
+
+impl Monitor {
+    pub fn new(followers: usize) -> Monitor {
+        Monitor { followers: vec![Health::default(); followers] }
+    }
+
+    pub fn advice(&self, follower: usize) -> Advice {
+        self.followers[follower].advice
+    }
+
+    /// Whether ticks can stop until the next read.
+    pub fn is_idle(&self) -> bool {
+        let is_idle = |health: &Health| {
+            !health.history[LATE_AFTER - 1].is_awaited
+                && health.avoided_for == 0
+                && health.overloaded_for == 0
+        };
+        self.followers.iter().all(is_idle)
+    }
+
+    /// To be called once in each [`TICK`], after reading the replies that have come. Ticks that were missed are not made up.
+    pub fn tick(&mut self, progress: impl Fn(usize) -> Progress) {
+        for (follower, health) in self.followers.iter_mut().enumerate() {
+            health.observe(progress(follower));
+        }
+        let half = self.followers.len() / 2;
+        let (late, overloaded) =
+            (self.count(Health::is_late), self.count(|health| health.overloaded_for > 0));
+        for health in &mut self.followers {
+            // If most are late, or another sheds load, the trouble is not this follower's. A read that moved would be a miss,
+            // and add to the load.
+            let others_shed = overloaded > usize::from(health.overloaded_for > 0);
+            health.advise(late <= half && !others_shed);
+        }
+        self.keep_enough_followers();
+    }
+
+    /// Ends the penalties that are nearest their ends, while the remaining followers would have too much to carry.
+    fn keep_enough_followers(&mut self) {
+        let all = self.followers.len();
+        let is_penalized = |health: &Health| health.advice.avoid && !health.is_late();
+        while self.count(|health| health.advice.avoid) > all / 2 || self.count(is_penalized) > all.div_ceil(4)
+        {
+            let avoided = self.followers.iter_mut().filter(|health| health.advice.avoid);
+            let Some(health) = avoided.min_by_key(|health| (health.is_late(), health.avoided_for)) else {
+                return;
+            };
+            (health.avoided_for, health.advice.avoid, health.advice.hedge) = (0, false, false);
+        }
+    }
+
+    fn count(&self, matches: impl Fn(&Health) -> bool) -> usize {
+        self.followers.iter().filter(|health| matches(health)).count()
+    }
+}
+
+impl Health {
+    fn is_late(&self) -> bool {
+        self.late_until.is_some()
+    }
+
+    fn observe(&mut self, now: Progress) {
+        let (oldest, latest) = (self.history[0], self.history[LATE_AFTER - 1]);
+        self.history.rotate_left(1);
+        self.history[LATE_AFTER - 1] = now;
+        self.overloaded_for = if now.overloaded > latest.overloaded {
+            OVERLOAD_LASTS
+        } else {
+            self.overloaded_for.saturating_sub(1)
+        };
+
+        let owes_old_reply = now.replied < oldest.sent;
+        let becomes_late = owes_old_reply && !self.is_late();
+        if becomes_late {
+            self.late_until = Some(now.sent + 1);
+        } else if !owes_old_reply {
+            self.late_until.take_if(|until| now.replied >= *until);
+        }
+        // If only tickets are open, a stalled follower looks the same as a slow leader. A ping tells them apart.
+        let awaits_only_tickets = oldest.is_awaited && now.is_awaited && now.sent == oldest.replied;
+        self.advice.ping = becomes_late || awaits_only_tickets;
+    }
+
+    fn advise(&mut self, may_move_reads: bool) {
+        self.advice.hedge = self.is_late() && may_move_reads;
+        if self.advice.hedge && self.avoided_for == 0 {
+            self.last_penalty = (2 * self.last_penalty).clamp(SHORTEST_PENALTY, LONGEST_PENALTY);
+            (self.avoided_for, self.prompt_for) = (self.last_penalty, 0);
+        } else if !self.is_late() && self.avoided_for > 0 {
+            self.avoided_for -= 1;
+        } else if !self.is_late() {
+            self.prompt_for = (self.prompt_for + 1) % PENALTY_HALF_LIFE;
+            if self.prompt_for == 0 {
+                self.last_penalty /= 2;
+            }
+        }
+        self.advice.avoid = self.avoided_for > 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A client that sends one read in each tick to every follower that it does not avoid.
+    struct Region {
+        monitor: Monitor,
+        progress: Vec<Progress>,
+    }
+
+    impl Region {
+        fn new(followers: usize) -> Region {
+            Region { monitor: Monitor::new(followers), progress: vec![Progress::default(); followers] }
+        }
+
+        /// Returns, for each tick, the advice about the first follower.
+        fn run(&mut self, ticks: usize, stalled: &[usize]) -> Vec<Advice> {
+            let tick = |_| {
+                for (follower, progress) in self.progress.iter_mut().enumerate() {
+                    let advice = self.monitor.advice(follower);
+                    progress.sent += u64::from(!advice.avoid) + u64::from(advice.ping);
+                    if !stalled.contains(&follower) {
+                        progress.replied = progress.sent;
+                    }
+                    progress.is_awaited = progress.replied < progress.sent;
+                }
+                self.monitor.tick(|follower| self.progress[follower]);
+                self.monitor.advice(0)
+            };
+            (0..ticks).map(tick).collect()
+        }
+    }
+
+    fn avoided(advice: &[Advice]) -> usize {
+        advice.iter().filter(|advice| advice.avoid).count()
+    }
+
+    #[test]
+    fn a_stalled_follower_is_hedged_after_20_ms_and_avoided_until_just_after_it_answers() {
+        let mut region = Region::new(4);
+        let during = region.run(40, &[0]);
+        assert_eq!(during.iter().position(|advice| advice.hedge), Some(4));
+        assert_eq!(avoided(&during), 36);
+        let after = region.run(100, &[]);
+        assert_eq!(avoided(&after), 9);
+        assert!(after.iter().all(|advice| !advice.hedge) && region.monitor.is_idle());
+    }
+
+    #[test]
+    fn a_follower_that_stays_slow_is_avoided_nearly_always_and_is_forgiven_once_it_is_healthy() {
+        let mut region = Region::new(4);
+        let mut starve = || [region.run(14, &[0]), region.run(6, &[])].concat();
+        let minute: Vec<_> = (0..600).flat_map(|_| starve()).collect();
+        assert!(avoided(&minute) > minute.len() * 98 / 100);
+        region.run(4000, &[]);
+        region.run(40, &[0]);
+        assert_eq!(avoided(&region.run(100, &[])), 9);
+    }
+
+    #[test]
+    fn nothing_moves_while_most_followers_are_late_or_if_there_is_only_one() {
+        for (followers, stalled) in [(4, &[0, 1, 2][..]), (2, &[0, 1]), (1, &[0])] {
+            assert!(
+                Region::new(followers).run(40, stalled).iter().all(|advice| !advice.hedge && !advice.avoid)
+            );
+        }
+    }
+
+    #[test]
+    fn nothing_moves_for_a_second_after_another_follower_sheds_load() {
+        let mut region = Region::new(4);
+        region.progress[1].overloaded += 1;
+        assert_eq!(region.run(400, &[0]).iter().position(|advice| advice.hedge || advice.avoid), Some(200));
+    }
+
+    #[test]
+    fn a_late_followers_own_refusals_do_not_keep_its_traffic_on_it() {
+        let mut region = Region::new(4);
+        region.progress[0].overloaded += 1;
+        assert!(region.run(5, &[0])[4].hedge);
+    }
+
+    #[test]
+    fn a_penalty_ends_when_the_only_other_follower_stalls() {
+        let mut region = Region::new(2);
+        region.run(40, &[0]);
+        assert!(!region.run(5, &[1])[4].avoid && region.monitor.advice(1).hedge);
+    }
+
+    #[test]
+    fn an_open_ticket_causes_a_ping_and_no_hedge() {
+        let mut monitor = Monitor::new(2);
+        let open_ticket = Progress { sent: 1, replied: 1, overloaded: 0, is_awaited: true };
+        (0..5).for_each(|_| monitor.tick(|_| open_ticket));
+        assert_eq!(monitor.advice(0), Advice { avoid: false, hedge: false, ping: true });
+    }
+}

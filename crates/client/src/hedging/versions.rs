@@ -1,0 +1,137 @@
+//! The newest version that a client has returned of each item, so that it never returns an older one.
+//!
+//! Followers differ only in items that were written a moment ago, and those have the highest versions. So the table has a
+//! fixed size, and forgets its lowest versions first.
+//!
+//! An absent object has no version. If the client has returned the object before, then "absent" may be a later delete, or
+//! may come from before the object was made. Only the follower that gave the object can be believed, since a connection never
+//! goes back.
+
+const BUCKETS: usize = 4096;
+const WAYS: usize = 4;
+/// A discarded read is sent again this many times, to the follower that gave the newer answer. After that it is sent with
+/// `FRESH`, which settles the matter but may cross regions.
+pub const RETRIES_BEFORE_FRESH: u8 = 2;
+
+/// It takes 256 KiB, for 16,384 items.
+pub struct Versions {
+    buckets: Box<[Bucket; BUCKETS]>,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([Entry; WAYS]);
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// The item's hash, with the follower that first gave this state in the low 16 bits.
+    item_and_follower: u64,
+    /// Twice the version, plus one if the object was absent after that.
+    state: u64,
+}
+
+/// An answer that must not be returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Older {
+    /// The follower that gave the newer answer.
+    pub follower: u16,
+    item: u64,
+    state: u64,
+}
+
+impl Default for Versions {
+    fn default() -> Versions {
+        let buckets = vec![Bucket::default(); BUCKETS].try_into();
+        Versions { buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")) }
+    }
+}
+
+impl Versions {
+    /// Records an answer, unless it is older than one before. `item` stands for an object or a list, and `version` is
+    /// `None` for an absent object.
+    #[inline]
+    pub fn admit(&mut self, item: u64, version: Option<u64>, follower: u16) -> Result<(), Older> {
+        let (bucket, hash) = self.bucket(item);
+        let Some(entry) = bucket.iter_mut().find(|entry| entry.item_and_follower >> 16 == hash) else {
+            let state = 2 * version.unwrap_or(0);
+            if let Some(lowest) =
+                bucket.iter_mut().min_by_key(|entry| entry.state).filter(|it| it.state < state)
+            {
+                *lowest = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+            }
+            return Ok(());
+        };
+        let older = Older { follower: entry.item_and_follower as u16, item, state: entry.state };
+        let state = match version {
+            Some(version) => 2 * version,
+            None if older.follower == follower || entry.state % 2 == 1 => entry.state | 1,
+            None => return Err(older),
+        };
+        if state > entry.state {
+            *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+        }
+        if state < entry.state { Err(older) } else { Ok(()) }
+    }
+
+    /// Records the answer to a `FRESH` read, which is always right. It is lower than `discarded` expected only if an operator
+    /// has started the shard again from an old copy.
+    pub fn admit_fresh(&mut self, item: u64, version: Option<u64>, follower: u16, discarded: Option<Older>) {
+        if let Err(older) = self.admit(item, version, follower)
+            && Some(older) == discarded
+        {
+            let (bucket, hash) = self.bucket(item);
+            for entry in bucket.iter_mut().filter(|entry| entry.item_and_follower >> 16 == hash) {
+                let state = version.map_or(entry.state | 1, |version| 2 * version);
+                *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+            }
+        }
+    }
+
+    #[inline]
+    fn bucket(&mut self, item: u64) -> (&mut [Entry; WAYS], u64) {
+        let product = u128::from(item ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
+        let hash = product as u64 ^ (product >> 64) as u64;
+        (&mut self.buckets[hash as usize % BUCKETS].0, hash >> 16)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_older_answer_is_refused_and_names_the_follower_that_was_ahead() {
+        let mut versions = Versions::default();
+        assert!(versions.admit(1, Some(5), 0).is_ok() && versions.admit(1, Some(6), 1).is_ok());
+        assert_eq!(versions.admit(1, Some(5), 0).map_err(|older| older.follower), Err(1));
+        assert!(versions.admit(1, Some(6), 0).is_ok() && versions.admit(2, Some(1), 0).is_ok());
+    }
+
+    #[test]
+    fn only_the_follower_that_gave_an_object_can_say_that_it_is_gone_and_then_it_stays_gone() {
+        let mut versions = Versions::default();
+        versions.admit(1, Some(5), 0).unwrap();
+        assert!(versions.admit(1, None, 1).is_err());
+        assert!(versions.admit(1, None, 0).is_ok() && versions.admit(1, None, 1).is_ok());
+        assert!(versions.admit(1, Some(5), 1).is_err() && versions.admit(1, Some(9), 1).is_ok());
+    }
+
+    #[test]
+    fn a_fresh_answer_settles_a_disagreement_but_does_not_undo_a_later_answer() {
+        let mut versions = Versions::default();
+        versions.admit(1, Some(5), 0).unwrap();
+        let discarded = versions.admit(1, Some(3), 1).err();
+        versions.admit_fresh(1, Some(3), 1, discarded);
+        assert!(versions.admit(1, Some(3), 2).is_ok() && versions.admit(1, Some(8), 2).is_ok());
+        versions.admit_fresh(1, Some(3), 1, discarded);
+        assert!(versions.admit(1, Some(3), 1).is_err());
+    }
+
+    #[test]
+    fn a_million_old_items_do_not_push_out_the_recently_written_ones() {
+        let mut versions = Versions::default();
+        (0..1000).for_each(|item| versions.admit(item, Some(5_000_000), 0).unwrap());
+        (1000..1_000_000).for_each(|item| versions.admit(item, Some(item), 0).unwrap());
+        assert!((0..1000).all(|item| versions.admit(item, Some(1), 1).is_err()));
+    }
+}

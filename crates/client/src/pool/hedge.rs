@@ -1,0 +1,67 @@
+//! One attempt at a command, which asks a second follower if the first is late.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Either, select};
+use redis::{Cmd, Value};
+
+use super::discovery::Region;
+use super::{Aim, Lane, Pool};
+use crate::error::Result;
+
+pub struct Answer {
+    pub reply: Value,
+    /// The [`number`](super::follower::Follower::number) of the follower that gave it.
+    pub follower: u16,
+}
+
+#[derive(Clone, Copy)]
+pub struct Attempt<'a> {
+    pub pool: &'a Pool,
+    pub region: &'a Region,
+    pub lane: Lane,
+    pub aim: Aim,
+    pub command: &'a Cmd,
+    pub patience: Duration,
+}
+
+impl<'a> Attempt<'a> {
+    /// Gives the first answer that either follower gives. If both fail, the error is the first follower's.
+    pub async fn send_to(self, chosen: usize) -> Result<Answer> {
+        let follower = &self.region.followers[chosen];
+        let sent = follower.send(self.lane, self.command, self.patience);
+        let mut original = pin!(sent.map(|reply| Ok(Answer { reply: reply?, follower: follower.number })));
+        if self.aim.items == 0 || self.lane != Lane::Reads {
+            return original.await;
+        }
+        let second = match select(&mut original, pin!(self.await_second_follower(chosen))).await {
+            Either::Left((outcome, _)) => return outcome,
+            Either::Right((second, _)) => second,
+        };
+        match select(original, self.hedge_at(second)).await {
+            Either::Left((Ok(answer), _)) | Either::Right((Ok(answer), _)) => Ok(answer),
+            Either::Left((Err(error), hedge)) => hedge.await.or(Err(error)),
+            Either::Right((Err(_), original)) => original.await,
+        }
+    }
+
+    /// Returns once the first is late, another is healthy, and the budget allows a hedge.
+    async fn await_second_follower(self, first: usize) -> usize {
+        self.pool.read_began.notify_one();
+        loop {
+            self.region.followers[first].activity.hedge_due.notified().await;
+            let second = self.region.choose(self.aim, &[first]);
+            let is_usable = second != first && self.region.followers[second].is_healthy();
+            if is_usable && self.pool.reads().budget.try_hedge(self.aim.items) {
+                return second;
+            }
+        }
+    }
+
+    /// A hedge may be hedged in its turn, so its future is boxed.
+    fn hedge_at(self, second: usize) -> BoxFuture<'a, Result<Answer>> {
+        Box::pin(self.send_to(second))
+    }
+}

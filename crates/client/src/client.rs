@@ -7,6 +7,7 @@ use redis::{Cmd, FromRedisValue, Value};
 use crate::config::Config;
 use crate::error::Result;
 use crate::graph::{Id, LinkType};
+use crate::hedging::Counts;
 use crate::pool::{Lane, Pool};
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
@@ -95,6 +96,11 @@ impl Client {
     pub async fn link_types(&self) -> Result<Vec<LinkType>> {
         let types: Vec<Value> = self.call(&redis::cmd("LINK.TYPES")).await?;
         types.into_iter().map(|pair| parse(pair).map(|(name, inverse)| LinkType { name, inverse })).collect()
+    }
+
+    /// What [hedging](crate::hedging) has done since the client connected.
+    pub fn hedges(&self) -> Counts {
+        self.pool.reads().counts
     }
 
     /// Sends any other command, such as `LOCATE`. It is retried, so it must be harmless to repeat. All go

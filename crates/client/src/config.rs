@@ -11,6 +11,7 @@ pub struct Config {
     pub(crate) authority: Option<Vec<u8>>,
     pub(crate) retry_for: Duration,
     pub(crate) gather_reads: bool,
+    pub(crate) spread_hot_ids: bool,
 }
 
 impl Config {
@@ -25,6 +26,7 @@ impl Config {
             authority: None,
             retry_for: Duration::from_secs(10),
             gather_reads: true,
+            spread_hot_ids: true,
         }
     }
 
@@ -46,6 +48,12 @@ impl Config {
     /// millisecond. That saves much of the followers' CPU, but slows a bulk job that keeps only that many in flight.
     pub fn without_gathering(self) -> Config {
         Config { gather_reads: false, ..self }
+    }
+
+    /// Asks each id of its owner, however often it is read. By default an id that is a large share of the client's reads is
+    /// spread over several followers, and its answers may then go back by a moment.
+    pub fn without_spreading(self) -> Config {
+        Config { spread_hot_ids: false, ..self }
     }
 
     /// No new attempt at a command begins after this long. The default, ten seconds, outlasts a failover.

@@ -21,4 +21,14 @@ mod versions;
 
 pub use budget::Budget;
 pub use monitor::{Advice, Monitor, Progress, TICK};
-pub use versions::{Older, RETRIES_BEFORE_FRESH, Versions};
+pub use versions::{Known, Older, RETRIES_BEFORE_FRESH, Versions};
+
+/// How many items a client has read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
+    pub read: u64,
+    /// Those that were sent to a second follower too.
+    pub hedged: u64,
+    /// Those that were sent again, because an answer was older than one that had been returned.
+    pub discarded: u64,
+}

@@ -5,7 +5,7 @@
 //!
 //! An absent object has no version. If the client has returned the object before, then "absent" may be a later delete, or
 //! may come from before the object was made. Only the follower that gave the object can be believed, since a connection never
-//! goes back.
+//! goes back. In the same way, only the follower that said "absent" can say that the object is back.
 
 const BUCKETS: usize = 4096;
 const WAYS: usize = 4;
@@ -35,8 +35,13 @@ struct Entry {
 pub struct Older {
     /// The follower that gave the newer answer.
     pub follower: u16,
-    item: u64,
+}
+
+/// What the table holds of one item.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Known {
     state: u64,
+    follower: u16,
 }
 
 impl Default for Versions {
@@ -47,52 +52,87 @@ impl Default for Versions {
 }
 
 impl Versions {
-    /// Records an answer, unless it is older than one before. `item` stands for an object or a list, and `version` is
+    /// Records an answer, unless it may be older than one before. `item` stands for an object or a list, and `version` is
     /// `None` for an absent object.
     #[inline]
     pub fn admit(&mut self, item: u64, version: Option<u64>, follower: u16) -> Result<(), Older> {
-        let (bucket, hash) = self.bucket(item);
-        let Some(entry) = bucket.iter_mut().find(|entry| entry.item_and_follower >> 16 == hash) else {
-            let state = 2 * version.unwrap_or(0);
-            if let Some(lowest) =
-                bucket.iter_mut().min_by_key(|entry| entry.state).filter(|it| it.state < state)
-            {
-                *lowest = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
-            }
-            return Ok(());
-        };
-        let older = Older { follower: entry.item_and_follower as u16, item, state: entry.state };
-        let state = match version {
-            Some(version) => 2 * version,
-            None if older.follower == follower || entry.state % 2 == 1 => entry.state | 1,
-            None => return Err(older),
-        };
-        if state > entry.state {
-            *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+        let known = self.known(item);
+        let state = known.after(version);
+        let changes_existence = known.state > 0 && state % 2 != known.state % 2;
+        if state < known.state || (changes_existence && known.follower != follower) {
+            return Err(Older { follower: known.follower });
         }
-        if state < entry.state { Err(older) } else { Ok(()) }
+        if state > known.state {
+            self.record(item, state, follower);
+        }
+        Ok(())
     }
 
-    /// Records the answer to a `FRESH` read, which is always right. It is lower than `discarded` expected only if an operator
-    /// has started the shard again from an old copy.
-    pub fn admit_fresh(&mut self, item: u64, version: Option<u64>, follower: u16, discarded: Option<Older>) {
-        if let Err(older) = self.admit(item, version, follower)
-            && Some(older) == discarded
-        {
-            let (bucket, hash) = self.bucket(item);
-            for entry in bucket.iter_mut().filter(|entry| entry.item_and_follower >> 16 == hash) {
-                let state = version.map_or(entry.state | 1, |version| 2 * version);
-                *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
-            }
+    /// Records the answer to a `FRESH` read. `before` is what was [`known`](Versions::known) when it was sent, and the answer
+    /// replaces that even if it is lower, as it is after an operator has started the shard again from an old copy.
+    pub fn admit_fresh(
+        &mut self,
+        item: u64,
+        version: Option<u64>,
+        follower: u16,
+        before: Known,
+    ) -> Result<(), Older> {
+        let known = self.known(item);
+        let state = known.after(version);
+        if known != before && version.is_none() && state != known.state {
+            // Another read has returned the object meanwhile, and either answer may be the later one.
+            return Err(Older { follower: known.follower });
         }
+        if known == before || state > known.state {
+            self.record(item, state, follower);
+        }
+        Ok(())
     }
 
     #[inline]
-    fn bucket(&mut self, item: u64) -> (&mut [Entry; WAYS], u64) {
-        let product = u128::from(item ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
-        let hash = product as u64 ^ (product >> 64) as u64;
-        (&mut self.buckets[hash as usize % BUCKETS].0, hash >> 16)
+    pub fn known(&self, item: u64) -> Known {
+        let (bucket, hash) = locate(item);
+        let entry = self.buckets[bucket].0.iter().find(|entry| entry.is_of(hash));
+        entry.map_or(Known::default(), |entry| Known {
+            state: entry.state,
+            follower: entry.item_and_follower as u16,
+        })
     }
+
+    fn record(&mut self, item: u64, state: u64, follower: u16) {
+        let (bucket, hash) = locate(item);
+        let entries = self.buckets[bucket].0.iter_mut();
+        let entry =
+            entries.min_by_key(|entry| (!entry.is_of(hash), entry.state)).expect("a bucket has entries");
+        if entry.is_of(hash) || entry.state < state {
+            *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+        }
+    }
+}
+
+impl Entry {
+    fn is_of(&self, hash: u64) -> bool {
+        self.item_and_follower >> 16 == hash
+    }
+}
+
+impl Known {
+    /// The state that an answer stands for. An object that was never returned is absent at version 0.
+    fn after(self, version: Option<u64>) -> u64 {
+        match version {
+            Some(version) => 2 * version,
+            None if self.state == 0 => 0,
+            None => self.state | 1,
+        }
+    }
+}
+
+/// An item's bucket, and 48 more bits of its hash.
+#[inline]
+fn locate(item: u64) -> (usize, u64) {
+    let product = u128::from(item ^ 0x243f_6a88_85a3_08d3) * 0x9e37_79b9_7f4a_7c15;
+    let hash = product as u64 ^ (product >> 64) as u64;
+    (hash as usize % BUCKETS, hash >> 16)
 }
 
 #[cfg(test)]
@@ -113,18 +153,21 @@ mod tests {
         versions.admit(1, Some(5), 0).unwrap();
         assert!(versions.admit(1, None, 1).is_err());
         assert!(versions.admit(1, None, 0).is_ok() && versions.admit(1, None, 1).is_ok());
-        assert!(versions.admit(1, Some(5), 1).is_err() && versions.admit(1, Some(9), 1).is_ok());
+        assert!(versions.admit(1, Some(5), 0).is_err() && versions.admit(1, Some(6), 1).is_err());
+        assert!(versions.admit(1, Some(9), 0).is_ok());
     }
 
     #[test]
     fn a_fresh_answer_settles_a_disagreement_but_does_not_undo_a_later_answer() {
         let mut versions = Versions::default();
         versions.admit(1, Some(5), 0).unwrap();
-        let discarded = versions.admit(1, Some(3), 1).err();
-        versions.admit_fresh(1, Some(3), 1, discarded);
+        let before = versions.known(1);
+        versions.admit_fresh(1, Some(3), 1, before).unwrap();
         assert!(versions.admit(1, Some(3), 2).is_ok() && versions.admit(1, Some(8), 2).is_ok());
-        versions.admit_fresh(1, Some(3), 1, discarded);
-        assert!(versions.admit(1, Some(3), 1).is_err());
+        assert!(
+            versions.admit_fresh(1, Some(3), 1, before).is_ok() && versions.admit(1, Some(3), 1).is_err()
+        );
+        assert!(versions.admit_fresh(1, None, 1, before).is_err());
     }
 
     #[test]

@@ -28,8 +28,7 @@ type Line = Arc<OnceCell<Result<Connection>>>;
 
 pub struct Follower {
     pub name: String,
-    /// Tells it from the others, whatever its place among them.
-    pub number: u16,
+    number: AtomicU16,
     pub dialer: Dialer,
     pub activity: Activity,
     lines: [Mutex<Line>; 2],
@@ -38,8 +37,7 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(name: String, dialer: Dialer) -> Follower {
-        static COUNT: AtomicU16 = AtomicU16::new(0);
-        let (number, activity) = (COUNT.fetch_add(1, Relaxed), Activity::default());
+        let (number, activity) = (new_number().into(), Activity::default());
         Follower {
             name,
             number,
@@ -48,6 +46,12 @@ impl Follower {
             lines: Default::default(),
             suspect: AtomicBool::new(false),
         }
+    }
+
+    /// Tells it from the others, whatever its place among them. It changes when a connection breaks, because answers may go
+    /// back on a new one.
+    pub fn number(&self) -> u16 {
+        self.number.load(Relaxed)
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -110,7 +114,13 @@ impl Follower {
         let mut line = self.line(lane);
         if Arc::ptr_eq(&line, failed) {
             *line = Line::default();
+            self.number.store(new_number(), Relaxed);
             self.suspect();
         }
     }
+}
+
+fn new_number() -> u16 {
+    static COUNT: AtomicU16 = AtomicU16::new(0);
+    COUNT.fetch_add(1, Relaxed)
 }

@@ -31,8 +31,9 @@ impl<'a> Attempt<'a> {
     /// Gives the first answer that either follower gives. If both fail, the error is the first follower's.
     pub async fn send_to(self, chosen: usize) -> Result<Answer> {
         let follower = &self.region.followers[chosen];
+        let number = follower.number();
         let sent = follower.send(self.lane, self.command, self.patience);
-        let mut original = pin!(sent.map(|reply| Ok(Answer { reply: reply?, follower: follower.number })));
+        let mut original = pin!(sent.map(|reply| Ok(Answer { reply: reply?, follower: number })));
         if self.aim.items == 0 || self.lane != Lane::Reads {
             return original.await;
         }
@@ -54,7 +55,9 @@ impl<'a> Attempt<'a> {
             self.region.followers[first].activity.hedge_due.notified().await;
             let second = self.region.choose(self.aim, &[first]);
             let is_usable = second != first && self.region.followers[second].is_healthy();
-            if is_usable && self.pool.reads().budget.try_hedge(self.aim.items) {
+            let mut reads = self.pool.reads();
+            if is_usable && reads.budget.try_hedge(self.aim.items) {
+                reads.counts.hedged += self.aim.items as u64;
                 return second;
             }
         }

@@ -25,7 +25,7 @@ use self::hedge::Attempt;
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
-use crate::hedging::{Budget, Versions};
+use crate::hedging::{Budget, Counts, Versions};
 
 /// A plain read that takes this long is tried at another follower, if there is one.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
@@ -55,6 +55,7 @@ pub struct Pool {
     region: RwLock<Arc<Region>>,
     seeds: Vec<Dialer>,
     retry_for: Duration,
+    spreads_hot_ids: bool,
     /// If reads gather, the moment from which their departures are counted.
     timetable: Option<Instant>,
     /// Each batch in flight holds a clone.
@@ -68,6 +69,7 @@ pub struct Pool {
 pub struct Reads {
     pub budget: Budget,
     pub versions: Versions,
+    pub counts: Counts,
 }
 
 impl Drop for Pool {
@@ -91,6 +93,7 @@ impl Pool {
             region,
             seeds,
             retry_for: config.retry_for,
+            spreads_hot_ids: config.spread_hot_ids,
             timetable,
             batches: Arc::default(),
             reads: Mutex::default(),
@@ -105,9 +108,10 @@ impl Pool {
     /// Gives the follower to ask first about each id of one batch, and the same each time for one id.
     pub fn router(&self) -> impl FnMut(Id) -> usize + use<> {
         let (region, lot, mut chosen) = (self.region(), rand::random::<u32>() as usize, HashMap::new());
+        let spreads = self.spreads_hot_ids;
         move |id| {
-            let choose =
-                || region.choose(Aim { first: Some(region.routes.for_read(id, lot)), ..id.into() }, &[]);
+            let first = || if spreads { region.routes.for_read(id, lot) } else { region.routes.owner(id) };
+            let choose = || region.choose(Aim { first: Some(first()), ..id.into() }, &[]);
             *chosen.entry(id).or_insert_with(choose)
         }
     }
@@ -133,7 +137,7 @@ impl Pool {
 
     /// The place of the follower with that number, if it is still in the region.
     pub fn place_of(&self, number: u16) -> Option<usize> {
-        self.region().followers.iter().position(|follower| follower.number == number)
+        self.region().followers.iter().position(|follower| follower.number() == number)
     }
 
     /// Tries until there is an answer, an error that will not pass, or no more time.

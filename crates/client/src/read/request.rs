@@ -10,7 +10,7 @@ use super::batch::Batch;
 use super::item::{self, Question};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
-use crate::hedging::{Older, RETRIES_BEFORE_FRESH};
+use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH};
 use crate::pool::{Aim, Answer, Lane, Pool};
 use crate::reply::{self, parse};
 use crate::session::Session;
@@ -132,34 +132,44 @@ impl Asker<'_> {
 
     /// Asks until no answer is older than one that the client has returned.
     async fn send(self, part: &[Routed<'_>]) -> Result<Vec<Value>> {
-        self.pool.reads().budget.note_reads(part.len());
-        let mut discarded: Option<Older> = None;
-        for _ in 0..=RETRIES_BEFORE_FRESH {
-            if self.fresh {
-                break;
-            }
-            let first = discarded.and_then(|older| self.pool.place_of(older.follower));
-            let (replies, follower) = self.ask(part, first.unwrap_or(part[0].follower)).await?;
-            discarded = self.admit(part, &replies, follower).err();
-            if discarded.is_none() {
-                return Ok(replies);
-            }
+        {
+            let mut reads = self.pool.reads();
+            reads.budget.note_reads(part.len());
+            reads.counts.read += part.len() as u64;
         }
-        let (replies, follower) = Asker { fresh: true, ..self }.ask(part, part[0].follower).await?;
-        let versions = &mut self.pool.reads().versions;
-        for (routed, reply) in part.iter().zip(&replies) {
-            versions.admit_fresh(routed.question.item(), reply::version(reply), follower, discarded);
+        let (mut first, mut discards) = (part[0].follower, 0);
+        loop {
+            let fresh = self.fresh || discards > RETRIES_BEFORE_FRESH;
+            let known = |routed: &Routed| self.pool.reads().versions.known(routed.question.item());
+            let before_fresh: Option<Vec<Known>> = fresh.then(|| part.iter().map(known).collect());
+            let (replies, follower) = Asker { fresh, ..self }.ask(part, first).await?;
+            let Err(older) = self.admit(part, &replies, follower, before_fresh) else { return Ok(replies) };
+            self.pool.reads().counts.discarded += part.len() as u64;
+            (first, discards) =
+                (self.pool.place_of(older.follower).unwrap_or(first), discards.saturating_add(1));
         }
-        Ok(replies)
     }
 
     /// A hot id is exempt. It is read from several followers on purpose, and one of them is nearly always a little behind.
-    fn admit(self, part: &[Routed<'_>], replies: &[Value], follower: u16) -> std::result::Result<(), Older> {
+    fn admit(
+        self,
+        part: &[Routed<'_>],
+        replies: &[Value],
+        follower: u16,
+        before_fresh: Option<Vec<Known>>,
+    ) -> std::result::Result<(), Older> {
         let versions = &mut self.pool.reads().versions;
-        part.iter().zip(replies).try_for_each(|(Routed { question, .. }, reply)| {
-            let outcome = versions.admit(question.item(), reply::version(reply), follower);
-            outcome.or_else(|older| if self.pool.is_hot(question.id) { Ok(()) } else { Err(older) })
-        })
+        for (at, (Routed { question, .. }, reply)) in part.iter().zip(replies).enumerate() {
+            let (item, version) = (question.item(), reply::version(reply));
+            let outcome = match &before_fresh {
+                Some(before) => versions.admit_fresh(item, version, follower, before[at]),
+                None => versions.admit(item, version, follower),
+            };
+            if outcome.is_err() && !self.pool.is_hot(question.id) {
+                return outcome;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the replies, and the number of the follower that they came from.

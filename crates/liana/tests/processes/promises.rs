@@ -55,6 +55,19 @@ fn a_region_that_is_cut_off_after_another_fault_or_restarts_meanwhile_keeps_ever
     println!("{}", verify.output());
 }
 
+#[test]
+fn the_rust_client_keeps_every_promise_while_it_hedges_reads_to_a_stale_follower() {
+    let site = Site::new();
+    let _dev = Dev::start(&site, &["a", "b", "c"], 40, CLUSTER);
+    let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
+    let scenarios = "pause-beside-stale,pause-follower,kill-follower";
+    let mut verify = site.spawn(&format!("verify {target} {LOAD} --hedging --scenarios {scenarios}"));
+    assert!(verify.wait_up_to(Duration::from_secs(240)).success());
+    let output = verify.output();
+    let was_tested = |line: &str| line.starts_with("the Rust client in") && !line.contains(" 0 ");
+    assert!(output.lines().any(was_tested), "{output}");
+}
+
 /// A fill races with a change only if items are written and missed all the time, which the load above is too light for.
 #[test]
 fn a_cluster_whose_fills_race_with_its_writes_gives_no_wrong_answer() {

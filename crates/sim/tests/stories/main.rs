@@ -7,6 +7,7 @@ mod damage;
 mod disks;
 mod elections;
 mod fallback;
+mod hedging;
 mod injuries;
 mod logs;
 mod moves;

@@ -33,6 +33,9 @@ pub enum Purpose {
     Probe,
     /// The reading of everything, once the load has ended and the faults have healed.
     ReadBack,
+    /// A read through the Rust client, which may have asked several followers. Its `connection` stands for the whole client,
+    /// and its `follower` for the region.
+    Hedged,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

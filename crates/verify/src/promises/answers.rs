@@ -1,14 +1,16 @@
 //! Every command gets an answer within five seconds, in the contract's form.
 
 use super::{FIVE_SECONDS, Verdict};
-use crate::history::{Call, Code, Exchange, FaultKind, History, MILLISECOND, Micros, seconds};
+use crate::history::{Call, Code, Exchange, FaultKind, History, MILLISECOND, Micros, Purpose, seconds};
 
 /// The way to a follower on another continent and back, which is not the follower's time.
 const TRAVEL: Micros = 500 * MILLISECOND;
 const LONGEST_TOKEN: usize = 1024;
 
 pub fn on_time(history: &History) -> Verdict {
-    let mut verdict = timed(history, Verdict::new("every command answered in 5 s"), history.calls.iter());
+    // The Rust client may send several commands for one call.
+    let commands = history.calls.iter().filter(|call| call.purpose != Purpose::Hedged);
+    let mut verdict = timed(history, Verdict::new("every command answered in 5 s"), commands);
     let crashes = history.faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
     verdict.extend(crashes.map(|crash| format!("{crash}: nobody struck it; see its log")));
     verdict

@@ -5,6 +5,7 @@ mod client;
 mod commands;
 mod connection;
 mod discover;
+mod hedged;
 mod keys;
 mod payload;
 mod probe;
@@ -68,6 +69,9 @@ pub struct Options {
     /// Take tickets on half of the connections, as the Rust client does.
     #[arg(long)]
     pub tickets: bool,
+    /// Also read through the Rust client in each region, and hold it to the promises of one connection.
+    #[arg(long)]
+    pub hedging: bool,
     /// A client's mean wait between two steps.
     #[arg(long, default_value_t = 20)]
     pub pause_ms: u64,
@@ -144,6 +148,10 @@ fn start_clients(recorder: &Arc<Recorder>, options: &Options, keys: Keys, rng: &
             clients.spawn(reader::demanding(client()));
             clients.spawn(Writer::new(client()).run());
             clients.spawn(Writer::new(client()).run());
+        }
+        let region = &recorder.followers[home].region;
+        if options.hedging && recorder.followers[..home].iter().all(|earlier| earlier.region != *region) {
+            clients.spawn(hedged::read(std::array::from_fn(|_| client())));
         }
         clients.spawn(probe::watch(recorder.clone(), home));
     }

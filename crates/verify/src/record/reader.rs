@@ -44,7 +44,7 @@ pub async fn demanding(mut client: Client) {
     }
 }
 
-fn interesting(client: &mut Client) -> Item {
+pub fn interesting(client: &mut Client) -> Item {
     let posted = match client.rng.random_range(0..4) {
         0 => client.board.busy.pick(&mut client.rng),
         1 => client.board.written.pick(&mut client.rng),

@@ -42,6 +42,8 @@ pub enum Scenario {
     CutAfterFault,
     /// A region is cut off, and all of its nodes restart meanwhile.
     RestartInCut,
+    /// A follower pauses while another of its region is cut off, so hedged reads get old answers. It is not in the default set.
+    PauseBesideStale,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -53,10 +55,11 @@ pub struct Blow {
 }
 
 impl Scenario {
-    /// All of them. The first two are always the same, so that a short run tests every promise, and so are
+    /// The default set. The first two are always the same, so that a short run tests every promise, and so are
     /// the last two.
     pub fn deck(rng: &mut impl Rng) -> Vec<Self> {
         let mut deck = Self::value_variants().to_vec();
+        deck.retain(|&scenario| scenario != Self::PauseBesideStale);
         let shuffled = 2..deck.len() - 2;
         deck[shuffled].shuffle(rng);
         deck
@@ -99,6 +102,7 @@ impl Scenario {
                 return region.map_or(Vec::new(), |it| cut_after_fault(setup, &it[0], rng));
             }
             Self::RestartInCut => return region.map_or(Vec::new(), restart_in_cut),
+            Self::PauseBesideStale => return pause_beside_stale(setup, &regions[0]),
             Self::Flurry => return flurry(&[leaders, regions].concat(), rng),
         };
         targets.map(|targets| Blow { kind, targets: targets.to_vec(), during: 0..hold }).into_iter().collect()
@@ -136,6 +140,14 @@ fn cut_after_fault(setup: &Setup, region: &str, rng: &mut impl Rng) -> Vec<Blow>
     };
     let cut = Blow { kind: FaultKind::Isolate, targets: vec![region.into()], during: cut_at..cut_at + HOLD };
     [first, cut].into_iter().filter(|blow| !blow.targets.is_empty()).collect()
+}
+
+fn pause_beside_stale(setup: &Setup, region: &str) -> Vec<Blow> {
+    let followers: Vec<&Node> = setup.followers().filter(|node| node.region == region).collect();
+    let [stale, paused, ..] = followers[..] else { return Vec::new() };
+    let blow = |kind, node: &Node, during| Blow { kind, targets: vec![node.name.clone()], during };
+    let pause = |at: Micros| blow(FaultKind::Pause, paused, at * SECOND..at * SECOND + 300 * MILLISECOND);
+    [blow(FaultKind::Isolate, stale, 0..HOLD)].into_iter().chain((1..7).map(pause)).collect()
 }
 
 fn restart_in_cut(region: &[String]) -> Vec<Blow> {

@@ -218,7 +218,7 @@ impl Reading {
                 hedger.admit(self.rounds.round(part), part, reply.answers, follower as u16, routes)
         {
             let places = self.rounds.places_of_command(part);
-            let is_fresh = hedger.note_discard(self.rounds.round(part), older, places.len());
+            let is_fresh = hedger.note_discard(self.rounds.round(part), places);
             let again = Part { is_fresh, ..self.rounds.assign(part.flight, places) };
             return self.to_repeat.push((again, older.follower.into()));
         }

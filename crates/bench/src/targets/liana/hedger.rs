@@ -7,7 +7,7 @@ use std::time::Instant;
 use liana_client::hedging::{Budget, Monitor, Older, RETRIES_BEFORE_FRESH, Versions};
 use liana_client::routing::Routes;
 
-use super::rounds::{Part, Round};
+use super::rounds::{Part, Places, Round};
 use crate::op::{Answer, Answers};
 use crate::targets::Hedges;
 
@@ -49,21 +49,22 @@ impl Hedger {
                 Answer::Absent => None,
                 Answer::Object { version, .. } | Answer::List { version, .. } => Some(version),
             };
-            if part.is_fresh {
-                self.versions.admit_fresh(read.key(), version, follower, round.discarded);
-            } else if let Err(older) = self.versions.admit(read.key(), version, follower)
-                && !routes.is_hot(read.subject().0)
-            {
-                return Err(older);
+            let outcome = match part.is_fresh {
+                true => self.versions.admit_fresh(read.key(), version, follower, round.known[place]),
+                false => self.versions.admit(read.key(), version, follower),
+            };
+            if outcome.is_err() && !routes.is_hot(read.subject().0) {
+                return outcome;
             }
         }
         Ok(())
     }
 
     /// Returns whether the next attempt must be `FRESH`.
-    pub fn note_discard(&mut self, round: &mut Round, older: Older, reads: usize) -> bool {
-        (round.discards, round.discarded) = (round.discards + 1, Some(older));
-        self.counts.discarded += reads as u64;
+    pub fn note_discard(&mut self, round: &mut Round, places: Places) -> bool {
+        round.discards = round.discards.saturating_add(1);
+        places.iter().for_each(|place| round.known[place] = self.versions.known(round.reads[place].key()));
+        self.counts.discarded += places.len() as u64;
         round.discards > RETRIES_BEFORE_FRESH
     }
 }

@@ -1,7 +1,7 @@
 //! The rounds in flight. One comes back in parts: from several followers, or some items later than the rest.
 
 use arrayvec::ArrayVec;
-use liana_client::hedging::Older;
+use liana_client::hedging::Known;
 
 use crate::op::{Answer, Answers, Link, MOST_READS, Read, Span};
 use crate::targets::{Failure, Flight, ReadReply, Replies};
@@ -51,9 +51,9 @@ pub struct Round {
     pub reads: ArrayVec<Read, MOST_READS>,
     pub token: Vec<u8>,
     pub route: usize,
-    /// How many answers were discarded as older than one returned before, and the last of them.
+    /// How many answers were discarded as older than one returned before, and what was known of each item then.
     pub discards: u8,
-    pub discarded: Option<Older>,
+    pub known: [Known; MOST_READS],
     /// The command that must answer each place.
     commands: [u64; MOST_READS],
     missing: Places,
@@ -76,7 +76,7 @@ impl Rounds {
         token.clone_into(&mut round.token);
         round.answers.clear();
         round.bytes.clear();
-        (round.route, round.discards, round.discarded) = (route, 0, None);
+        (round.route, round.discards) = (route, 0);
         (round.commands, round.lost, round.refusal) = ([0; MOST_READS], false, None);
     }
 

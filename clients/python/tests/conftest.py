@@ -95,18 +95,18 @@ def fault(nodes):
     @contextlib.contextmanager
     def fault(action, *targets):
         for target in targets:
-            _strike(action, target)
+            strike(action, target)
         try:
             yield
         finally:
             for target in targets:
-                _strike(*([undo[action], target] if action in undo else ["heal"]))
+                strike(*([undo[action], target] if action in undo else ["heal"]))
             _wait_until_ready(nodes)
 
     return fault
 
 
-def _strike(*words):
+def strike(*words):
     subprocess.run([os.environ["LIANA_BIN"], "fault", "--dir", os.environ["LIANA_DIR"], *words], check=True)
 
 

@@ -58,7 +58,7 @@ def test_a_write_that_reached_no_follower_is_known_to_have_failed(connect, follo
 
 
 def test_a_cut_off_region_reads_on_and_its_doubtful_write_can_be_settled(connect, fault, id):
-    graph = connect(retry_for=0, max_connections=1)
+    graph = connect(retry_for=0)
     session = graph.session()
     connect().session().put_object(id, "post", "before")
     before = session.get(query.obj(id), fresh=True)

@@ -3,8 +3,9 @@
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
 import type { Lane } from "./connections.js";
-import { InvalidCommand, NoAnswer, Overloaded, UnknownOutcome, errorFor } from "./errors.js";
+import { InvalidCommand, NoAnswer, UnknownOutcome } from "./errors.js";
 import type { Query } from "./query.js";
+import { type Options, Reads } from "./reads.js";
 import type { Region } from "./region.js";
 import type { Reply, Word } from "./wire.js";
 
@@ -14,55 +15,21 @@ const READ_REFUSALS = 3;
 // A ONCE key lasts five minutes, and the last attempt must be well inside them.
 const MAX_RETRY_MS = 240_000;
 
-/** The end of a READ, the connection that it goes on, and whether it gives up once it is shed. */
-type Options = { lane: Lane; words: Word[]; yields?: boolean };
-type Batch = readonly Query<unknown>[];
-
 export class Calls {
+  readonly #reads: Reads;
+
   constructor(
     private readonly region: Region,
     private readonly retryForMs: number,
   ) {
     if (!(retryForMs >= 0 && retryForMs <= MAX_RETRY_MS))
       throw new RangeError(`retryForMs must be from 0 to ${MAX_RETRY_MS}`);
+    this.#reads = new Reads(region);
   }
 
-  async read(queries: Batch, options: Options): Promise<unknown[]> {
+  read(queries: readonly Query<unknown>[], options: Options): Promise<unknown[]> {
     if (queries.length > MAX_ITEMS) throw new InvalidCommand(`a batch holds at most ${MAX_ITEMS} queries`);
-    const replies = new Map(
-      await this.#scatter(queries, options, new Attempts(this.retryForMs, READ_REFUSALS)),
-    );
-    return queries.map((query) => query.decode(replies.get(query)));
-  }
-
-  /** One READ for each follower. Queries of one id go, and go again, together: they share a version. */
-  async #scatter(queries: Batch, options: Options, attempts: Attempts): Promise<[Query<unknown>, Reply][]> {
-    const choose = await this.region.chooser(attempts);
-    const parts = new Map<string, Query<unknown>[]>();
-    for (const query of queries) {
-      const address = choose(query.id);
-      if (!parts.get(address)?.push(query)) parts.set(address, [query]);
-    }
-    const answered = [...parts].map(([address, part]) =>
-      this.#readFrom(address, part, options).catch(async (error) => {
-        // Another follower would miss, and add to the load.
-        if (options.yields && error instanceof Overloaded) throw error;
-        const own = attempts.fork();
-        await own.after(address, error);
-        return this.#scatter(part, options, own);
-      }),
-    );
-    const replies = await Promise.all(answered);
-    this.region.succeeded(attempts);
-    return replies.flat();
-  }
-
-  async #readFrom(address: string, queries: Batch, options: Options): Promise<[Query<unknown>, Reply][]> {
-    const words = ["READ", ...queries.flatMap((query) => query.words), ...options.words];
-    const replies: Reply[] = await this.region.send(address, options.lane, words);
-    const failure = replies.find((reply) => reply instanceof Error);
-    if (failure) throw errorFor(failure.message);
-    return queries.map((query, at) => [query, replies[at]]);
+    return this.#reads.read(queries, options, new Attempts(this.retryForMs, READ_REFUSALS));
   }
 
   /** Every attempt carries the same key, so at most one of them takes effect. */
@@ -80,16 +47,16 @@ export class Calls {
     const attempts = new Attempts(this.retryForMs);
     let inDoubt = false;
     try {
+      if (!this.region.isKnown) await this.region.discover(attempts);
       for (;;) {
-        const address = (await this.region.chooser(attempts))(id);
-        try {
-          const reply = await this.region.send(address, lane, words);
+        const address = this.region.chooser(attempts)(id);
+        const { error, reply } = await this.region.send(address, lane, words);
+        if (!error) {
           this.region.succeeded(attempts);
           return reply;
-        } catch (error) {
-          inDoubt ||= lane === "write" && leavesDoubt(error);
-          await attempts.after(address, error);
         }
+        inDoubt ||= lane === "write" && leavesDoubt(error);
+        await attempts.after(address, error);
       }
     } catch (cause) {
       if (!inDoubt) throw cause;

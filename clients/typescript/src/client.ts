@@ -1,12 +1,12 @@
 import { Calls } from "./calls.js";
-import { Connections, type DriverOptions, split } from "./connections.js";
+import { type SocketOptions, split } from "./connection.js";
+import { Connections } from "./connections.js";
 import { Region } from "./region.js";
 import { Session } from "./session.js";
 import { type Int, type Location, type Node, exact } from "./values.js";
 import { type Reply, decodeNodes, option, text } from "./wire.js";
 
-/** All but the first two go to ioredis. */
-export interface ClientOptions extends DriverOptions {
+export interface ClientOptions extends SocketOptions {
   /** By default, the region of the first address to answer. */
   region?: string;
   /** A call stops trying again after this long: 10,000 by default. */
@@ -20,11 +20,11 @@ export class Client {
 
   /** The first call finds the followers through any of `addresses`. */
   constructor(addresses: string | readonly string[] = "127.0.0.1:7379", options: ClientOptions = {}) {
-    const { region, retryForMs = 10_000, ...driver } = options;
+    const { region, retryForMs = 10_000, ...socket } = options;
     const seeds = [addresses].flat();
     if (seeds.length === 0) throw new TypeError("expected at least one address");
     seeds.forEach(split);
-    this.#connections = new Connections(driver);
+    this.#connections = new Connections(socket);
     this.#calls = new Calls(new Region(this.#connections, seeds, region), retryForMs);
   }
 

@@ -1,110 +1,86 @@
-// The sockets, which are ioredis's.
+// Two connections to each follower. It hedges the reads that wait for a late one.
 
-import { Redis, type RedisOptions, ReplyError } from "ioredis";
-import { InvalidCommand, type LianaError, NoAnswer, errorFor } from "./errors.js";
+import { type Call, Connection, type SocketOptions, type Source } from "./connection.js";
+import { InvalidCommand } from "./errors.js";
+import { Monitor, Progress, TICK_MS } from "./monitor.js";
+import { encode } from "./resp.js";
 import type { Reply, Word } from "./wire.js";
 
 /**
- * A connection answers in order, so plain reads share theirs with nothing that may wait on another region:
- * neither writes, nor reads that carry a token or ask for freshness.
+ * A flood of writes can make a follower stop reading a connection, so reads have their own. Reads that may cross
+ * regions go with the writes, and are not hedged.
  */
-export type Lane = "read" | "wait" | "write";
-export type DriverOptions = Pick<
-  RedisOptions,
-  "username" | "password" | "tls" | "connectTimeout" | "socketTimeout" | "keepAlive" | "family"
->;
+export type Lane = "read" | "write";
 
-const CONNECTIONS_PER_LANE = 8;
-// A follower answers within five seconds, whatever has failed behind it.
-const DEFAULTS = { socketTimeout: 6000, connectTimeout: 2000 };
-const FIXED = {
-  // Without this, integers above 2^53 would be rounded.
-  stringNumbers: true,
-  protocol: 2,
-  // Trying again is the caller's business, which must know whether a write was sent.
-  retryStrategy: null,
-  enableOfflineQueue: false,
-  lazyConnect: true,
-  enableReadyCheck: false,
-} as const;
-
-export function split(address: string): { host: string; port: number } {
-  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
-  if (!host) throw new TypeError(`expected an address such as 'localhost:7379', not '${address}'`);
-  return { host, port: Number(port) };
-}
-
-class Connection {
-  inFlight = 0;
-  readonly #redis: Redis;
-  readonly #ready: Promise<void>;
-  /** Why the socket closed. ioredis tells the commands only that it did. */
-  #failure?: Error;
-
-  constructor(
-    private readonly address: string,
-    options: DriverOptions,
-  ) {
-    this.#redis = new Redis({ ...DEFAULTS, ...options, ...FIXED, ...split(address) });
-    this.#redis.on("error", (error) => (this.#failure ??= error));
-    this.#ready = this.#redis.connect();
-  }
-
-  get open(): boolean {
-    return !this.#failure && this.#redis.status !== "end" && this.#redis.status !== "close";
-  }
-
-  async send([command, ...words]: readonly Word[]): Promise<Reply> {
-    let sent = false;
-    this.inFlight++;
-    try {
-      await this.#ready;
-      sent = true;
-      return await this.#redis.callBuffer(
-        String(command),
-        words.map((word) => (typeof word === "bigint" ? String(word) : word)),
-      );
-    } catch (error) {
-      throw this.#explain(error as Error, sent);
-    } finally {
-      this.inFlight--;
-    }
-  }
-
-  close(): void {
-    if (this.#redis.status !== "end") this.#redis.disconnect();
-  }
-
-  #explain(error: Error, sent: boolean): LianaError {
-    if (error instanceof ReplyError) return errorFor(error.message);
-    const cause = this.#failure ?? error;
-    // A refused password ends the handshake.
-    return !sent && cause instanceof ReplyError
-      ? errorFor(cause.message)
-      : new NoAnswer(this.address, cause, sent);
-  }
-}
+/** What came of a command, and where from. */
+export type Outcome = { error?: Error; reply: Reply; source: Source };
 
 export class Connections {
-  readonly #lanes = new Map<string, Connection[]>();
+  readonly monitor = new Monitor();
+  readonly #lanes = { read: new Map<string, Connection>(), write: new Map<string, Connection>() };
+  #nextTick?: NodeJS.Timeout;
   #closed = false;
 
-  constructor(private readonly options: DriverOptions) {}
+  constructor(private readonly options: SocketOptions) {}
 
-  /** Takes an idle connection, or opens one, or else joins the shortest queue. */
-  send(address: string, lane: Lane, words: readonly Word[]): Promise<Reply> {
+  send(
+    address: string,
+    lane: Lane,
+    words: readonly Word[],
+    chooseSecond?: Call["chooseSecond"],
+  ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
-    const key = `${lane} ${address}`;
-    const pool = this.#lanes.get(key)?.filter((connection) => connection.open) ?? [];
-    this.#lanes.set(key, pool);
-    if (pool.length < CONNECTIONS_PER_LANE && pool.every((connection) => connection.inFlight > 0)) {
-      pool.push(new Connection(address, this.options));
-    }
-    return pool.reduce((best, next) => (next.inFlight < best.inFlight ? next : best)).send(words);
+    const [command, hasItems] = [encode(words), words[0] === "READ"];
+    if (chooseSecond && !this.#nextTick) this.#scheduleTick();
+    return new Promise((resolve) => {
+      const settle: Call["settle"] = (error, reply, source) => resolve({ error, reply, source });
+      this.#connection(address, lane).send({
+        command,
+        hasItems,
+        chooseSecond,
+        settle,
+        attempts: 0,
+        isSettled: false,
+      });
+    });
   }
 
   close(): void {
     this.#closed = true;
-    for (const connection of [...this.#lanes.values()].flat()) connection.close();
+    for (const connection of [...this.#lanes.read.values(), ...this.#lanes.write.values()])
+      connection.close(new Error("the client was closed"));
+  }
+
+  #connection(address: string, lane: Lane): Connection {
+    let connection = this.#lanes[lane].get(address);
+    if (!connection || connection.isClosed) {
+      const progress = lane === "read" ? this.monitor.progress(address) : new Progress();
+      this.#lanes[lane].set(address, (connection = new Connection(address, this.options, progress)));
+    }
+    return connection;
+  }
+
+  #scheduleTick(): void {
+    this.#nextTick = setTimeout(() => this.#tick(), TICK_MS).unref();
+  }
+
+  #tick(): void {
+    if (this.#closed) return;
+    this.monitor.tick();
+    for (const [address, follower] of this.monitor.followers) {
+      if (follower.hedge) this.#hedgeReadsAt(address);
+      if (follower.ping) void this.send(address, "read", ["PING"]);
+    }
+    if (this.monitor.isIdle()) this.#nextTick = undefined;
+    else this.#scheduleTick();
+  }
+
+  #hedgeReadsAt(address: string): void {
+    for (const attempt of this.#lanes.read.get(address)?.attempts() ?? []) {
+      const second = !attempt.isHedged && !attempt.call.isSettled && attempt.call.chooseSecond?.(address);
+      if (!second) continue;
+      attempt.isHedged = true;
+      this.#connection(second, "read").send(attempt.call);
+    }
   }
 }

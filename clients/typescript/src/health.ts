@@ -8,12 +8,22 @@ export class Health {
   readonly #restsUntil = new Map<string, number>();
   #suspect = { address: "", until: 0 };
 
-  /** Those that have not failed lately and that this call has not tried; failing that, the next best. */
-  usable(addresses: readonly string[], tried: ReadonlySet<string>): readonly string[] {
-    const now = performance.now();
+  /** Those that are not slow, have not failed lately and were not tried; failing that, the next best. */
+  usable(
+    addresses: readonly string[],
+    tried: ReadonlySet<string>,
+    slow?: ReadonlySet<string>,
+  ): readonly string[] {
+    const suspect = this.#suspect.until > performance.now() ? this.#suspect.address : undefined;
+    if (!suspect && !tried.size && !slow?.size && !this.#restsUntil.size) return addresses;
     const untried = prefer(addresses, (address) => !tried.has(address));
-    const alive = prefer(untried, (address) => (this.#restsUntil.get(address) ?? 0) <= now);
-    return prefer(alive, (address) => address !== this.#suspect.address || this.#suspect.until <= now);
+    const alive = prefer(untried, (address) => this.isAlive(address));
+    const prompt = prefer(alive, (address) => !slow?.has(address));
+    return prefer(prompt, (address) => address !== suspect);
+  }
+
+  isAlive(address: string): boolean {
+    return (this.#restsUntil.get(address) ?? 0) <= performance.now();
   }
 
   /**

@@ -5,6 +5,8 @@ import type { Reply, Word } from "./wire.js";
 
 export interface Query<T> {
   readonly id: bigint;
+  /** Stands for the object or the list that it reads. */
+  readonly item: string;
   readonly words: readonly Word[];
   decode(reply: Reply): T;
 }
@@ -47,7 +49,13 @@ export function link(id1: Int, type: string, id2: Int): Query<Link | null> {
 
 function item<T>(kind: string, subject: Int, rest: Word[], decode: (reply: Reply) => T): Query<T> {
   const id = exact(subject);
-  return { id, words: [kind, id, ...rest], decode };
+  const digits = id.toString();
+  return {
+    id,
+    item: rest.length > 0 ? `${digits} ${rest[0]}` : digits,
+    words: [kind, digits, ...rest],
+    decode,
+  };
 }
 
 function decodeCount([version, count]: Reply): Count {

@@ -1,7 +1,7 @@
 // The followers of one region: finding them, and sending to them.
 
 import { Attempts } from "./attempts.js";
-import type { Connections, Lane } from "./connections.js";
+import type { Connections, Outcome } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
@@ -17,35 +17,48 @@ export class Region {
   #rediscoverAt = 0;
 
   constructor(
-    private readonly connections: Pick<Connections, "send">,
+    private readonly connections: Pick<Connections, "send" | "monitor">,
     private readonly seeds: readonly string[],
     private name?: string,
   ) {}
 
-  /** Gives the means to choose a follower for each id of one attempt. */
-  async chooser(attempts: Attempts): Promise<(id: bigint) => string> {
-    const router = (this.#router ??= await this.#discover(this.seeds, attempts.fork()));
+  get isKnown(): boolean {
+    return this.#router !== undefined;
+  }
+
+  async discover(attempts: Attempts): Promise<void> {
+    this.#router ??= await this.#discover(this.seeds, attempts.fork());
+  }
+
+  /** Gives the means to choose a follower for each id of one attempt. The region must be known. */
+  chooser(attempts: Attempts, preferred?: string): (id: bigint) => string {
+    const router = this.#router!;
     if (performance.now() > this.#rediscoverAt) void this.#rediscover(router);
-    const usable = this.#health.usable(router.addresses, attempts.tried);
+    const usable = this.#health.usable(router.addresses, attempts.tried, this.connections.monitor.avoided);
+    if (preferred && usable.includes(preferred)) return () => preferred;
     // An id may turn hot between two of its reads, and they must go together to be of one version.
     const chosen = new Map<bigint, string>();
     return (id) => {
-      if (!chosen.has(id)) chosen.set(id, router.choose(id, usable));
-      return chosen.get(id)!;
+      let address = chosen.get(id);
+      if (!address) chosen.set(id, (address = router.choose(id, usable)));
+      return address;
     };
   }
 
-  async send(address: string, lane: Lane, words: readonly Word[]): Promise<Reply> {
-    this.#health.asking(address);
-    try {
-      const reply = await this.connections.send(address, lane, words);
-      this.#health.answered(address);
-      return reply;
-    } catch (error) {
-      if (error instanceof NoAnswer) this.#health.failed(address);
-      else this.#health.answered(address);
-      throw error;
-    }
+  /** The follower to hedge a read of the id at, if any is healthy. */
+  secondChoice(id: bigint, late: string): string | undefined {
+    const isHealthy = (address: string) =>
+      address !== late && this.#health.isAlive(address) && !this.connections.monitor.avoided.has(address);
+    const healthy = this.#router!.addresses.filter(isHealthy);
+    return healthy.length > 0 ? this.#router!.choose(id, healthy) : undefined;
+  }
+
+  async send(...command: Parameters<Connections["send"]>): Promise<Outcome> {
+    this.#health.asking(command[0]);
+    const outcome = await this.connections.send(...command);
+    if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.source.address);
+    else this.#health.answered(outcome.source.address);
+    return outcome;
   }
 
   succeeded(attempts: Attempts): void {
@@ -69,7 +82,11 @@ export class Region {
   }
 
   async #learn(address: string): Promise<Router> {
-    const ask = (...words: Word[]) => this.send(address, "read", words);
+    const ask = async (...words: Word[]) => {
+      const { error, reply } = await this.send(address, "read", words);
+      if (error) throw error;
+      return reply;
+    };
     const info = String(await ask("INFO"));
     const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
     this.name ??= field("region");
@@ -85,6 +102,7 @@ export class Region {
     if (followers.length === 0)
       throw new InvalidCommand(`the cluster has no follower in a region called '${this.name}'`);
     this.#rediscoverAt = performance.now() + REDISCOVER_MS;
+    this.connections.monitor.watch(followers.map((follower) => follower.address));
     return new Router(followers);
   }
 }

@@ -51,11 +51,16 @@ export class Session {
     queries: Q,
     { fresh, maxAgeMs, priority }: ReadOptions = {},
   ): Promise<Answers<Q>> {
-    const options = [...option("SESSION", this.#token || undefined), ...intOption("MAXAGE", maxAgeMs)];
-    if (fresh) options.push("FRESH");
-    const lane = options.length > 0 ? "wait" : "read";
-    const words = [...options, ...intOption("PRIORITY", priority)];
-    return (await this.calls.read(queries, { lane, words, yields: priority !== undefined })) as Answers<Q>;
+    const words = option("SESSION", this.#token || undefined);
+    words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
+    // A short MAXAGE is met in the same way as FRESH.
+    const lane = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
+    return (await this.calls.read(queries, {
+      lane,
+      words,
+      fresh,
+      yields: priority !== undefined,
+    })) as Answers<Q>;
   }
 
   /** Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once. */

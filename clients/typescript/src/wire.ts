@@ -1,10 +1,10 @@
-// The protocol's words and replies, as ioredis takes and gives them.
+// The protocol's words and replies.
 
 import { InvalidCommand } from "./errors.js";
 import { type Data, type Int, type Node, exact } from "./values.js";
 
 export type Word = string | bigint | Buffer;
-/** Nested arrays of integers (as strings), buffers and nulls. Each command knows its own shape. */
+/** Nested arrays of integers (numbers, or bigints if they are long), buffers and nulls. Each command knows its own shape. */
 export type Reply = any;
 
 /** An option, or nothing if it has no value. */
@@ -18,7 +18,6 @@ export function intOption(name: string, value: Int | undefined): Word[] {
 
 export function bytes(data: Data): Word {
   if (typeof data === "string") return data;
-  // ioredis would save anything else as "[object Object]".
   if (!(data instanceof Uint8Array))
     throw new InvalidCommand("data must be a string or bytes; try JSON.stringify");
   return Buffer.from(data);

@@ -41,14 +41,16 @@ export async function until(what: string, holds: () => boolean | Promise<boolean
   }
 }
 
+export async function strike(...words: string[]): Promise<void> {
+  await promisify(execFile)(LIANA_BIN, ["fault", "--dir", LIANA_DIR, ...words]);
+}
+
 /** Strikes, and afterwards waits until the cluster is whole again. */
 export async function during<T>(
   action: "kill" | "pause" | "isolate",
   targets: string[],
   run: () => Promise<T>,
 ): Promise<T> {
-  const strike = (...words: string[]) =>
-    promisify(execFile)(LIANA_BIN, ["fault", "--dir", LIANA_DIR, ...words]);
   for (const target of targets) await strike(action, target);
   try {
     return await run();

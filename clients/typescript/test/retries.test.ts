@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { Calls } from "../src/calls.js";
 import { Conflict, Overloaded, UnknownOutcome, errorFor } from "../src/errors.js";
 import { query } from "../src/index.js";
+import { Monitor } from "../src/monitor.js";
 import { Region } from "../src/region.js";
 import { Session } from "../src/session.js";
 import type { Word } from "../src/wire.js";
@@ -23,10 +24,10 @@ function scripted(...answers: unknown[]) {
   async function send(address: string, _lane: string, words: readonly Word[]) {
     sent.push({ address, words });
     const answer = script.shift();
-    if (answer instanceof Error) throw answer;
-    return answer;
+    const error = [answer].flat().find((item) => item instanceof Error);
+    return { error, reply: answer, source: { address } };
   }
-  return { calls: new Calls(new Region({ send }, ["one:1"]), 60_000), sent };
+  return { calls: new Calls(new Region({ send, monitor: new Monitor() }, ["one:1"]), 60_000), sent };
 }
 
 test("a shed write goes again, unchanged, to another follower", async () => {
@@ -52,7 +53,7 @@ test("a refusal after a doubtful attempt does not end the doubt", async () => {
 
 test("queries of one list go again together", async () => {
   const { calls } = scripted(
-    [["5", "1"], new Error("OVERLOADED slow down")],
+    [["5", "1"], new Overloaded()],
     [
       ["6", "2"],
       ["6", "2", []],

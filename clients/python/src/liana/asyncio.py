@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
-from ._async_io import Runner
 from ._core.calls import Calls
-from ._core.driver import seeds_of
 from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
+from ._io.runner import Runner
+from ._io.settings import Settings, seeds_of
 from .query import Query, page
 from .values import Added, Changed, Link, Location, Node, Put
 
@@ -26,7 +26,7 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._runner = Runner(options)
+        self._runner = Runner(Settings(**options), self._calls.monitor)
 
     def session(self, token: str | None = None) -> "Session":
         return Session(self._calls, self._runner, token)

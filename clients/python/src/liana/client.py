@@ -4,12 +4,12 @@ import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, Self, Unpack, overload
 
-from ._blocking_io import Runner
 from ._core.calls import Calls
-from ._core.driver import seeds_of
 from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
+from ._io.background import Background
+from ._io.settings import Settings, seeds_of
 from .query import Query, page
 from .values import Added, Changed, Link, Location, Node, Put
 
@@ -18,8 +18,8 @@ class Client:
     """The followers of one region. Make one for the whole process; threads may share it.
 
     The first call finds them through any of `addresses`. The region is that of the first to answer, unless
-    `region` names another. A call stops trying again after `retry_for` seconds. Other options, such as
-    `username`, `password`, `ssl` and `ssl_ca_certs`, go to redis-py.
+    `region` names another. A call stops trying again after `retry_for` seconds. The other options are
+    `username`, `password`, `ssl`, `ssl_ca_certs`, `socket_timeout` and `socket_connect_timeout`.
     """
 
     def __init__(
@@ -31,7 +31,7 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._runner = Runner(options)
+        self._runner = Background(Settings(**options), self._calls.monitor)
 
     def session(self, token: str | None = None) -> "Session":
         """A new session, or the one that `token` came from. It costs no round trip."""
@@ -64,7 +64,7 @@ class Client:
 class Session(Writes[Added, Put, Changed]):
     """One user's view of the graph, in which they always see their own writes."""
 
-    def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
+    def __init__(self, calls: Calls, runner: Background, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
         self._turn = threading.Lock()

@@ -1,6 +1,6 @@
 """The things that a session can read, alone or in a batch. Each knows the type of its answer."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -14,6 +14,11 @@ class Query(Generic[T_co]):
     id: int
     words: tuple[str | int, ...]
     decode: Callable[[Any], T_co]
+
+    @property
+    def item(self) -> Hashable:
+        """Stands for the object or the list that it reads."""
+        return self.words[1:3]
 
 
 def obj(id: int) -> Query[Object | None]:

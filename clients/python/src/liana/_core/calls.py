@@ -1,16 +1,16 @@
 """The plan of each kind of call, with its retries."""
 
 import secrets
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import Any
 
-from ..errors import InvalidCommand, LianaError, Overloaded, UnknownOutcome
+from ..errors import InvalidCommand, LianaError, UnknownOutcome
 from ..query import Query
 from ..values import Location, Node
 from .attempts import Attempts
+from .reads import FRESH, Reads
 from .region import Region, decode_nodes
-from .steps import Lane, NoAnswer, Outcome, Plan, Request, Words
+from .steps import Lane, NoAnswer, Plan, Request, Words
 
 MAX_ITEMS = 1000
 # Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
@@ -24,7 +24,9 @@ class Calls:
         if not 0 <= retry_for <= MAX_RETRY_SECONDS:
             raise ValueError(f"retry_for must be from 0 to {MAX_RETRY_SECONDS} seconds")
         self._region = Region(seeds, region)
+        self._reads = Reads(self._region)
         self._retry_for = retry_for
+        self.monitor = self._region.monitor
 
     def read(
         self,
@@ -34,49 +36,17 @@ class Calls:
         max_age_ms: int | None = None,
         priority: int | None = None,
     ) -> Plan[tuple[Any, ...]]:
-        """One READ for each follower. Queries of one id go, and go again, together: they share a version."""
         if len(queries) > MAX_ITEMS:
             raise InvalidCommand(f"a batch holds at most {MAX_ITEMS} queries")
-        options = present(SESSION=token or None, MAXAGE=max_age_ms) + (("FRESH",) if fresh else ())
-        lane: Lane = "wait" if options else "read"
-        options += present(PRIORITY=priority)
+        options = present(SESSION=token or None, MAXAGE=max_age_ms, PRIORITY=priority) + (FRESH,) * bool(
+            fresh
+        )
+        # A short MAXAGE is met in the same way as FRESH.
+        may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
+        lane: Lane = "write" if may_cross_regions else "read"
         attempts = Attempts(self._retry_for, READ_REFUSALS)
-        answers: dict[int, Any] = {}
-        while waiting := {at: query for at, query in enumerate(queries) if at not in answers}:
-            if error := (yield from self._read_once(waiting, lane, options, attempts, answers)):
-                # To name a priority is to prefer a refusal. Another follower would miss, and add to the load.
-                has_yielded = priority is not None and isinstance(error, Overloaded)
-                if has_yielded or not (pause := attempts.after(error)):
-                    raise error
-                yield pause
-        self._region.succeeded(attempts)
-        return tuple(query.decode(answers[at]) for at, query in enumerate(queries))
-
-    def _read_once(
-        self,
-        waiting: dict[int, Query[Any]],
-        lane: Lane,
-        options: Words,
-        attempts: Attempts,
-        answers: dict[int, Any],
-    ) -> Plan[LianaError | None]:
-        addresses = yield from self._region.choose([query.id for query in waiting.values()], attempts)
-        parts: dict[str, list[int]] = defaultdict(list)
-        for at, address in zip(waiting, addresses, strict=True):
-            parts[address].append(at)
-        requests = [
-            Request(address, lane, ("READ", *(word for at in part for word in waiting[at].words), *options))
-            for address, part in parts.items()
-        ]
-        outcomes = yield from self._region.send(requests)
-        failure = None
-        for (address, part), outcome in zip(parts.items(), outcomes, strict=True):
-            if error := _error_in(outcome):
-                attempts.failed_at(address, error)
-                failure = error
-            else:
-                answers.update(zip(part, outcome, strict=True))
-        return failure
+        replies = yield from self._reads.read(queries, lane, options, priority is not None, attempts)
+        return tuple([query.decode(reply) for query, reply in zip(queries, replies, strict=True)])
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
@@ -124,12 +94,7 @@ class Calls:
 
 def present(**options: str | bytes | int | None) -> Words:
     """The options that have a value, as words."""
-    return tuple(word for name, value in options.items() if value is not None for word in (name, value))
-
-
-def _error_in(outcome: Outcome) -> LianaError | None:
-    items = outcome if isinstance(outcome, list) else [outcome]
-    return next((item for item in items if isinstance(item, LianaError)), None)
+    return tuple([word for name, value in options.items() if value is not None for word in (name, value)])
 
 
 def _leaves_doubt(error: LianaError) -> bool:

@@ -13,13 +13,22 @@ class Health:
         self._rests_until: dict[str, float] = {}
         self._suspect = ("", 0.0)
 
-    def usable(self, addresses: Collection[str], tried: Collection[str] = ()) -> set[str]:
-        """Those that have not failed lately and that this call has not tried; failing that, the next best."""
+    def usable(
+        self, addresses: Collection[str], tried: Collection[str] = (), slow: Collection[str] = ()
+    ) -> Collection[str]:
+        """Those that are not slow, have not failed lately and were not tried; failing that, the next best."""
         now = time.monotonic()
-        untried = set(addresses).difference(tried) or set(addresses)
-        alive = {address for address in untried if self._rests_until.get(address, 0) <= now} or untried
         suspect, until = self._suspect
-        return (alive - {suspect} or alive) if now < until else alive
+        if not (tried or slow or self._rests_until or now < until):
+            return addresses
+        untried = set(addresses).difference(tried) or set(addresses)
+        alive = self.healthy(untried) or untried
+        prompt = alive.difference(slow) or alive
+        return (prompt - {suspect} or prompt) if now < until else prompt
+
+    def healthy(self, addresses: Collection[str]) -> set[str]:
+        now = time.monotonic()
+        return {address for address in addresses if self._rests_until.get(address, 0) <= now}
 
     def suspect(self, address: str) -> None:
         """It could not reach the cluster where another follower could, so it may be cut off.

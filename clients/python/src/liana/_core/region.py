@@ -8,6 +8,7 @@ from ..errors import InvalidCommand, LianaError
 from ..values import Node
 from .attempts import Attempts
 from .health import Health
+from .monitor import Monitor
 from .routing import Router
 from .steps import NoAnswer, Outcome, Plan, Request
 
@@ -18,6 +19,7 @@ class Region:
     def __init__(self, seeds: Sequence[str], name: str | None) -> None:
         self.name = name
         self._seeds = seeds
+        self.monitor = Monitor()
         self._health = Health()
         self._router: Router | None = None
         self._rediscover_at = 0.0
@@ -29,9 +31,21 @@ class Region:
         if wrong := [id for id in ids if not isinstance(id, int)]:
             raise InvalidCommand(f"an id must be an int, not {wrong[0]!r}")
         router = yield from self._current_router(attempts)
-        usable = self._health.usable(router.addresses, attempts.tried)
+        usable = self._health.usable(router.addresses, attempts.tried, self.monitor.avoided)
         chosen = {id: router.choose(id, usable) for id in set(ids)}
         return [chosen[id] for id in ids]
+
+    def second_choice(self, id: int, late: str) -> str | None:
+        """The follower to hedge a read of the id at, if any is healthy."""
+        assert self._router
+        healthy = self._health.healthy(self._router.addresses) - self.monitor.avoided - {late}
+        return self._router.choose(id, healthy) if healthy else None
+
+    def prefer(self, address: str, chosen: list[str], attempts: Attempts) -> list[str]:
+        """Replaces the choices with this follower, if it is usable."""
+        assert self._router
+        usable = self._health.usable(self._router.addresses, attempts.tried, self.monitor.avoided)
+        return [address] * len(chosen) if address in usable else chosen
 
     def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
         for request in requests:
@@ -39,7 +53,7 @@ class Region:
         outcomes = yield requests
         for request, outcome in zip(requests, outcomes, strict=True):
             note = self._health.failed if isinstance(outcome, NoAnswer) else self._health.answered
-            note(request.address)
+            note(request.source.address)
         return outcomes
 
     def succeeded(self, attempts: Attempts) -> None:
@@ -90,6 +104,7 @@ class Region:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
         self._router = Router(addresses, owners)
+        self.monitor.watch(addresses)
 
 
 def decode_nodes(reply: Any) -> list[Node]:

@@ -1,23 +1,38 @@
 """A call is a *plan*: a generator that yields what to send, and is given what came of it."""
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
-from typing import Any, Literal, TypeAlias, TypeVar
+from typing import Any, Literal, NamedTuple, TypeAlias, TypeVar
 
-from ..errors import Unavailable
+from ..errors import LianaError, Unavailable
 
 T = TypeVar("T")
 Words = tuple[str | bytes | int, ...]
-# Plain reads never queue for a connection behind what may wait on another region: writes, and the reads that
-# carry a token or ask for freshness.
-Lane = Literal["read", "wait", "write"]
+# A flood of writes can make a follower stop reading a connection, so reads have their own. Reads that may
+# cross regions go with the writes, and are not hedged.
+Lane = Literal["read", "write"]
 
 
-@dataclass(frozen=True, slots=True)
+class Source(NamedTuple):
+    """One connection to a follower."""
+
+    address: str
+    number: int
+
+
+@dataclass(slots=True)
 class Request:
     address: str
     lane: Lane
     words: Words
+    # Given a follower that is late with this read, names another to ask too, if one may be.
+    choose_second: Callable[[str], str | None] | None = None
+    # The runner sets this to where the outcome came from.
+    answered_by: Source | None = None
+
+    @property
+    def source(self) -> Source:
+        return self.answered_by or Source(self.address, 0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,3 +51,11 @@ class NoAnswer(Unavailable):
 # The requests of one step go out together, and each yields a reply or a LianaError.
 Outcome: TypeAlias = Any
 Plan = Generator[list[Request] | Pause, list[Outcome], T]
+
+
+def error_in(outcome: Outcome) -> LianaError | None:
+    """READ puts the errors of single items among its replies."""
+    for item in outcome if type(outcome) is list else (outcome,):
+        if isinstance(item, LianaError):
+            return item
+    return None

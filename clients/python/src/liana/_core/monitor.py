@@ -1,0 +1,142 @@
+"""Which followers are late, and which to avoid. docs/hedging.md gives the rules.
+
+The monitor counts ticks, not time, so a client that was itself stalled does not blame a follower.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import NamedTuple
+
+TICK_SECONDS = 0.005
+# The rest are in ticks.
+LATE_AFTER = 4
+SHORTEST_PENALTY = 10
+LONGEST_PENALTY = 2000
+PENALTY_HALF_LIFE = 200
+OVERLOAD_LASTS = 200
+
+
+@dataclass(slots=True)
+class Progress:
+    """Running totals of the reads and pings at one follower. A ticket counts as a reply."""
+
+    sent: int = 0
+    replied: int = 0
+    finished: int = 0
+    overloaded: int = 0
+
+
+class _Sample(NamedTuple):
+    sent: int = 0
+    replied: int = 0
+    overloaded: int = 0
+    is_awaited: bool = False
+
+
+class Follower:
+    def __init__(self) -> None:
+        self.progress = Progress()
+        # What to do now: hedge the reads that wait for it, and send it a PING.
+        self.hedge = self.ping = False
+        # While it is late: the count of replies that shows that it has caught up.
+        self.late_until: int | None = None
+        self.overloaded_for = self.avoided_for = 0
+        self._last_penalty = self._prompt_for = 0
+        self._history = deque([_Sample()] * LATE_AFTER, LATE_AFTER)
+
+    def is_idle(self) -> bool:
+        return not (self.progress.finished < self.progress.sent or self.avoided_for or self.overloaded_for)
+
+    def observe(self) -> None:
+        oldest, latest, now = self._history[0], self._history[-1], self.progress
+        is_awaited = now.finished < now.sent
+        self._history.append(_Sample(now.sent, now.replied, now.overloaded, is_awaited))
+        has_refused = now.overloaded > latest.overloaded
+        self.overloaded_for = OVERLOAD_LASTS if has_refused else max(0, self.overloaded_for - 1)
+
+        owes_old_reply = now.replied < oldest.sent
+        becomes_late = owes_old_reply and self.late_until is None
+        if becomes_late:
+            self.late_until = now.sent + 1
+        elif not owes_old_reply and now.replied >= (self.late_until or 0):
+            self.late_until = None
+        # If only tickets are open, a stalled follower looks like a slow leader. A ping tells them apart.
+        self.ping = becomes_late or (oldest.is_awaited and is_awaited and now.sent == oldest.replied)
+
+    def advise(self, may_move_reads: bool) -> None:
+        is_late = self.late_until is not None
+        self.hedge = is_late and may_move_reads
+        if self.hedge and not self.avoided_for:
+            self._last_penalty = min(max(2 * self._last_penalty, SHORTEST_PENALTY), LONGEST_PENALTY)
+            self.avoided_for, self._prompt_for = self._last_penalty, 0
+        elif not is_late and self.avoided_for:
+            self.avoided_for -= 1
+        elif not is_late:
+            self._prompt_for = (self._prompt_for + 1) % PENALTY_HALF_LIFE
+            if self._prompt_for == 0:
+                self._last_penalty //= 2
+
+
+class Monitor:
+    def __init__(self) -> None:
+        self.followers: dict[str, Follower] = {}
+        self.avoided: set[str] = set()
+        # A seed has a connection before it is known to be one of the region's followers.
+        self._ever_seen: defaultdict[str, Follower] = defaultdict(Follower)
+
+    def progress(self, address: str) -> Progress:
+        return self._ever_seen[address].progress
+
+    def reset(self) -> None:
+        """Forgets every follower's record, for when all connections are new."""
+        self._ever_seen.clear()
+        self.avoided.clear()
+        self.watch(self.followers)
+
+    def watch(self, addresses: Iterable[str]) -> None:
+        self.followers = {address: self._ever_seen[address] for address in addresses}
+
+    def is_idle(self) -> bool:
+        return all(follower.is_idle() for follower in self.followers.values())
+
+    def tick(self) -> None:
+        """To be called after reading the replies that have come. Ticks that were missed are not made up."""
+        followers = self.followers.values()
+        for follower in followers:
+            follower.observe()
+        few_are_late = sum(follower.late_until is not None for follower in followers) <= len(followers) // 2
+        overloaded = sum(follower.overloaded_for > 0 for follower in followers)
+        for follower in followers:
+            # If most are late, or another sheds load, the trouble is not this follower's.
+            follower.advise(few_are_late and overloaded == (follower.overloaded_for > 0))
+        self._keep_enough_followers()
+        self.avoided = {address for address, follower in self.followers.items() if follower.avoided_for}
+
+    def _keep_enough_followers(self) -> None:
+        """Ends the penalties that are nearest their ends, while the others would have too much to carry."""
+        count = len(self.followers)
+        avoided = [follower for follower in self.followers.values() if follower.avoided_for]
+        avoided.sort(key=lambda follower: (follower.late_until is not None, follower.avoided_for))
+        penalized = sum(follower.late_until is None for follower in avoided)
+        for follower in avoided[: max(0, len(avoided) - count // 2, penalized - (count + 3) // 4)]:
+            follower.avoided_for, follower.hedge = 0, False
+
+
+class Budget:
+    """A token bucket that allows one hedged item for every twenty that are read."""
+
+    READS_PER_HEDGE = 20
+    BURST = 10_000
+
+    def __init__(self) -> None:
+        self._reads = 0
+
+    def note_reads(self, items: int) -> None:
+        self._reads = min(self._reads + items, self.BURST * self.READS_PER_HEDGE)
+
+    def try_hedge(self, items: int) -> bool:
+        if self._reads < items * self.READS_PER_HEDGE:
+            return False
+        self._reads -= items * self.READS_PER_HEDGE
+        return True

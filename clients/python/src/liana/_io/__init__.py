@@ -1,0 +1,1 @@
+"""The sockets and timers that carry out plans."""

@@ -1,0 +1,174 @@
+"""One socket, which all callers share. It takes tickets, so no reply waits for a slower one before it."""
+
+import asyncio
+import itertools
+from collections import deque
+from collections.abc import Iterator
+from typing import Any, cast
+
+import hiredis
+
+from .._core.monitor import Progress
+from .._core.steps import NoAnswer, Outcome, Request, Source, Words, error_in
+from ..errors import InvalidCommand, LianaError, Overloaded, error_for
+from .settings import Settings
+
+_numbers = itertools.count(1)
+
+
+def encode(words: Words) -> bytes:
+    try:
+        return cast(bytes, hiredis.pack_command(cast(Any, words)))
+    except (TypeError, UnicodeError) as error:
+        raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
+
+
+class Call:
+    """A request, which may be sent on several connections. The first answer wins, or else the last error."""
+
+    __slots__ = ("attempts", "command", "outcome", "request")
+
+    def __init__(self, request: Request, command: bytes, outcome: asyncio.Future[Outcome]) -> None:
+        self.request, self.command, self.outcome, self.attempts = request, command, outcome, 0
+
+
+class Attempt:
+    __slots__ = ("call", "deadline", "is_hedged", "open_tickets", "reply")
+
+    def __init__(self, call: Call, deadline: float) -> None:
+        self.call, self.deadline, self.is_hedged, self.open_tickets = call, deadline, False, 0
+        self.reply: Any = None
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self, address: str, settings: Settings, progress: Progress) -> None:
+        self.progress = progress
+        self.is_closed = False
+        self._source = Source(address, next(_numbers))
+        self._settings = settings
+        self._loop = asyncio.get_running_loop()
+        self._parser = hiredis.Reader(replyError=_refusal)
+        self._transport: asyncio.Transport | None = None
+        # No command leaves until the greeting is answered, so any that fail before then were not sent.
+        self._greetings_owed = len(settings.greeting())
+        self._unsent: list[bytes] = []
+        self._waiting: deque[Attempt] = deque()
+        # Each with the place of its item in the reply, or None if it stands for the whole.
+        self._tickets: dict[int, tuple[Attempt, int | None]] = {}
+        self._opening = self._loop.create_task(self._open())
+        self._timer: asyncio.TimerHandle | None = None
+
+    def send(self, call: Call) -> None:
+        call.attempts += 1
+        self.progress.sent += 1
+        self._waiting.append(Attempt(call, self._loop.time() + self._settings.socket_timeout))
+        self._unsent.append(call.command)
+        if len(self._unsent) == 1:
+            # All that is sent in one turn of the loop shares a packet.
+            self._loop.call_soon(self._flush)
+        self._timer = self._timer or self._loop.call_later(
+            self._settings.socket_timeout, self._check_deadline
+        )
+
+    def attempts(self) -> Iterator[Attempt]:
+        """Those with no answer yet, oldest first."""
+        yield from dict.fromkeys(attempt for attempt, _ in self._tickets.values())
+        yield from self._waiting
+
+    def close(self, reason: object, refusal: LianaError | None = None) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._opening.cancel()
+        if self._timer:
+            self._timer.cancel()
+        if self._transport:
+            self._transport.abort()
+        self.progress.replied += len(self._waiting)
+        for attempt in self.attempts():
+            message = f"no answer from {self._source.address}: {reason}"
+            self._finish(attempt, refusal or NoAnswer(message, sent=not self._greetings_owed))
+        self._waiting.clear()
+        self._tickets.clear()
+
+    async def _open(self) -> None:
+        host, _, port = self._source.address.rpartition(":")
+        try:
+            async with asyncio.timeout(self._settings.socket_connect_timeout):
+                context = self._settings.tls_context
+                await self._loop.create_connection(lambda: self, host.strip("[]"), int(port), ssl=context)
+        except OSError as error:
+            self.close(str(error) or "it took too long to connect")
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.write(b"".join(map(encode, self._settings.greeting())))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.close(error or "it closed the connection")
+
+    def data_received(self, data: bytes) -> None:
+        self._parser.feed(data)
+        while not self.is_closed and (reply := self._parser.gets()) is not False:
+            if self._greetings_owed:
+                self._take_greeting(reply)
+            elif type(reply) is hiredis.PushNotification:
+                self._take_push(reply[1], reply[2])
+            else:
+                self.progress.replied += 1
+                self._take_reply(self._waiting.popleft(), reply)
+
+    def _take_greeting(self, reply: Any) -> None:
+        if isinstance(reply, LianaError):
+            return self.close(reply, refusal=reply)
+        self._greetings_owed -= 1
+        self._flush()
+
+    def _take_reply(self, attempt: Attempt, reply: Any) -> None:
+        if type(reply) is int:
+            self._tickets[reply], attempt.open_tickets = (attempt, None), 1
+        elif type(reply) is list and attempt.call.request.words[0] == "READ":
+            for place, item in enumerate(reply):
+                if type(item) is int:
+                    self._tickets[item] = (attempt, place)
+                    attempt.open_tickets += 1
+        attempt.reply = reply
+        if not attempt.open_tickets:
+            self._finish(attempt, reply)
+
+    def _take_push(self, ticket: int, answer: Any) -> None:
+        attempt, place = self._tickets.pop(ticket)
+        if place is None:
+            attempt.reply = answer
+        else:
+            attempt.reply[place] = answer
+        attempt.open_tickets -= 1
+        if not attempt.open_tickets:
+            self._finish(attempt, attempt.reply)
+
+    def _finish(self, attempt: Attempt, outcome: Outcome) -> None:
+        call, error = attempt.call, error_in(outcome)
+        call.attempts -= 1
+        self.progress.finished += 1
+        if isinstance(error, Overloaded):
+            self.progress.overloaded += 1
+        if not call.outcome.done() and not (error and call.attempts):
+            call.request.answered_by = self._source
+            call.outcome.set_result(error or outcome)
+
+    def _flush(self) -> None:
+        if self._transport and self._unsent and not self._greetings_owed and not self.is_closed:
+            self._transport.write(b"".join(self._unsent))
+            self._unsent.clear()
+
+    def _check_deadline(self) -> None:
+        oldest, self._timer = next(self.attempts(), None), None
+        if oldest and oldest.deadline <= self._loop.time():
+            self.close(f"it was silent for {self._settings.socket_timeout} s")
+        elif oldest:
+            self._timer = self._loop.call_at(oldest.deadline, self._check_deadline)
+
+
+def _refusal(line: str) -> LianaError:
+    code, _, message = line.partition(" ")
+    return error_for(code, message)

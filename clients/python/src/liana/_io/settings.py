@@ -1,0 +1,37 @@
+"""The options that say how to connect."""
+
+import ssl as tls
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+
+
+@dataclass(frozen=True, repr=False)
+class Settings:
+    """The names are redis-py's. `ssl` is True, or a context of your own."""
+
+    username: str | None = None
+    password: str | None = None
+    ssl: bool | tls.SSLContext = False
+    ssl_ca_certs: str | None = None
+    # A follower answers within five seconds, whatever has failed behind it.
+    socket_timeout: float = 6
+    socket_connect_timeout: float = 2
+
+    @cached_property
+    def tls_context(self) -> tls.SSLContext | None:
+        if isinstance(self.ssl, tls.SSLContext):
+            return self.ssl
+        return tls.create_default_context(cafile=self.ssl_ca_certs) if self.ssl else None
+
+    def greeting(self) -> list[tuple[str, ...]]:
+        user = (self.username,) if self.username else ()
+        login = [("AUTH", *user, self.password)] if self.password else []
+        return [*login, ("HELLO", "3"), ("CLIENT", "TICKETS")]
+
+
+def seeds_of(addresses: str | Sequence[str]) -> list[str]:
+    seeds = [addresses] if isinstance(addresses, str) else list(addresses)
+    if not seeds or not all(":" in seed and seed.rpartition(":")[2].isdigit() for seed in seeds):
+        raise ValueError(f"expected one or more addresses such as 'localhost:7379', not {addresses!r}")
+    return seeds

@@ -1,0 +1,149 @@
+"""Hedged reads: the policy alone, and then both clients against followers that stall and fall behind."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+import pytest
+from conftest import ADDRESS, strike
+
+import liana
+from liana import query
+from liana._core.monitor import Budget, Monitor
+from liana._core.steps import Source
+from liana._core.versions import KEPT, Versions
+
+A, B = Source("a", 1), Source("b", 2)
+
+
+def run(monitor, ticks, stalled):
+    """Reads from every follower that is not avoided, in each tick. Says in which ticks `a` was avoided."""
+    avoided = []
+    for _ in range(ticks):
+        for address, follower in monitor.followers.items():
+            progress = follower.progress
+            progress.sent += (address not in monitor.avoided) + follower.ping
+            if address not in stalled:
+                progress.replied = progress.finished = progress.sent
+        monitor.tick()
+        avoided.append("a" in monitor.avoided)
+    return avoided
+
+
+@pytest.fixture
+def monitor():
+    monitor = Monitor()
+    monitor.watch("abcd")
+    return monitor
+
+
+def test_a_stalled_follower_is_avoided_after_20_ms_until_just_after_it_answers(monitor):
+    assert run(monitor, 40, "a") == [False] * 4 + [True] * 36
+    assert sum(run(monitor, 100, "")) == 9
+    assert monitor.is_idle()
+
+
+def test_a_follower_that_stays_slow_is_avoided_nearly_always(monitor):
+    minute = [avoided for _ in range(600) for avoided in run(monitor, 14, "a") + run(monitor, 6, "")]
+    assert sum(minute) > 0.98 * len(minute)
+
+
+def test_nothing_moves_while_most_are_late(monitor):
+    assert not any(run(monitor, 40, "abc"))
+
+
+def test_nothing_moves_for_a_second_after_another_follower_sheds_load(monitor):
+    monitor.progress("b").overloaded += 1
+    assert run(monitor, 400, "a").index(True) == 200
+
+
+def test_one_read_in_twenty_may_be_hedged():
+    budget = Budget()
+    assert sum(budget.note_reads(3) or budget.try_hedge(3) for _ in range(1000)) == 50
+
+
+def test_an_answer_that_may_be_older_names_the_follower_that_was_ahead():
+    versions = Versions()
+    assert versions.admit(1, 5, A) is None
+    assert [versions.admit(1, 4, B), versions.admit(1, None, B)] == [A, A]
+    assert [versions.admit(1, None, A), versions.admit(1, None, B)] == [None, None]
+    assert [versions.admit(1, 5, B), versions.admit(1, 6, B)] == [A, A]
+
+
+def test_many_old_items_do_not_push_out_a_recent_one():
+    versions = Versions()
+    versions.admit("recent", 10**9, A)
+    for item in range(1, 5 * KEPT):
+        versions.admit(item, item, A)
+    assert versions.admit("recent", 1, B) == A
+    assert len(versions._known) <= 2 * KEPT
+
+
+def warm_up(graph, id):
+    """Connects to both followers, and earns a budget."""
+    for _ in range(20):
+        graph.session().read(*map(query.obj, range(id, id + 1000)))
+
+
+def test_a_read_that_waits_for_a_paused_follower_is_answered_by_another(connect, followers, fault, id):
+    graph = connect(socket_timeout=60, retry_for=0)
+    session = graph.session()
+    session.put_object(id, "post", "mine")
+    for follower in followers:
+        warm_up(graph, id)
+        with fault("pause", follower.name):
+            began = time.monotonic()
+            mine, *others = session.read(*map(query.obj, range(id, id + 50)))
+            assert time.monotonic() - began < 30, "it waited for the paused follower"
+            assert mine.data == b"mine"
+            assert others == [None] * 49
+
+
+def test_a_hedge_to_a_stale_follower_never_goes_back(connect, followers, fault, id):
+    graph, far_away = connect(socket_timeout=60, retry_for=60), connect(region="oregon")
+    (current, stale), ids = followers, range(id, id + 20)
+    read_all = partial(graph.session().read, *map(query.obj, ids))
+    with ThreadPoolExecutor(len(ids)) as threads:
+        list(threads.map(lambda id: far_away.session().put_object(id, "post", "old"), ids))
+        read_all(fresh=True)
+        warm_up(graph, id + 100)
+        with fault("pause", current.name):
+            assert {post.data for post in read_all()} == {b"old"}
+        with fault("isolate", stale.name):
+            list(threads.map(lambda id: far_away.session().put_object(id, "post", "new"), ids))
+            while not (new := [post.id for post in read_all() if post.data == b"new"]):
+                time.sleep(0.1)
+            strike("pause", current.name)
+            try:
+                again = threads.submit(graph.session().get, query.obj(new[0]))
+                time.sleep(0.5)
+            finally:
+                strike("resume", current.name)
+        assert again.result().data == b"new"
+
+
+def test_a_read_does_not_wait_behind_one_that_has_a_ticket(connect, fault, id):
+    graph, far_away = connect(retry_for=0), connect(region="oregon", retry_for=60).session()
+    graph.session().get(query.obj(id))
+    with fault("isolate", "virginia"), ThreadPoolExecutor() as threads:
+        far_away.put_object(id, "post", "unseen")
+        waiting = threads.submit(graph.session(far_away.token).get, query.obj(id))
+        time.sleep(0.1)
+        assert graph.session().get(query.obj(id)) is None
+        assert not waiting.done()
+        assert isinstance(waiting.exception(), liana.Unavailable)
+
+
+def test_the_blocking_client_works_on_both_sides_of_a_fork(id):
+    with liana.Client(ADDRESS) as graph:
+        session = graph.session()
+        session.put_object(id, "post", "before")
+        if (child := os.fork()) == 0:
+            status = 1
+            try:
+                status = int(session.get(query.obj(id)).data != b"before")
+            finally:
+                os._exit(status)
+        assert os.waitpid(child, 0)[1] == 0
+        assert session.get(query.obj(id)).data == b"before"

@@ -1,0 +1,184 @@
+// One socket, which all callers share. It takes tickets, so no reply waits for a slower one before it.
+
+import { type Socket, connect, isIP } from "node:net";
+import { type ConnectionOptions, connect as connectTls } from "node:tls";
+import { NoAnswer, Overloaded, errorFor } from "./errors.js";
+import type { Progress } from "./monitor.js";
+import { Parser, encode } from "./resp.js";
+import type { Reply } from "./wire.js";
+
+/** The names are ioredis's. */
+export interface SocketOptions {
+  username?: string;
+  password?: string;
+  tls?: ConnectionOptions;
+  /** In milliseconds: 2,000 by default. */
+  connectTimeout?: number;
+  /** In milliseconds: 6,000 by default, since a follower answers within five seconds. */
+  socketTimeout?: number;
+}
+
+/** Stands for one connection. */
+export type Source = { readonly address: string };
+
+/** A command, which may be sent on several connections. The first answer wins, or else the last error. */
+export interface Call {
+  readonly command: string | Buffer;
+  readonly hasItems: boolean;
+  /** Given a follower that is late with this read, names another to ask too, if one may be. */
+  readonly chooseSecond?: (late: string) => string | undefined;
+  readonly settle: (error: Error | undefined, reply: Reply, source: Source) => void;
+  attempts: number;
+  isSettled: boolean;
+}
+
+export type Attempt = { call: Call; sentAt: number; isHedged: boolean; openTickets: number; reply: Reply };
+
+export function split(address: string): { host: string; port: number } {
+  const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
+  if (!host) throw new TypeError(`expected an address such as 'localhost:7379', not '${address}'`);
+  return { host, port: Number(port) };
+}
+
+export class Connection {
+  isClosed = false;
+  readonly #source: Source;
+  readonly #socket: Socket;
+  readonly #timeout: number;
+  #timer?: NodeJS.Timeout;
+  /** No command leaves until the greeting is answered, so any that fail before then were not sent. */
+  #greetingsOwed: number;
+  #unsent: (string | Buffer)[] = [];
+  /** By the count of commands before each. */
+  readonly #waiting = new Map<number, Attempt>();
+  #sent = 0;
+  #replied = 0;
+  /** Each with the place of its item in the reply, unless it stands for the whole. */
+  readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
+
+  constructor(
+    address: string,
+    { username, password, tls, connectTimeout = 2000, socketTimeout = 6000 }: SocketOptions,
+    private readonly progress: Progress,
+  ) {
+    const { host, port } = split(address);
+    const login = password ? [["AUTH", ...(username ? [username] : []), password]] : [];
+    const greeting = [...login, ["HELLO", "3"], ["CLIENT", "TICKETS"]];
+    const servername = isIP(host) ? undefined : host;
+    this.#source = { address };
+    this.#timeout = socketTimeout;
+    this.#greetingsOwed = greeting.length;
+    this.#socket = tls ? connectTls({ host, port, servername, ...tls }) : connect({ host, port });
+    this.#socket.setNoDelay().setTimeout(connectTimeout).write(greeting.map(encode).join(""));
+    this.#listen();
+  }
+
+  send(call: Call): void {
+    call.attempts++;
+    this.progress.sent++;
+    const attempt = { call, sentAt: performance.now(), isHedged: false, openTickets: 0, reply: null };
+    this.#waiting.set(this.#sent++, attempt);
+    // A tick comes after the promises that are ready have run, so all of their commands share a packet.
+    if (this.#unsent.push(call.command) === 1) process.nextTick(() => this.#flush());
+    this.#timer ??= setTimeout(() => this.#checkDeadline(), this.#timeout);
+  }
+
+  /** Those with no answer yet, oldest first. */
+  attempts(): Set<Attempt> {
+    return new Set([...[...this.#tickets.values()].map(({ attempt }) => attempt), ...this.#waiting.values()]);
+  }
+
+  close(cause: Error, refusal?: Error): void {
+    if (this.isClosed) return;
+    this.isClosed = true;
+    this.#socket.destroy();
+    clearTimeout(this.#timer);
+    this.progress.replied += this.#waiting.size;
+    for (const attempt of this.attempts())
+      this.#finish(attempt, refusal ?? new NoAnswer(this.#source.address, cause, this.#greetingsOwed === 0));
+    this.#waiting.clear();
+    this.#tickets.clear();
+  }
+
+  #listen(): void {
+    const parser = new Parser((reply, isPush) => {
+      if (this.isClosed) return;
+      if (this.#greetingsOwed > 0) this.#takeGreeting(reply);
+      else if (isPush) this.#takePush(reply[1], reply[2]);
+      else this.#takeReply(reply);
+    });
+    this.#socket.on("data", (chunk: Buffer) => {
+      try {
+        parser.feed(chunk);
+      } catch (error) {
+        this.close(error as Error);
+      }
+    });
+    this.#socket.on("timeout", () => this.close(new Error("it took too long to connect")));
+    this.#socket.on("error", (error) => this.close(error));
+    this.#socket.on("close", () => this.close(new Error("it closed the connection")));
+  }
+
+  #takeGreeting(reply: Reply): void {
+    if (reply instanceof Error) return this.close(reply, errorFor(reply.message));
+    if (--this.#greetingsOwed > 0) return;
+    this.#socket.setTimeout(0);
+    this.#flush();
+  }
+
+  #takeReply(reply: Reply): void {
+    const attempt = this.#waiting.get(this.#replied)!;
+    attempt.reply = reply;
+    this.#waiting.delete(this.#replied++);
+    this.progress.replied++;
+    if (typeof reply === "number") {
+      this.#tickets.set(reply, { attempt });
+      attempt.openTickets++;
+    } else if (attempt.call.hasItems && Array.isArray(reply)) {
+      for (let place = 0; place < reply.length; place++) {
+        if (typeof reply[place] !== "number") continue;
+        this.#tickets.set(reply[place], { attempt, place });
+        attempt.openTickets++;
+      }
+    }
+    if (attempt.openTickets === 0) this.#finish(attempt, errorIn(reply));
+  }
+
+  #takePush(ticket: number, answer: Reply): void {
+    const { attempt, place } = this.#tickets.get(ticket)!;
+    this.#tickets.delete(ticket);
+    if (place === undefined) attempt.reply = answer;
+    else attempt.reply[place] = answer;
+    if (--attempt.openTickets === 0) this.#finish(attempt, errorIn(attempt.reply));
+  }
+
+  #finish({ call, reply }: Attempt, error: Error | undefined): void {
+    call.attempts--;
+    this.progress.finished++;
+    if (error instanceof Overloaded) this.progress.overloaded++;
+    if (call.isSettled || (error && call.attempts > 0)) return;
+    call.isSettled = true;
+    call.settle(error, reply, this.#source);
+  }
+
+  #flush(): void {
+    if (this.#greetingsOwed > 0 || this.isClosed || this.#unsent.length === 0) return;
+    const commands = this.#unsent;
+    this.#unsent = [];
+    const isText = commands.every((command) => typeof command === "string");
+    this.#socket.write(isText ? commands.join("") : Buffer.concat(commands.map((it) => Buffer.from(it))));
+  }
+
+  #checkDeadline(): void {
+    const [oldest] = this.attempts();
+    const left = oldest && oldest.sentAt + this.#timeout - performance.now();
+    this.#timer = left !== undefined && left > 0 ? setTimeout(() => this.#checkDeadline(), left) : undefined;
+    if (oldest && !this.#timer) this.close(new Error(`it was silent for ${this.#timeout} ms`));
+  }
+}
+
+/** READ puts the errors of single items among its replies. */
+function errorIn(reply: Reply): Error | undefined {
+  const error = Array.isArray(reply) ? reply.find((item) => item instanceof Error) : reply;
+  return error instanceof Error ? errorFor(error.message) : undefined;
+}

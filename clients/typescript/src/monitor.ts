@@ -1,0 +1,139 @@
+// Which followers are late, and which to avoid. docs/hedging.md gives the rules.
+//
+// The monitor counts ticks, not time, so a client that was itself stalled does not blame a follower.
+
+export const TICK_MS = 5;
+// The rest are in ticks.
+const LATE_AFTER = 4;
+const SHORTEST_PENALTY = 10;
+const LONGEST_PENALTY = 2000;
+const PENALTY_HALF_LIFE = 200;
+const OVERLOAD_LASTS = 200;
+
+/** Running totals of the reads and pings at one follower. A ticket counts as a reply. */
+export class Progress {
+  sent = 0;
+  replied = 0;
+  finished = 0;
+  overloaded = 0;
+}
+
+class Follower {
+  readonly progress = new Progress();
+  /** What to do now: hedge the reads that wait for it, and send it a PING. */
+  hedge = false;
+  ping = false;
+  overloadedFor = 0;
+  avoidedFor = 0;
+  /** While it is late: the count of replies that shows that it has caught up. */
+  #lateUntil?: number;
+  #lastPenalty = 0;
+  #promptFor = 0;
+  readonly #history = Array.from({ length: LATE_AFTER }, () => new Progress());
+
+  get isLate(): boolean {
+    return this.#lateUntil !== undefined;
+  }
+
+  get isIdle(): boolean {
+    return !isAwaited(this.progress) && this.avoidedFor === 0 && this.overloadedFor === 0;
+  }
+
+  observe(): void {
+    const [now, latest, oldest] = [this.progress, this.#history.at(-1)!, this.#history.shift()!];
+    this.#history.push({ ...now });
+    this.overloadedFor =
+      now.overloaded > latest.overloaded ? OVERLOAD_LASTS : Math.max(0, this.overloadedFor - 1);
+
+    const owesOldReply = now.replied < oldest.sent;
+    const becomesLate = owesOldReply && !this.isLate;
+    if (becomesLate) this.#lateUntil = now.sent + 1;
+    else if (!owesOldReply && now.replied >= (this.#lateUntil ?? 0)) this.#lateUntil = undefined;
+    // If only tickets are open, a stalled follower looks like a slow leader. A ping tells them apart.
+    this.ping = becomesLate || (isAwaited(oldest) && isAwaited(now) && now.sent === oldest.replied);
+  }
+
+  advise(mayMoveReads: boolean): void {
+    this.hedge = this.isLate && mayMoveReads;
+    if (this.hedge && this.avoidedFor === 0) {
+      this.#lastPenalty = Math.min(Math.max(2 * this.#lastPenalty, SHORTEST_PENALTY), LONGEST_PENALTY);
+      this.avoidedFor = this.#lastPenalty;
+      this.#promptFor = 0;
+    } else if (!this.isLate && this.avoidedFor > 0) {
+      this.avoidedFor--;
+    } else if (!this.isLate && ++this.#promptFor % PENALTY_HALF_LIFE === 0) {
+      this.#lastPenalty >>= 1;
+    }
+  }
+}
+
+export class Monitor {
+  followers = new Map<string, Follower>();
+  avoided: ReadonlySet<string> = new Set();
+  /** A seed has a connection before it is known to be one of the region's followers. */
+  readonly #everSeen = new Map<string, Follower>();
+
+  progress(address: string): Progress {
+    return this.#follower(address).progress;
+  }
+
+  watch(addresses: readonly string[]): void {
+    this.followers = new Map(addresses.map((address) => [address, this.#follower(address)]));
+  }
+
+  isIdle(): boolean {
+    return [...this.followers.values()].every((follower) => follower.isIdle);
+  }
+
+  /** To be called after reading the replies that have come. Ticks that were missed are not made up. */
+  tick(): void {
+    const all = [...this.followers.values()];
+    all.forEach((follower) => follower.observe());
+    const fewAreLate = all.filter((follower) => follower.isLate).length <= all.length >> 1;
+    const overloaded = all.filter((follower) => follower.overloadedFor > 0);
+    // If most are late, or another sheds load, the trouble is not this follower's.
+    all.forEach((follower) => follower.advise(fewAreLate && overloaded.every((it) => it === follower)));
+    keepEnoughFollowers(all);
+    this.avoided = new Set(
+      [...this.followers].filter(([, it]) => it.avoidedFor > 0).map(([address]) => address),
+    );
+  }
+
+  #follower(address: string): Follower {
+    if (!this.#everSeen.has(address)) this.#everSeen.set(address, new Follower());
+    return this.#everSeen.get(address)!;
+  }
+}
+
+/** Ends the penalties that are nearest their ends, while the others would have too much to carry. */
+function keepEnoughFollowers(all: Follower[]): void {
+  const avoided = all.filter((follower) => follower.avoidedFor > 0);
+  avoided.sort(
+    (one, other) => Number(one.isLate) - Number(other.isLate) || one.avoidedFor - other.avoidedFor,
+  );
+  const penalized = avoided.filter((follower) => !follower.isLate).length;
+  const excess = Math.max(0, avoided.length - (all.length >> 1), penalized - Math.ceil(all.length / 4));
+  for (const follower of avoided.slice(0, excess)) [follower.avoidedFor, follower.hedge] = [0, false];
+}
+
+function isAwaited(progress: Progress): boolean {
+  return progress.finished < progress.sent;
+}
+
+const READS_PER_HEDGE = 20;
+const BURST = 10_000;
+
+/** A token bucket that allows one hedged item for every twenty that are read. */
+export class Budget {
+  #reads = 0;
+
+  noteReads(items: number): void {
+    this.#reads = Math.min(this.#reads + items, BURST * READS_PER_HEDGE);
+  }
+
+  tryHedge(items: number): boolean {
+    if (this.#reads < items * READS_PER_HEDGE) return false;
+    this.#reads -= items * READS_PER_HEDGE;
+    return true;
+  }
+}

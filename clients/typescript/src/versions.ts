@@ -1,0 +1,53 @@
+// The newest version that the client has returned of each item, so that it never returns an older one.
+//
+// Followers differ only in items that were written a moment ago, so the lowest versions are forgotten first. An
+// absent object has no version, so only the connection that showed an object can say that it is gone, and only the
+// one that said so can say that it is back.
+
+import type { Source } from "./connection.js";
+
+export const KEPT = 16_384;
+/** A discarded read goes again this many times to the follower that was ahead, and after that with FRESH. */
+export const RETRIES_BEFORE_FRESH = 2;
+
+type Version = number | bigint;
+/** The newest version, whether the object was absent after that, and where that was first seen. */
+export type Known = { readonly version: Version; readonly isAbsent: boolean; readonly source: Source };
+
+export class Versions {
+  #known = new Map<string, Known>();
+  /** The highest version that has been forgotten. No lower one is worth recording. */
+  #forgotten: Version = 0;
+
+  known(item: string): Known | undefined {
+    return this.#known.get(item);
+  }
+
+  /** Records an answer. If it may be older than one before, returns where that one came from. */
+  admit(item: string, version: Version | undefined, source: Source): Source | undefined {
+    const known = this.#known.get(item);
+    if (known && version === (known.isAbsent ? undefined : known.version)) return undefined;
+    if (known && version !== undefined && version <= known.version) return known.source;
+    if (known && known.isAbsent !== (version === undefined) && source !== known.source) return known.source;
+    return this.#record(item, version, source);
+  }
+
+  /** The same for a FRESH read, which overrules what was known when it was sent. */
+  admitFresh(item: string, version: Version | undefined, source: Source, before?: Known): Source | undefined {
+    const known = this.#known.get(item);
+    if (!known || known === before) return this.#record(item, version, source);
+    if (version === undefined) return known.isAbsent ? undefined : known.source;
+    return version > known.version ? this.#record(item, version, source) : undefined;
+  }
+
+  #record(item: string, answered: Version | undefined, source: Source): undefined {
+    const known = this.#known.get(item);
+    const version = answered ?? known?.version ?? 0;
+    if (!known && version <= this.#forgotten) return;
+    this.#known.set(item, { version, isAbsent: answered === undefined, source });
+    if (this.#known.size <= 2 * KEPT) return;
+    const versions = [...this.#known.values()].map((it) => it.version);
+    this.#forgotten = versions.sort((one, other) => (one < other ? -1 : Number(one > other)))[KEPT]!;
+    this.#known = new Map([...this.#known].filter(([, it]) => it.version > this.#forgotten));
+  }
+}

@@ -1,0 +1,133 @@
+// Hedged reads: the policy alone, and then the client against followers that stall and fall behind.
+
+import { deepEqual, equal, ok, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Client, Unavailable, query } from "../src/index.js";
+import { Budget, Monitor } from "../src/monitor.js";
+import { KEPT, Versions } from "../src/versions.js";
+import { connect, during, followers, newId, newIds, strike, until } from "./cluster.js";
+
+const [A, B] = [{ address: "a" }, { address: "b" }];
+
+function fourFollowers(): Monitor {
+  const monitor = new Monitor();
+  monitor.watch(["a", "b", "c", "d"]);
+  return monitor;
+}
+
+/** Reads from every follower that is not avoided, in each tick. Says in which ticks `a` was avoided. */
+function run(monitor: Monitor, ticks: number, stalled: string): boolean[] {
+  return Array.from({ length: ticks }, () => {
+    for (const [address, { progress, ping }] of monitor.followers) {
+      progress.sent += Number(!monitor.avoided.has(address)) + Number(ping);
+      if (!stalled.includes(address)) progress.replied = progress.finished = progress.sent;
+    }
+    monitor.tick();
+    return monitor.avoided.has("a");
+  });
+}
+
+const count = (ticks: boolean[]) => ticks.filter(Boolean).length;
+
+test("a stalled follower is avoided after 20 ms, until just after it answers", () => {
+  const monitor = fourFollowers();
+  const stall = run(monitor, 40, "a");
+  deepEqual([stall.indexOf(true), count(stall), count(run(monitor, 100, ""))], [4, 36, 9]);
+  ok(monitor.isIdle());
+});
+
+test("a follower that stays slow is avoided nearly always", () => {
+  const monitor = fourFollowers();
+  const minute = Array.from({ length: 600 }, () => [...run(monitor, 14, "a"), ...run(monitor, 6, "")]).flat();
+  ok(count(minute) > 0.98 * minute.length);
+});
+
+test("nothing moves while most are late, or for a second after another sheds load", () => {
+  equal(count(run(fourFollowers(), 40, "abc")), 0);
+  const monitor = fourFollowers();
+  monitor.progress("b").overloaded++;
+  equal(run(monitor, 400, "a").indexOf(true), 200);
+});
+
+test("one read in twenty may be hedged", () => {
+  const budget = new Budget();
+  equal(count(Array.from({ length: 1000 }, () => (budget.noteReads(3), budget.tryHedge(3)))), 50);
+});
+
+test("an answer that may be older names the follower that was ahead", () => {
+  const versions = new Versions();
+  const admit = (version: number | undefined, source: typeof A) => versions.admit("1", version, source);
+  deepEqual([admit(5, A), admit(4, B), admit(undefined, B)], [undefined, A, A]);
+  deepEqual([admit(undefined, A), admit(undefined, B)], [undefined, undefined]);
+  deepEqual([admit(5, B), admit(6, B), admit(9, A)], [A, A, undefined]);
+});
+
+test("many old items do not push out a recent one", () => {
+  const versions = new Versions();
+  versions.admit("recent", 2n ** 60n, A);
+  for (let item = 1; item < 5 * KEPT; item++) versions.admit(String(item), item, A);
+  deepEqual([versions.admit("recent", 1, B), versions.known("1")], [A, undefined]);
+});
+
+/** Connects to both followers, and earns a budget. */
+async function warmUp(graph: Client): Promise<void> {
+  const queries = newIds(1000).map(query.obj);
+  for (let turn = 0; turn < 20; turn++) await graph.session().read(queries);
+}
+
+test("a read that waits for a paused follower is answered by another", async () => {
+  const graph = connect({ socketTimeout: 60_000, retryForMs: 0 });
+  const [session, ids] = [graph.session(), newIds(50)];
+  await session.putObject(ids[0]!, "post", "mine");
+  for (const follower of followers) {
+    await warmUp(graph);
+    await during("pause", [follower.name], async () => {
+      const began = Date.now();
+      const [mine, ...others] = await session.read(ids.map(query.obj));
+      ok(Date.now() - began < 30_000, "it waited for the paused follower");
+      deepEqual([String(mine?.data), others], ["mine", Array(49).fill(null)]);
+    });
+  }
+});
+
+test("a hedge to a stale follower never goes back", async () => {
+  const [graph, farAway] = [
+    connect({ socketTimeout: 60_000, retryForMs: 60_000 }),
+    connect({ region: "oregon" }),
+  ];
+  const [current, stale, ids] = [followers[0]!.name, followers[1]!.name, newIds(20)];
+  const writeAll = (text: string) =>
+    Promise.all(ids.map((id) => farAway.session().putObject(id, "post", text)));
+  const readAll = (fresh = false) => graph.session().read(ids.map(query.obj), { fresh });
+  await writeAll("old");
+  await readAll(true);
+  await warmUp(graph);
+  await during("pause", [current], readAll);
+  const { again } = await during("isolate", [stale], async () => {
+    await writeAll("new");
+    let seen: bigint | undefined;
+    await until("a new post is seen", async () => {
+      seen = (await readAll()).find((post) => String(post?.data) === "new")?.id;
+      return seen !== undefined;
+    });
+    await strike("pause", current);
+    const again = graph.session().get(query.obj(seen!));
+    await sleep(500);
+    await strike("resume", current);
+    return { again };
+  });
+  equal(String((await again)?.data), "new");
+});
+
+test("a read does not wait behind one that has a ticket", async () => {
+  const [graph, id] = [connect({ retryForMs: 0 }), newId()];
+  const farAway = connect({ region: "oregon", retryForMs: 60_000 }).session();
+  await graph.session().get(query.obj(id));
+  await during("isolate", ["virginia"], async () => {
+    await farAway.putObject(id, "post", "unseen");
+    const waiting = graph.session(farAway.token).get(query.obj(id));
+    equal(await Promise.race([waiting, graph.session().get(query.obj(id))]), null);
+    await rejects(waiting, Unavailable);
+  });
+});

@@ -8,7 +8,7 @@ from ._core.calls import Calls
 from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
-from ._io.runner import Runner
+from ._io.asyncio_runner import Runner
 from ._io.settings import Settings, seeds_of
 from .query import Query, page
 from .values import Added, Changed, Link, Location, Node, Put

@@ -8,7 +8,7 @@ from ._core.calls import Calls
 from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
 from ._core.writes import Writes
-from ._io.background import Background
+from ._io.blocking_runner import Runner
 from ._io.settings import Settings, seeds_of
 from .query import Query, page
 from .values import Added, Changed, Link, Location, Node, Put
@@ -31,7 +31,7 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._runner = Background(Settings(**options), self._calls.monitor)
+        self._runner = Runner(Settings(**options), self._calls.monitor)
 
     def session(self, token: str | None = None) -> "Session":
         """A new session, or the one that `token` came from. It costs no round trip."""
@@ -64,7 +64,7 @@ class Client:
 class Session(Writes[Added, Put, Changed]):
     """One user's view of the graph, in which they always see their own writes."""
 
-    def __init__(self, calls: Calls, runner: Background, token: str | None) -> None:
+    def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
         self._turn = threading.Lock()

@@ -1,9 +1,9 @@
 """One socket, which all callers share. It takes tickets, so no reply waits for a slower one before it."""
 
-import asyncio
 import itertools
+import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, cast
 
 import hiredis
@@ -11,6 +11,7 @@ import hiredis
 from .._core.monitor import Progress
 from .._core.steps import NoAnswer, Outcome, Request, Source, Words, error_in
 from ..errors import InvalidCommand, LianaError, Overloaded, error_for
+from .loop import Cancellable, Loop, Transport
 from .settings import Settings
 
 _numbers = itertools.count(1)
@@ -23,13 +24,23 @@ def encode(words: Words) -> bytes:
         raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
 
 
+class Step:
+    """The requests that a plan sends together."""
+
+    __slots__ = ("missing", "on_answered", "outcomes")
+
+    def __init__(self, requests: int, on_answered: Callable[[], None]) -> None:
+        self.missing, self.on_answered = requests, on_answered
+        self.outcomes: list[Outcome] = [None] * requests
+
+
 class Call:
     """A request, which may be sent on several connections. The first answer wins, or else the last error."""
 
-    __slots__ = ("attempts", "command", "outcome", "request")
+    __slots__ = ("attempts", "command", "place", "request", "step")
 
-    def __init__(self, request: Request, command: bytes, outcome: asyncio.Future[Outcome]) -> None:
-        self.request, self.command, self.outcome, self.attempts = request, command, outcome, 0
+    def __init__(self, request: Request, command: bytes, step: Step, place: int) -> None:
+        self.request, self.command, self.step, self.place, self.attempts = request, command, step, place, 0
 
 
 class Attempt:
@@ -40,28 +51,29 @@ class Attempt:
         self.reply: Any = None
 
 
-class Connection(asyncio.Protocol):
-    def __init__(self, address: str, settings: Settings, progress: Progress) -> None:
+class Connection:
+    def __init__(self, address: str, loop: Loop, settings: Settings, progress: Progress) -> None:
         self.progress = progress
         self.is_closed = False
         self._source = Source(address, next(_numbers))
         self._settings = settings
-        self._loop = asyncio.get_running_loop()
+        self._loop = loop
         self._parser = hiredis.Reader(replyError=_refusal)
-        self._transport: asyncio.Transport | None = None
+        self._transport: Transport | None = None
         # No command leaves until the greeting is answered, so any that fail before then were not sent.
         self._greetings_owed = len(settings.greeting())
         self._unsent: list[bytes] = []
         self._waiting: deque[Attempt] = deque()
         # Each with the place of its item in the reply, or None if it stands for the whole.
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
-        self._opening = self._loop.create_task(self._open())
-        self._timer: asyncio.TimerHandle | None = None
+        self._timer: Cancellable | None = None
+        host, _, port = address.rpartition(":")
+        loop.connect(self, host.strip("[]"), int(port))
 
     def send(self, call: Call) -> None:
         call.attempts += 1
         self.progress.sent += 1
-        self._waiting.append(Attempt(call, self._loop.time() + self._settings.socket_timeout))
+        self._waiting.append(Attempt(call, time.monotonic() + self._settings.socket_timeout))
         self._unsent.append(call.command)
         if len(self._unsent) == 1:
             # All that is sent in one turn of the loop shares a packet.
@@ -79,7 +91,6 @@ class Connection(asyncio.Protocol):
         if self.is_closed:
             return
         self.is_closed = True
-        self._opening.cancel()
         if self._timer:
             self._timer.cancel()
         if self._transport:
@@ -91,21 +102,23 @@ class Connection(asyncio.Protocol):
         self._waiting.clear()
         self._tickets.clear()
 
-    async def _open(self) -> None:
-        host, _, port = self._source.address.rpartition(":")
-        try:
-            async with asyncio.timeout(self._settings.socket_connect_timeout):
-                context = self._settings.tls_context
-                await self._loop.create_connection(lambda: self, host.strip("[]"), int(port), ssl=context)
-        except OSError as error:
-            self.close(str(error) or "it took too long to connect")
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._transport.write(b"".join(map(encode, self._settings.greeting())))
+    def connection_made(self, transport: Transport) -> None:
+        if self.is_closed:
+            return transport.abort()
+        self._transport = transport
+        transport.write(b"".join(map(encode, self._settings.greeting())))
 
     def connection_lost(self, error: Exception | None) -> None:
-        self.close(error or "it closed the connection")
+        self.close(str(error) or repr(error) if error else "it closed the connection")
+
+    def eof_received(self) -> None:
+        """asyncio calls this, and then `connection_lost`."""
+
+    def pause_writing(self) -> None:
+        """asyncio calls these two. Each caller waits for its answer, which bounds what is unsent."""
+
+    def resume_writing(self) -> None:
+        pass
 
     def data_received(self, data: bytes) -> None:
         self._parser.feed(data)
@@ -152,9 +165,12 @@ class Connection(asyncio.Protocol):
         self.progress.finished += 1
         if isinstance(error, Overloaded):
             self.progress.overloaded += 1
-        if not call.outcome.done() and not (error and call.attempts):
+        if not call.request.answered_by and not (error and call.attempts):
             call.request.answered_by = self._source
-            call.outcome.set_result(error or outcome)
+            call.step.outcomes[call.place] = error or outcome
+            call.step.missing -= 1
+            if not call.step.missing:
+                call.step.on_answered()
 
     def _flush(self) -> None:
         if self._transport and self._unsent and not self._greetings_owed and not self.is_closed:
@@ -163,10 +179,10 @@ class Connection(asyncio.Protocol):
 
     def _check_deadline(self) -> None:
         oldest, self._timer = next(self.attempts(), None), None
-        if oldest and oldest.deadline <= self._loop.time():
+        if oldest and oldest.deadline <= time.monotonic():
             self.close(f"it was silent for {self._settings.socket_timeout} s")
         elif oldest:
-            self._timer = self._loop.call_at(oldest.deadline, self._check_deadline)
+            self._timer = self._loop.call_later(oldest.deadline - time.monotonic(), self._check_deadline)
 
 
 def _refusal(line: str) -> LianaError:

@@ -1,0 +1,65 @@
+"""Carries out plans on asyncio's event loop."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from typing import Any, cast
+
+from .._core.monitor import Monitor
+from .._core.steps import Pause, Plan, T
+from .loop import Cancellable, Receiver
+from .pool import Pool
+from .settings import Settings
+
+
+class Runner:
+    def __init__(self, settings: Settings, monitor: Monitor) -> None:
+        self._settings = settings
+        self._pool = Pool(self, settings, monitor)
+        self._connecting: set[asyncio.Task[None]] = set()
+
+    async def run(self, plan: Plan[T]) -> T:
+        outcomes: Any = None
+        while True:
+            try:
+                step = plan.send(outcomes)
+            except StopIteration as end:
+                return end.value  # type: ignore[no-any-return]
+            if isinstance(step, Pause):
+                await asyncio.sleep(step.seconds)
+            else:
+                answered = asyncio.get_running_loop().create_future()
+                outcomes = self._pool.send(step, partial(_complete, answered))
+                await answered
+
+    async def close(self) -> None:
+        for task in self._connecting:
+            task.cancel()
+        self._pool.close()
+        # A transport releases its socket in the loop's next turn.
+        await asyncio.sleep(0)
+
+    def call_soon(self, callback: Callable[[], None]) -> object:
+        return asyncio.get_running_loop().call_soon(callback)
+
+    def call_later(self, seconds: float, callback: Callable[[], None]) -> Cancellable:
+        return asyncio.get_running_loop().call_later(seconds, callback)
+
+    def connect(self, receiver: Receiver, host: str, port: int) -> None:
+        task = asyncio.create_task(self._connect(receiver, host, port))
+        self._connecting.add(task)
+        task.add_done_callback(self._connecting.discard)
+
+    async def _connect(self, receiver: Receiver, host: str, port: int) -> None:
+        loop, protocol = asyncio.get_running_loop(), cast(asyncio.Protocol, receiver)
+        try:
+            async with asyncio.timeout(self._settings.socket_connect_timeout):
+                await loop.create_connection(lambda: protocol, host, port, ssl=self._settings.tls_context)
+        except OSError as error:
+            receiver.connection_lost(error)
+
+
+def _complete(answered: asyncio.Future[None]) -> None:
+    # Its caller may have been cancelled.
+    if not answered.done():
+        answered.set_result(None)

@@ -1,0 +1,95 @@
+"""Carries out plans for blocking callers, whose threads share the connections.
+
+There is no background thread, because handing each call to one took several times as long as the call. Of the
+threads that wait, one polls the sockets for all, and wakes another to take over when its own answer has come.
+This is the leader/followers pattern. One lock guards everything, and is released only to wait.
+"""
+
+import os
+import threading
+from typing import Any
+
+from .._core.monitor import Monitor
+from .._core.steps import Pause, Plan, T
+from ..errors import LianaError
+from .pool import Pool
+from .selector_loop import SelectorLoop
+from .settings import Settings
+
+
+class _Waiter:
+    def __init__(self) -> None:
+        self.is_done = False
+        # Only a thread that has to sleep makes one.
+        self.woken: threading.Condition | None = None
+
+    def finish(self) -> None:
+        self.is_done = True
+        if self.woken:
+            self.woken.notify()
+
+
+class Runner:
+    def __init__(self, settings: Settings, monitor: Monitor) -> None:
+        self._settings, self._monitor = settings, monitor
+        self._begin()
+
+    def _begin(self) -> None:
+        self._process = os.getpid()
+        self._lock = threading.Lock()
+        self._loop = SelectorLoop(self._settings, self._lock)
+        self._pool = Pool(self._loop, self._settings, self._monitor)
+        self._sleepers: dict[_Waiter, threading.Condition] = {}
+
+    def run(self, plan: Plan[T]) -> T:
+        if self._process != os.getpid():
+            # A forked child must leave its parent's sockets alone.
+            self._monitor.reset()
+            self._begin()
+        with self._lock:
+            try:
+                self._loop.catch_up()
+                return self._follow(plan)
+            except LianaError:
+                raise
+            except BaseException:
+                # An interrupt may have come between reading a reply and matching it with its command.
+                self._pool.hang_up("a thread that shared the connection was interrupted")
+                raise
+            finally:
+                self._wake_next_poller()
+
+    def close(self) -> None:
+        if self._process == os.getpid():
+            with self._lock:
+                self._pool.close()
+
+    def _follow(self, plan: Plan[T]) -> T:
+        outcomes: Any = None
+        while True:
+            try:
+                step = plan.send(outcomes)
+            except StopIteration as end:
+                return end.value  # type: ignore[no-any-return]
+            waiter = _Waiter()
+            if isinstance(step, Pause):
+                self._loop.call_later(step.seconds, waiter.finish)
+            else:
+                outcomes = self._pool.send(step, waiter.finish)
+            self._wait(waiter)
+
+    def _wait(self, waiter: _Waiter) -> None:
+        self._loop.run_ready()
+        while not waiter.is_done:
+            if not self._loop.is_polling:
+                self._loop.poll()
+                continue
+            woken = self._sleepers[waiter] = waiter.woken = waiter.woken or threading.Condition(self._lock)
+            try:
+                woken.wait()
+            finally:
+                del self._sleepers[waiter]
+
+    def _wake_next_poller(self) -> None:
+        if self._sleepers and not self._loop.is_polling:
+            next(iter(self._sleepers.values())).notify()

@@ -1,0 +1,28 @@
+"""What connections need of an event loop. asyncio's is one, and the blocking client has its own."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+
+class Cancellable(Protocol):
+    def cancel(self) -> object: ...
+
+
+class Transport(Protocol):
+    def write(self, data: bytes) -> None: ...
+    def abort(self) -> None: ...
+
+
+class Receiver(Protocol):
+    """These are the methods of an `asyncio.Protocol`."""
+
+    def connection_made(self, transport: Transport) -> None: ...
+    def data_received(self, data: bytes) -> None: ...
+    def connection_lost(self, error: Exception | None) -> None: ...
+
+
+class Loop(Protocol):
+    def call_soon(self, callback: Callable[[], None]) -> object: ...
+    def call_later(self, seconds: float, callback: Callable[[], None]) -> Cancellable: ...
+    def connect(self, receiver: Receiver, host: str, port: int) -> None:
+        """Leads to `connection_made`, or to `connection_lost` if it fails."""

@@ -1,0 +1,68 @@
+"""Two connections to each follower. It hedges the reads that wait for a late one."""
+
+from collections.abc import Callable
+
+from .._core.monitor import TICK_SECONDS, Monitor, Progress
+from .._core.steps import Lane, Outcome, Request
+from ..errors import InvalidCommand
+from .connection import Call, Connection, Step, encode
+from .loop import Cancellable, Loop
+from .settings import Settings
+
+
+class Pool:
+    def __init__(self, loop: Loop, settings: Settings, monitor: Monitor) -> None:
+        self._loop, self._settings, self._monitor = loop, settings, monitor
+        self._connections: dict[tuple[str, Lane], Connection] = {}
+        self._next_tick: Cancellable | None = None
+        self._is_closed = False
+
+    def send(self, requests: list[Request], on_answered: Callable[[], None]) -> list[Outcome]:
+        """The list that it returns is filled in by the time of `on_answered`."""
+        if self._is_closed:
+            on_answered()
+            return [InvalidCommand("the client is closed")] * len(requests)
+        step = Step(len(requests), on_answered)
+        for place, request in enumerate(requests):
+            call = Call(request, encode(request.words), step, place)
+            self._connection(request.address, request.lane).send(call)
+        if not self._next_tick and requests[0].choose_second:
+            self._next_tick = self._loop.call_later(TICK_SECONDS, self._tick)
+        return step.outcomes
+
+    def hang_up(self, reason: str) -> None:
+        if self._next_tick:
+            self._next_tick.cancel()
+            self._next_tick = None
+        for connection in self._connections.values():
+            connection.close(reason)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.hang_up("the client was closed")
+
+    def _connection(self, address: str, lane: Lane) -> Connection:
+        connection = self._connections.get((address, lane))
+        if connection is None or connection.is_closed:
+            progress = self._monitor.progress(address) if lane == "read" else Progress()
+            connection = Connection(address, self._loop, self._settings, progress)
+            self._connections[address, lane] = connection
+        return connection
+
+    def _tick(self) -> None:
+        self._monitor.tick()
+        for address, follower in self._monitor.followers.items():
+            if follower.hedge:
+                self._hedge_reads_at(address)
+            if follower.ping:
+                self.send([Request(address, "read", ("PING",))], lambda: None)
+        self._next_tick = None if self._monitor.is_idle() else self._loop.call_later(TICK_SECONDS, self._tick)
+
+    def _hedge_reads_at(self, address: str) -> None:
+        for attempt in self._connections[address, "read"].attempts():
+            choose_second = attempt.call.request.choose_second
+            if attempt.is_hedged or attempt.call.request.answered_by or not choose_second:
+                continue
+            if second := choose_second(address):
+                attempt.is_hedged = True
+                self._connection(second, "read").send(attempt.call)

@@ -22,7 +22,7 @@
 regions=(virginia oregon frankfurt)
 usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
 replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
-length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} results=()
+length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} results=() usual_threads=$threads
 figure() { scripts/measure/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
 # new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
@@ -124,6 +124,9 @@ calm_row() {
 }
 
 for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm}; do
+    # The replay's one region has as many generator threads as the usual three have in all.
+    threads=$usual_threads
+    [ "$row" != replay ] || threads=$((3 * usual_threads))
     case $row in
     none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | overload) new_cluster "$usual_shape" usual_peak ;;
     leader-disk)

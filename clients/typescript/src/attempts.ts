@@ -5,9 +5,10 @@ import { NoAnswer, Overloaded, Unavailable, UnknownOutcome } from "./errors.js";
 
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
+const NONE: ReadonlySet<string> = new Set();
 
 export class Attempts {
-  readonly tried = new Set<string>();
+  tried: ReadonlySet<string> = NONE;
   /** The first follower to say that it could not reach the cluster. */
   stranded?: string;
   readonly #deadline: number;
@@ -23,7 +24,7 @@ export class Attempts {
   /** Waits until the next attempt is due, or throws the error if there is to be none. */
   async after(address: string, error: unknown): Promise<void> {
     if (![Unavailable, Overloaded, UnknownOutcome].some((kind) => error instanceof kind)) throw error;
-    this.tried.add(address);
+    this.tried = new Set(this.tried).add(address);
     if (!(error instanceof NoAnswer)) {
       this.refusalsLeft--;
       if (!(error instanceof Overloaded)) this.stranded ??= address;
@@ -39,7 +40,7 @@ export class Attempts {
     const fork = new Attempts(this.#deadline - performance.now(), this.refusalsLeft);
     fork.#pause = this.#pause;
     fork.stranded = this.stranded;
-    this.tried.forEach((address) => fork.tried.add(address));
+    fork.tried = this.tried;
     return fork;
   }
 }

@@ -21,13 +21,18 @@ export interface SocketOptions {
 /** Stands for one connection. */
 export type Source = { readonly address: string };
 
+/** What came of a command, and where from. */
+export type Outcome = { error?: Error; reply: Reply; source: Source };
+
+/** Given a follower that is late with a read, names another to ask too, if one may be. */
+export type ChooseSecond = (late: string) => string | undefined;
+
 /** A command, which may be sent on several connections. The first answer wins, or else the last error. */
 export interface Call {
   readonly command: string | Buffer;
   readonly hasItems: boolean;
-  /** Given a follower that is late with this read, names another to ask too, if one may be. */
-  readonly chooseSecond?: (late: string) => string | undefined;
-  readonly settle: (error: Error | undefined, reply: Reply, source: Source) => void;
+  readonly chooseSecond?: ChooseSecond;
+  readonly settle: (outcome: Outcome) => void;
   attempts: number;
   isSettled: boolean;
 }
@@ -49,10 +54,7 @@ export class Connection {
   /** No command leaves until the greeting is answered, so any that fail before then were not sent. */
   #greetingsOwed: number;
   #unsent: (string | Buffer)[] = [];
-  /** By the count of commands before each. */
-  readonly #waiting = new Map<number, Attempt>();
-  #sent = 0;
-  #replied = 0;
+  #waiting: Attempt[] = [];
   /** Each with the place of its item in the reply, unless it stands for the whole. */
   readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
 
@@ -77,7 +79,7 @@ export class Connection {
     call.attempts++;
     this.progress.sent++;
     const attempt = { call, sentAt: performance.now(), isHedged: false, openTickets: 0, reply: null };
-    this.#waiting.set(this.#sent++, attempt);
+    this.#waiting.push(attempt);
     // A tick comes after the promises that are ready have run, so all of their commands share a packet.
     if (this.#unsent.push(call.command) === 1) process.nextTick(() => this.#flush());
     this.#timer ??= setTimeout(() => this.#checkDeadline(), this.#timeout);
@@ -85,7 +87,7 @@ export class Connection {
 
   /** Those with no answer yet, oldest first. */
   attempts(): Set<Attempt> {
-    return new Set([...[...this.#tickets.values()].map(({ attempt }) => attempt), ...this.#waiting.values()]);
+    return new Set([...[...this.#tickets.values()].map(({ attempt }) => attempt), ...this.#waiting]);
   }
 
   close(cause: Error, refusal?: Error): void {
@@ -93,10 +95,10 @@ export class Connection {
     this.isClosed = true;
     this.#socket.destroy();
     clearTimeout(this.#timer);
-    this.progress.replied += this.#waiting.size;
+    this.progress.replied += this.#waiting.length;
     for (const attempt of this.attempts())
       this.#finish(attempt, refusal ?? new NoAnswer(this.#source.address, cause, this.#greetingsOwed === 0));
-    this.#waiting.clear();
+    this.#waiting = [];
     this.#tickets.clear();
   }
 
@@ -127,9 +129,8 @@ export class Connection {
   }
 
   #takeReply(reply: Reply): void {
-    const attempt = this.#waiting.get(this.#replied)!;
+    const attempt = this.#waiting.shift()!;
     attempt.reply = reply;
-    this.#waiting.delete(this.#replied++);
     this.progress.replied++;
     if (typeof reply === "number") {
       this.#tickets.set(reply, { attempt });
@@ -158,7 +159,7 @@ export class Connection {
     if (error instanceof Overloaded) this.progress.overloaded++;
     if (call.isSettled || (error && call.attempts > 0)) return;
     call.isSettled = true;
-    call.settle(error, reply, this.#source);
+    call.settle({ error, reply, source: this.#source });
   }
 
   #flush(): void {

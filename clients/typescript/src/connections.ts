@@ -1,19 +1,16 @@
 // Two connections to each follower. It hedges the reads that wait for a late one.
 
-import { type Call, Connection, type SocketOptions, type Source } from "./connection.js";
+import { type ChooseSecond, Connection, type Outcome, type SocketOptions } from "./connection.js";
 import { InvalidCommand } from "./errors.js";
 import { Monitor, Progress, TICK_MS } from "./monitor.js";
 import { encode } from "./resp.js";
-import type { Reply, Word } from "./wire.js";
+import type { Word } from "./wire.js";
 
 /**
  * A flood of writes can make a follower stop reading a connection, so reads have their own. Reads that may cross
  * regions go with the writes, and are not hedged.
  */
 export type Lane = "read" | "write";
-
-/** What came of a command, and where from. */
-export type Outcome = { error?: Error; reply: Reply; source: Source };
 
 export class Connections {
   readonly monitor = new Monitor();
@@ -23,17 +20,12 @@ export class Connections {
 
   constructor(private readonly options: SocketOptions) {}
 
-  send(
-    address: string,
-    lane: Lane,
-    words: readonly Word[],
-    chooseSecond?: Call["chooseSecond"],
-  ): Promise<Outcome> {
+  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
-    const [command, hasItems] = [encode(words), words[0] === "READ"];
+    const command = encode(words);
+    const hasItems = words[0] === "READ";
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
-    return new Promise((resolve) => {
-      const settle: Call["settle"] = (error, reply, source) => resolve({ error, reply, source });
+    return new Promise((settle) => {
       this.#connection(address, lane).send({
         command,
         hasItems,

@@ -58,11 +58,16 @@ function item<T>(kind: string, subject: Int, rest: Word[], decode: (reply: Reply
   };
 }
 
-function decodeCount([version, count]: Reply): Count {
-  return { version: BigInt(version), count: Number(count) };
+// These run for every link, and destructuring or spreading costs several times as much as indexing.
+
+function decodeCount(reply: Reply): Count {
+  return { version: BigInt(reply[0]), count: Number(reply[1]) };
 }
 
 function decodeLinks(reply: Reply): Links {
-  const links = reply[2].map(([id2, time, data]: Reply) => ({ id2: BigInt(id2), time: BigInt(time), data }));
-  return { ...decodeCount(reply), links };
+  return { version: BigInt(reply[0]), count: Number(reply[1]), links: reply[2].map(decodeLink) };
+}
+
+function decodeLink(fields: Reply): Link {
+  return { id2: BigInt(fields[0]), time: BigInt(fields[1]), data: fields[2] };
 }

@@ -13,14 +13,18 @@ import type { Reply, Word } from "./wire.js";
 /** The end of a READ, the connection that it goes on, and whether it gives up once it is shed. */
 export type Options = { lane: Lane; words: Word[]; fresh?: boolean; yields?: boolean };
 
-/** Some of a batch's queries. Those of one id go, and go again, together: they share a version. */
-type Part = {
+type Batch = {
   readonly queries: readonly Query<unknown>[];
-  /** Those of the whole batch, which are filled in as they come. */
-  readonly replies: Reply[];
   readonly options: Options;
-  readonly attempts: Attempts;
+  /** These are filled in as they come. */
+  readonly answers: unknown[];
+};
+
+/** The places of some of a batch's queries. Those of one id go, and go again, together: they share a version. */
+type Part = {
+  readonly address: string;
   readonly places: number[];
+  readonly attempts: Attempts;
   /** How many of its answers were too old. */
   readonly discards: number;
 };
@@ -34,46 +38,59 @@ export class Reads {
   async read(queries: readonly Query<unknown>[], options: Options, attempts: Attempts): Promise<unknown[]> {
     if (!this.region.isKnown) await this.region.discover(attempts);
     this.#budget.noteReads(queries.length);
-    const [replies, places] = [new Array(queries.length), queries.map((_, place) => place)];
-    await this.#scatter({ queries, replies, options, attempts, places, discards: 0 });
-    return queries.map((query, place) => query.decode(replies[place]));
+    const batch = { queries, options, answers: new Array(queries.length) };
+    await this.#scatter(
+      batch,
+      queries.map((_, place) => place),
+      attempts,
+      0,
+    );
+    this.region.succeeded(attempts);
+    return batch.answers;
   }
 
-  async #scatter(whole: Part, preferred?: string): Promise<void> {
-    const choose = this.region.chooser(whole.attempts, preferred);
-    const parts = new Map<string, number[]>();
-    for (const place of whole.places) {
-      const address = choose(whole.queries[place]!.id);
-      if (!parts.get(address)?.push(place)) parts.set(address, [place]);
+  #scatter(
+    batch: Batch,
+    places: number[],
+    attempts: Attempts,
+    discards: number,
+    preferred?: string,
+  ): Promise<unknown> {
+    const choose = this.region.chooser(attempts, preferred);
+    const parts: Part[] = [];
+    for (const place of places) {
+      const address = choose(batch.queries[place]!.id);
+      const part = parts.find((part) => part.address === address);
+      if (part) part.places.push(place);
+      else parts.push({ address, places: [place], attempts, discards });
     }
-    const answered: Promise<void>[] = [];
-    parts.forEach((places, address) => answered.push(this.#readFrom(address, { ...whole, places })));
-    await (answered.length === 1 ? answered[0] : Promise.all(answered));
-    this.region.succeeded(whole.attempts);
+    const answered = parts.map((part) => this.#readPart(batch, part));
+    return answered.length === 1 ? answered[0]! : Promise.all(answered);
   }
 
-  async #readFrom(address: string, part: Part): Promise<void> {
-    const queries = part.places.map((place) => part.queries[place]!);
-    const fresh = part.options.fresh || part.discards > RETRIES_BEFORE_FRESH;
+  async #readPart(batch: Batch, { address, places, attempts, discards }: Part): Promise<unknown> {
+    const queries = places.map((place) => batch.queries[place]!);
+    const fresh = batch.options.fresh || discards > RETRIES_BEFORE_FRESH;
     const words: Word[] = ["READ"];
     for (const query of queries) words.push(...query.words);
-    words.push(...part.options.words);
+    words.push(...batch.options.words);
     if (fresh) words.push("FRESH");
-    const lane = fresh ? "write" : part.options.lane;
+    const lane = fresh ? "write" : batch.options.lane;
     const before = fresh ? queries.map((query) => this.#versions.known(query.item)) : undefined;
     const chooseSecond = lane === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
 
     const { error, reply, source } = await this.region.send(address, lane, words, chooseSecond);
     if (error) {
       // Another follower would miss, and add to the load.
-      if (part.options.yields && error instanceof Overloaded) throw error;
-      const attempts = part.attempts.fork();
-      await attempts.after(source.address, error);
-      return this.#scatter({ ...part, attempts });
+      if (batch.options.yields && error instanceof Overloaded) throw error;
+      const own = attempts.fork();
+      await own.after(source.address, error);
+      await this.#scatter(batch, places, own, discards);
+      return this.region.succeeded(own);
     }
     const ahead = this.#admit(queries, reply, source, before);
-    if (ahead) return this.#scatter({ ...part, discards: part.discards + 1 }, ahead.address);
-    part.places.forEach((place, at) => (part.replies[place] = reply[at]));
+    if (ahead) return this.#scatter(batch, places, attempts, discards + 1, ahead.address);
+    queries.forEach((query, at) => (batch.answers[places[at]!] = query.decode(reply[at])));
   }
 
   #chooseSecond(queries: Query<unknown>[], late: string): string | undefined {
@@ -89,7 +106,8 @@ export class Reads {
     beforeFresh?: (Known | undefined)[],
   ): Source | undefined {
     for (let at = 0; at < queries.length; at++) {
-      const [item, version] = [queries[at]!.item, replies[at]?.[0]];
+      const { item } = queries[at]!;
+      const version = replies[at]?.[0];
       const ahead = beforeFresh
         ? this.#versions.admitFresh(item, version, source, beforeFresh[at])
         : this.#versions.admit(item, version, source);

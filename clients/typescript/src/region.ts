@@ -1,7 +1,8 @@
 // The followers of one region: finding them, and sending to them.
 
 import { Attempts } from "./attempts.js";
-import type { Connections, Outcome } from "./connections.js";
+import type { ChooseSecond, Outcome } from "./connection.js";
+import type { Connections, Lane } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
@@ -36,13 +37,8 @@ export class Region {
     if (performance.now() > this.#rediscoverAt) void this.#rediscover(router);
     const usable = this.#health.usable(router.addresses, attempts.tried, this.connections.monitor.avoided);
     if (preferred && usable.includes(preferred)) return () => preferred;
-    // An id may turn hot between two of its reads, and they must go together to be of one version.
-    const chosen = new Map<bigint, string>();
-    return (id) => {
-      let address = chosen.get(id);
-      if (!address) chosen.set(id, (address = router.choose(id, usable)));
-      return address;
-    };
+    router.findHotIds();
+    return (id) => router.choose(id, usable);
   }
 
   /** The follower to hedge a read of the id at, if any is healthy. */
@@ -53,13 +49,16 @@ export class Region {
     return healthy.length > 0 ? this.#router!.choose(id, healthy) : undefined;
   }
 
-  async send(...command: Parameters<Connections["send"]>): Promise<Outcome> {
-    this.#health.asking(command[0]);
-    const outcome = await this.connections.send(...command);
+  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
+    this.#health.asking(address);
+    return this.connections.send(address, lane, words, chooseSecond).then(this.#noteOutcome);
+  }
+
+  readonly #noteOutcome = (outcome: Outcome): Outcome => {
     if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.source.address);
     else this.#health.answered(outcome.source.address);
     return outcome;
-  }
+  };
 
   succeeded(attempts: Attempts): void {
     if (attempts.stranded) this.#health.suspect(attempts.stranded);
@@ -108,6 +107,6 @@ export class Region {
 }
 
 /** The slots of one row of CLUSTER SLOTS. */
-function slotsOf([first, last]: Reply): bigint[] {
-  return Array.from({ length: Number(last) - Number(first) + 1 }, (_, at) => BigInt(Number(first) + at));
+function slotsOf([first, last]: Reply): number[] {
+  return Array.from({ length: Number(last) - Number(first) + 1 }, (_, at) => Number(first) + at);
 }

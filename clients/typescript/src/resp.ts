@@ -7,6 +7,8 @@ import { InvalidCommand } from "./errors.js";
 import type { Reply, Word } from "./wire.js";
 
 const [CR, MINUS, ZERO] = [13, 45, 48];
+/** Most links have no data. */
+const EMPTY = Buffer.alloc(0);
 /** A number holds this many digits exactly. */
 const SAFE_DIGITS = 15;
 
@@ -64,7 +66,7 @@ export class Parser {
       const length = integer(bytes, start + 1, end);
       if (length < 0) return (this.#add(null), next);
       if ((this.#missing = next + length + 2 - bytes.length) > 0) return start;
-      this.#add(bytes.subarray(next, next + length));
+      this.#add(length === 0 ? EMPTY : bytes.subarray(next, next + length));
       return next + length + 2;
     } else if (kind === "*" || kind === ">" || kind === "%") {
       const length = integer(bytes, start + 1, end) * (kind === "%" ? 2 : 1);

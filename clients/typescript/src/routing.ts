@@ -1,6 +1,6 @@
 // Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
 
-const SLOTS = 16384n;
+const SLOTS = 16384;
 /** Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart. */
 const STRIDE = 6257;
 /** An id needs one more follower for each HOT reads of it, among WINDOW for each follower. */
@@ -10,52 +10,55 @@ const WINDOW = 64;
 export class Router {
   readonly addresses: readonly string[];
   readonly #hashes: readonly bigint[];
-  readonly #owners = new Map<bigint, string>();
-  readonly #rankings = new Map<bigint, string[]>();
+  /** By slot. */
+  readonly #owners = new Array<string | undefined>(SLOTS).fill(undefined);
   /** Each client has its own, so that many clients spread a hot id among them. */
-  readonly #lot = Math.floor(Math.random() * 2 ** 32);
-  readonly #counts = new Map<bigint, number>();
-  #asked = 0;
-  /** How many followers each hot id needs. */
-  #hot = new Map<bigint, number>();
+  readonly #lot = Math.floor(Math.random() * 2 ** 30);
+  /** The CRCs of the ids that were asked for lately. Few ids share one with a hot id. */
+  #asked: number[] = [];
+  /** How many followers each hot id needs, by its CRC. */
+  #hot = new Map<number, number>();
 
-  constructor(followers: readonly { name: string; address: string; slots?: readonly bigint[] }[]) {
-    for (const { address, slots } of followers) slots?.forEach((slot) => this.#owners.set(slot, address));
+  constructor(followers: readonly { name: string; address: string; slots?: readonly number[] }[]) {
+    for (const { address, slots } of followers) slots?.forEach((slot) => (this.#owners[slot] = address));
     this.addresses = followers.map((follower) => follower.address);
     this.#hashes = followers.map((follower) => fnv(follower.name));
   }
 
+  /** Gives the same answer for an id until the next `findHotIds`. */
   choose(id: bigint, usable: readonly string[]): string {
-    const needed = this.#followersNeeded(id);
+    const crc = crc16(id.toString());
+    this.#asked.push(crc);
+    const needed = this.#hot.get(crc) ?? 1;
     if (needed >= this.addresses.length) return usable[this.#lot % usable.length]!;
-    const slot = BigInt(crc16(String(id)) + (this.#lot % needed) * STRIDE) % SLOTS;
-    return this.#ranking(slot).find((address) => usable.includes(address))!;
+    const slot = (crc + (this.#lot % needed) * STRIDE) % SLOTS;
+    const owner = this.#owners[slot];
+    return owner && (usable === this.addresses || usable.includes(owner))
+      ? owner
+      : this.#heaviest(slot, usable);
   }
 
-  #ranking(slot: bigint): string[] {
-    if (!this.#rankings.has(slot)) {
-      const weighed = this.addresses.map((address, at) => ({
-        address,
-        weight: address === this.#owners.get(slot) ? 2n ** 64n : mix(this.#hashes[at]! ^ slot),
-      }));
-      weighed.sort((one, other) => (one.weight > other.weight ? -1 : 1));
-      this.#rankings.set(
-        slot,
-        weighed.map((follower) => follower.address),
-      );
+  /** To be called between batches, since the reads of one id must go together to be of one version. */
+  findHotIds(): void {
+    const window = WINDOW * this.addresses.length;
+    if (this.#asked.length < window) return;
+    const sorted = Uint16Array.from(this.#asked.slice(-window)).sort();
+    this.#asked = [];
+    this.#hot = new Map();
+    for (let start = 0, end = 1; end <= window; end++) {
+      if (sorted[end] === sorted[start]) continue;
+      if (end - start >= HOT) this.#hot.set(sorted[start]!, 1 + Math.floor((end - start) / HOT));
+      start = end;
     }
-    return this.#rankings.get(slot)!;
   }
 
-  #followersNeeded(id: bigint): number {
-    this.#counts.set(id, (this.#counts.get(id) ?? 0) + 1);
-    if (++this.#asked >= WINDOW * this.addresses.length) {
-      const hot = [...this.#counts].filter(([, count]) => count >= HOT);
-      this.#hot = new Map(hot.map(([id, count]) => [id, 1 + Math.floor(count / HOT)]));
-      this.#counts.clear();
-      this.#asked = 0;
-    }
-    return this.#hot.get(id) ?? 1;
+  #heaviest(slot: number, usable: readonly string[]): string {
+    let [heaviest, most] = [usable[0]!, -1n];
+    this.addresses.forEach((address, at) => {
+      const weight = mix(this.#hashes[at]! ^ BigInt(slot));
+      if (weight > most && usable.includes(address)) [heaviest, most] = [address, weight];
+    });
+    return heaviest;
   }
 }
 

@@ -9,6 +9,6 @@ test("ids go where the protocol's examples say", () => {
   const owners = [1n, 5n, 1000n, 2n ** 63n - 1n].map((id) => router.choose(id, all));
   assert.deepEqual(owners, ["2", "3", "1", "2"]);
   assert.equal(router.choose(1n, ["1", "3"]), "1");
-  const followers = all.map((address) => ({ name: address, address, slots: address === "2" ? [9842n] : [] }));
+  const followers = all.map((address) => ({ name: address, address, slots: address === "2" ? [9842] : [] }));
   assert.equal(new Router(followers).choose(1n, all), "2");
 });

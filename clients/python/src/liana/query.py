@@ -9,7 +9,8 @@ from .values import Count, Link, Links, Object
 T_co = TypeVar("T_co", covariant=True)
 
 
-@dataclass(frozen=True, slots=True)
+# A frozen dataclass takes three times as long to make.
+@dataclass(slots=True, unsafe_hash=True)
 class Query(Generic[T_co]):
     id: int
     words: tuple[str | int, ...]

@@ -21,7 +21,6 @@ class Router:
         self.addresses = random.sample(list(names), len(names))
         self._hashes = {address: _fnv(name) for address, name in names.items()}
         self._rankings: dict[int, list[str]] = {}
-        # A list, because other threads may still add to it while it is counted.
         self._asked: list[int] = []
         # How many followers each hot id needs.
         self._hot: dict[int, int] = {}
@@ -32,7 +31,7 @@ class Router:
         needed = self._followers_needed(id)
         slot = (crc_hqx(b"%d" % id, 0) + self._lot % needed * _STRIDE) % _SLOTS
         ranking = self.addresses if needed >= len(self.addresses) else self._ranking(slot)
-        return next(address for address in ranking if address in usable)
+        return ranking[0] if ranking[0] in usable else next(it for it in ranking if it in usable)
 
     def _ranking(self, slot: int) -> list[str]:
         if slot not in self._rankings:

@@ -186,15 +186,15 @@ impl<'a> LianaClient<'a> {
                 continue;
             }
             let places = self.reading.rounds.places_of_command(part);
-            if let Some(pipe) = self.reader_again(Part { places, ..part }, follower)
-                && !self.is_avoided(pipe % self.followers)
-                && let Some(hedger) = &mut self.reading.hedger
-                && hedger.budget.try_hedge(places.len())
-            {
-                hedger.counts.hedged += places.len() as u64;
-                let hedge = self.reading.rounds.assign(part.flight, places);
-                self.request(pipe, hedge);
+            let second = self.reader_again(Part { places, ..part }, follower);
+            let Some(pipe) = second.filter(|pipe| !self.is_avoided(pipe % self.followers)) else { return };
+            let Some(hedger) = &mut self.reading.hedger else { return };
+            if !hedger.budget.try_hedge(places.len()) {
+                return;
             }
+            hedger.counts.hedged += places.len() as u64;
+            let hedge = self.reading.rounds.assign(part.flight, places);
+            self.request(pipe, hedge);
         }
     }
 }

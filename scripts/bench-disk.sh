@@ -5,11 +5,12 @@
 #   LIMIT_MIB     for all three nodes together                             768
 #   LEADER_MIB    the leader's --memory                                    96
 #   FOLLOWER_MIB  each follower's --memory                                 what the limit leaves
-#   FLOOD         also offer twice the highest rate for this many seconds
-export USERS=${USERS:-330000}
+#   FLOOD         also offer twice the highest rate for this many seconds, RUNS times
+#   RESTARTS      then restart every node with a cold cache, this many times
+export USERS=${USERS:-330000} GENERATORS=${GENERATORS:-2}
 limit_mib=${LIMIT_MIB:-768} leader_mib=${LEADER_MIB:-96}
 # A miss that a follower's cache prevents is the cheapest kind, so the followers get all that the margins leave.
-follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 272) / 2))}
+follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 200) / 2))}
 export DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:---threads 1}"
 . "$(dirname "$0")/measure/common.sh"
 . scripts/measure/confine.sh
@@ -24,14 +25,14 @@ find_peak >"$scratch/search"
 cat "$scratch/search"
 headline=$(tail -n 1 "$scratch/search")
 if [ -n "${FLOOD:-}" ]; then
-    offer 200 "$FLOOD" --warm-up 0 >/dev/null
-    echo "Twice the highest rate for $FLOOD s: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
+    for _ in $(seq "${RUNS:-1}"); do flood "$FLOOD"; done
 fi
 for node in "$scratch"/dev/local-*; do
     status=/proc/$(cat "$node/pid")/status
     [ -e "$status" ] || { echo "error: $(basename "$node") has died" >&2; exit 1; }
     awk -v node="$(basename "$node")" '/^VmHWM/ { print node, "held", int($2 / 1024), "MiB at most." }' "$status"
 done
+for _ in $(seq "${RESTARTS:-0}"); do restart_cold; done
 echo "The nodes were held to $limit_mib MiB, and store $(du -sm "$scratch/dev" | cut -f 1) MiB."
 stop_server
 

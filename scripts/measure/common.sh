@@ -27,12 +27,25 @@ offer() {
     "$liana" bench run "${load[@]}" --threads "$threads" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
 }
 
-# flood offers twice the highest rate, and then the usual share of it.
+# flood SECONDS offers twice the highest rate for that long, and then the usual share of it on the same connections.
 flood() {
-    offer 200 15 --warm-up 0 >/dev/null
-    echo "twice the highest rate: $(scripts/measure/summary.py useful "$scratch/run.json" "$peak")"
-    offer 70 15 --warm-up 0 >/dev/null
-    echo "straight after that: $(scripts/measure/summary.py recovery "$scratch/run.json")"
+    local seconds=${1:-15}
+    # The usual generators could not offer twice as much.
+    threads=$((2 * threads)) offer 200 $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
+    echo "Twice the highest rate for $seconds s: $(scripts/measure/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
+}
+
+# restart_cold kills every node, starts them all again, and offers the usual share of the highest rate once they are ready.
+restart_cold() {
+    local address region regions
+    regions=$(sed -n 's/^region = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml" | sort -u)
+    for region in $regions; do fault kill "$region"; done
+    for region in $regions; do fault start "$region"; done
+    for address in $(sed -n 's/^http = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml"); do
+        for _ in $(seq 1200); do curl --silent --fail --output /dev/null "http://$address/ready" && break; sleep 0.1; done
+    done
+    offer 70 20 --warm-up 0 >"$scratch/run.txt"
+    echo "After a cold restart: $(scripts/measure/summary.py recovery "$scratch/run.json")"
 }
 
 fault() {

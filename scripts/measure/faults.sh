@@ -22,8 +22,7 @@ for _ in $(seq "${RUNS:-3}"); do
         follower) strike "a follower dies, and comes back cold" "kill oregon-follower-2" "start oregon-follower-2" ;;
         leader) strike "a leader dies, and comes back" "kill frankfurt-leader-1" "start frankfurt-leader-1" ;;
         region) strike "a region is cut off, and healed" "isolate virginia" heal ;;
-        # The usual generators could not offer twice as much.
-        overload) threads=$((2 * threads)) flood ;;
+        overload) flood ;;
         *) echo "error: there is no trial called $trial" >&2 && exit 2 ;;
         esac
     done

@@ -1,17 +1,11 @@
 #!/usr/bin/env bash
-# What twice the highest rate does. The servers get a quarter of the cores, and the generators the rest.
-# It is an easier trial than that of faults.sh, since its search can stop well short of what the servers can carry.
+# What twice the highest rate does, and what a restart of every node does. The graph is in memory, or with ON_DISK=1 it is
+# that of `make bench-disk`. One region runs, with a thread for each node, so that eight cores leave room for the generators.
+[ -z "${ON_DISK:-}" ] || FLOOD=15 RUNS=${RUNS:-3} RESTARTS=${RUNS:-3} exec "$(dirname "$0")/../bench-disk.sh"
+export DEV_FLAGS=${DEV_FLAGS:---regions local --survive nothing --threads 1} USERS=${USERS:-48000} GENERATORS=${GENERATORS:-2}
 . "$(dirname "$0")/common.sh"
 
 start_and_load
-cpus=($(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))'))
-quarter=$(((cores + 3) / 4))
-pin() { (IFS=, && taskset --all-tasks --pid --cpu-list "${*:2}" "$1" >/dev/null); }
-for pid in "$server" $(awk 1 "$scratch"/dev/*/pid); do pin "$pid" "${cpus[@]::quarter}"; done
-pin $$ "${cpus[@]:quarter}"
-threads=$((2 * threads))
 find_peak
-
-for _ in $(seq "${RUNS:-3}"); do
-    flood
-done
+for _ in $(seq "${RUNS:-3}"); do flood; done
+for _ in $(seq "${RUNS:-3}"); do restart_cold; done

@@ -50,9 +50,20 @@ def useful(report, peak):
     return f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate"
 
 
-def recovery(report):
-    late = [i for seconds in regions(report) for i, second in enumerate(seconds) if share([second]) < 0.99]
-    return f"every region has 99% on time in each second from second {max(late, default=-1) + 1} on"
+def recovery(report, least=0.99, start=0):
+    late = [i for seconds in regions(report) for i, second in enumerate(seconds[start:]) if share([second]) < least]
+    return f"every region has {least:.1%} on time in each second from second {max(late, default=-1) + 1} on"
+
+
+def flood(report, peak, length):
+    """The report is of a flood of that many seconds, and of what came after it."""
+    during = [second for seconds in regions(report) for second in seconds[: int(length)]]
+    per_second = sum(second["on_time"] for second in during) / int(length)
+    delay = max(second["start_delay_ms"] for second in during)
+    return (
+        f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate (the generators were "
+        f"at most {delay} ms behind); after it, {recovery(report, 0.999, int(length))}"
+    )
 
 
 figure, path, *more = sys.argv[1:]
@@ -65,5 +76,6 @@ with open(path) as file:
         "cost": cost,
         "useful": useful,
         "recovery": recovery,
+        "flood": flood,
     }
     print(figures[figure](json.load(file), *more))

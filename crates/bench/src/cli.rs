@@ -59,6 +59,11 @@ pub(crate) struct Run {
     /// Renders a second, shared evenly among the regions and parts
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..))]
     pub rate: u32,
+    /// Change to this rate, on the same connections, once --change-after seconds have been measured
+    #[arg(long, value_name = "RATE", requires = "change_after", value_parser = value_parser!(u32).range(1..))]
+    pub change_to: Option<u32>,
+    #[arg(long, value_name = "SECONDS", requires = "change_to")]
+    pub change_after: Option<u16>,
     /// Offer only this part of the rate, as one of several machines
     #[arg(long, value_name = "I/N", default_value = "1/1")]
     pub part: Part,

@@ -78,9 +78,16 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
     let seconds = |seconds: u16| Duration::from_secs(seconds.into());
     match action {
         Action::Load { part, .. } => drive::load(&bench, part.index, part.of),
-        Action::Run(Run { rate, part, start_at, warm_up, measure, .. }) => {
+        Action::Run(Run { rate, change_to, change_after, part, start_at, warm_up, measure, .. }) => {
             thread::sleep(Duration::from_secs(start_at.unwrap_or(0)).saturating_sub(drive::unix_time()));
-            let pace = Pace::Open(f64::from(*rate) / part.of as f64);
+            let share = |rate: u32| f64::from(rate) / part.of as f64;
+            let pace = match change_to.zip(*change_after) {
+                Some((then, after)) => {
+                    let until = seconds(*warm_up) + seconds(after);
+                    Pace::Changing { first: share(*rate), until, then: share(then) }
+                }
+                None => Pace::Open(share(*rate)),
+            };
             let trial = Trial { pace, lead_in: seconds(*warm_up), length: seconds(measure.seconds) };
             publish(&bench.run(trial)?, measure.json.as_deref())
         }

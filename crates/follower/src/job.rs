@@ -2,7 +2,7 @@
 
 use liana_graph::command::Receipt;
 use liana_graph::query::Query;
-use liana_graph::{Key, Millis, ShardId, Version, Watermark};
+use liana_graph::{Key, Millis, NodeId, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
@@ -69,15 +69,42 @@ pub(crate) struct Read {
     /// It has had its one chance of a [hedge](crate::reads::hedges).
     pub is_hedged: bool,
     pub deadline: Millis,
+    /// The leader whose [window](crate::reads::Admission) it counts against, and when it began to wait for room there.
+    pub admitted_to: Option<NodeId>,
+    pub queued_at: Option<Millis>,
 }
 
 impl Read {
-    pub fn arrived_at(&self) -> Millis {
-        self.deadline.saturating_sub(READ_TIME)
+    /// It has no parts yet, and any copy is fresh enough for it.
+    #[inline]
+    pub fn new(client: ClientId, protocol: Protocol, shard: ShardId, key: Key, arrived_at: Millis) -> Read {
+        Read {
+            client,
+            protocol,
+            shard,
+            key,
+            parts: SmallVec::new(),
+            need: Need::default(),
+            seen: Seen::default(),
+            sees_all_writes: false,
+            deadline: arrived_at + READ_TIME,
+            is_hedged: false,
+            admitted_to: None,
+            queued_at: None,
+        }
     }
 
     pub fn queries(&self) -> Vec<Query> {
         self.parts.iter().map(|part| part.1.clone()).collect()
+    }
+
+    /// The most links that a leader would walk to answer it.
+    pub fn links_walked(&self) -> u64 {
+        Query::links_walked(self.parts.iter().map(|part| &part.1))
+    }
+
+    pub fn arrived_at(&self) -> Millis {
+        self.deadline.saturating_sub(READ_TIME)
     }
 }
 
@@ -88,6 +115,8 @@ pub(crate) struct Write {
     /// The shard that orders it, and the shard of its inverse.
     pub shard: ShardId,
     pub far: Option<ShardId>,
+    /// It is small, and its connection has few other writes unanswered.
+    pub is_light: bool,
     pub deadline: Millis,
 }
 
@@ -131,11 +160,29 @@ pub struct Answer {
     pub(crate) content: Content,
 }
 
+impl Answer {
+    /// The size of the reply to a read, if that is what it holds.
+    #[inline]
+    pub fn read_bytes(&self) -> usize {
+        if let Content::Read(_, bytes) = &self.content { bytes.len() } else { 0 }
+    }
+
+    /// Puts a refusal in place of the reply to a read.
+    pub fn refuse_read(&mut self) {
+        if let Content::Read(_, bytes) = &mut self.content {
+            *bytes =
+                error_reply(&Code::Overloaded.because("too many large replies are unread; try again later"));
+        }
+    }
+}
+
 pub(crate) enum Content {
     Read(Hole, Vec<u8>),
     Write(Hole, Vec<u8>),
     /// Comes before an answer that tells of a version which is not yet stable.
     Seen(Key, Seen),
+    /// One of the connection's reads has waited this long behind its own earlier ones.
+    Queued(Millis),
     /// The view's catalog now has every type defined before the check began; or why that is unknown.
     Catalog(Result<(), Error>),
 }

@@ -33,5 +33,5 @@ pub use interest::Interest;
 pub use job::{Answer, ClientId, Job, Tally};
 pub use partitions::{Dispatcher, Input, Layout, NodeView, Output, Partition, Settings, Shared, input_size};
 pub use report::Status;
-pub use session::{Desk, Session, Sizes, Terms};
+pub use session::{Allowance, Desk, Session, Sizes, Terms};
 pub use unsubscribe_policy::UnsubscribePolicy;

@@ -6,7 +6,18 @@
 //!
 //! A page needs all of its reads, so refusing any half of them would spoil nearly every page. Instead there is
 //! a *bar*, which rises until the queue is short, and the commands with a priority below it are refused. A command
-//! that names no priority has its connection's, so a page that stays on one connection is also served whole.
+//! that names no priority has its connection's, drawn by lot, so a page that stays on one connection is also served whole.
+//!
+//! A wait is charged to whoever causes it. Connections take turns at the thread and at the
+//! [leaders](crate::reads::Admission), so a command's wait has two parts:
+//!
+//! - The *common* wait is the length of a turn, and the time that leaders take over misses. It is long only if very many
+//!   connections together ask for too much, and its bars hold for everyone.
+//! - A connection's *own* wait is behind its own earlier commands. It raises bars that hold only for that connection, or for
+//!   the connections that have such a backlog too.
+//!
+//! Below a bar, a read is refused if it needs a leader. A read that the cache can answer is refused only while the thread
+//! itself is short of time.
 
 use liana_graph::{Millis, Now};
 use liana_wire::client::{PRIORITIES, Priority};
@@ -16,6 +27,8 @@ use crate::job::ClientId;
 /// While shedding, commands should wait this long. It is more than they do at the highest load that can be
 /// carried, or shedding would never end there.
 const SHORT_WAIT: f32 = 18.0;
+/// The thread is short of time if commands wait this long for it.
+const SHORT_OF_TIME: Millis = 5;
 /// The bar is moved this often.
 const STEP: Millis = 10;
 /// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
@@ -41,22 +54,33 @@ struct Patience {
 const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100 };
 const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700 };
 
-/// Commands that name a priority have one bar, and the others another. Connections take turns, so one's backlog
-/// holds up no other, and a long pipeline that names none must not cost the pages that do.
+/// One thread's bars.
 #[derive(Default)]
 pub struct Overload {
+    /// These follow the common wait, for the commands that name a priority and for the others.
     with_priority: Bar,
     without: Bar,
+    /// This follows the longest wait of any connection, for the commands of backlogged connections that name no priority.
+    backlogged: Bar,
+    /// Of the last turn.
+    common_wait: Millis,
+    /// The longest in this turn: of a connection's input, and of its input and its misses together.
+    input_wait: Millis,
+    own_wait: Millis,
+    short_of_time_until: Millis,
     stepped_at: Millis,
     refused_read_at: Option<Millis>,
 }
 
-/// How long commands have lately waited for this follower and its leaders.
-#[derive(Clone, Copy, Default)]
-pub struct Waits {
-    /// On the connections that have named a priority, and on any.
-    pub with_priority: Millis,
-    pub any: Millis,
+/// How one connection has lately been held up by its own commands.
+pub struct ClientLoad {
+    client: ClientId,
+    /// For its commands that name a priority.
+    bar: Bar,
+    stepped_at: Millis,
+    /// The wait of the last read that left its queue for a leader, and until when that counts.
+    queued: (Millis, Millis),
+    backlogged_until: Millis,
 }
 
 #[derive(Default)]
@@ -72,23 +96,77 @@ struct Bar {
     raised_at: Millis,
 }
 
+impl ClientLoad {
+    pub fn new(client: ClientId) -> ClientLoad {
+        ClientLoad { client, bar: Bar::default(), stepped_at: 0, queued: (0, 0), backlogged_until: 0 }
+    }
+
+    pub fn note_queued(&mut self, wait: Millis, now: Now) {
+        self.queued = (wait, now.steady + MissWait::LASTS.max(wait));
+    }
+
+    fn step(&mut self, wait: Millis, now: Now) {
+        let elapsed = now.since(self.stepped_at);
+        if elapsed > CALM {
+            self.bar = Bar::default();
+        }
+        self.bar.note(wait);
+        if elapsed >= STEP {
+            self.bar.step(&WITH_PRIORITY, elapsed.min(5 * STEP), now);
+            self.stepped_at = now.steady;
+        }
+    }
+
+    /// The bar moves only while the connection sends, so an old height means nothing.
+    fn is_below_bar(&self, priority: Priority, now: Now) -> bool {
+        self.bar.is_above(priority) && now.since(self.stepped_at) <= CALM
+    }
+}
+
 impl Overload {
-    /// To be called after each turn.
-    pub fn note_waits(&mut self, waits: Waits, now: Now) {
-        self.with_priority.wait = self.with_priority.wait.max(waits.with_priority);
-        self.without.wait = self.without.wait.max(waits.any);
+    /// The connection's latest input had waited this long behind its own earlier input.
+    #[inline]
+    pub fn note_backlog(&mut self, load: &mut ClientLoad, input_wait: Millis, now: Now) {
+        let own_wait = input_wait + if now.steady < load.queued.1 { load.queued.0 } else { 0 };
+        if own_wait == 0 && !load.bar.is_on {
+            return;
+        }
+        self.input_wait = self.input_wait.max(input_wait);
+        self.own_wait = self.own_wait.max(own_wait);
+        if own_wait >= WITH_PRIORITY.long {
+            load.backlogged_until = now.steady + REDRAW;
+        }
+        load.step(own_wait + self.common_wait, now);
+    }
+
+    /// To be called after each turn, with its length.
+    pub fn note_turn(&mut self, length: Millis, miss_wait: Millis, now: Now) {
+        self.common_wait = length + miss_wait;
+        self.with_priority.note(self.common_wait);
+        self.without.note(self.common_wait);
+        self.backlogged.note(std::mem::take(&mut self.own_wait) + self.common_wait);
+        if length + std::mem::take(&mut self.input_wait) >= SHORT_OF_TIME {
+            self.short_of_time_until = now.steady + length + 5 * STEP;
+        }
         if now.since(self.stepped_at) >= STEP {
             let elapsed = now.since(self.stepped_at).min(5 * STEP);
             self.with_priority.step(&WITH_PRIORITY, elapsed, now);
             self.without.step(&WITHOUT, elapsed, now);
+            self.backlogged.step(&WITHOUT, elapsed, now);
             self.stepped_at = now.steady;
-            self.refused_read_at.take_if(|_| !self.with_priority.is_on && !self.without.is_on);
+            self.refused_read_at.take_if(|at| now.since(*at) > REDRAW);
         }
     }
 
+    /// Whether to refuse a read without a look at the cache.
     #[inline]
-    pub fn refuses_read(&mut self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
-        let refused = self.is_below_bar(priority, client, now);
+    pub fn refuses_hit(&mut self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
+        now.steady < self.short_of_time_until && self.refuses_miss(priority, load, now)
+    }
+
+    #[inline]
+    pub fn refuses_miss(&mut self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
+        let refused = self.is_below_bar(priority, load, now);
         if refused && self.refused_read_at.replace(now.steady).is_none() {
             tracing::warn!("overloaded: shedding reads");
         }
@@ -96,23 +174,32 @@ impl Overload {
     }
 
     /// Writes take the leaders' time from misses. While no read suffers, they have only their own limits.
-    pub fn refuses_write(&self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
-        self.refused_read_at.is_some_and(|at| now.since(at) < CALM)
-            && self.is_below_bar(priority, client, now)
+    pub fn refuses_write(&self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
+        self.refused_read_at.is_some_and(|at| now.since(at) < CALM) && self.is_below_bar(priority, load, now)
     }
 
     #[inline]
-    fn is_below_bar(&self, priority: Option<Priority>, client: ClientId, now: Now) -> bool {
+    fn is_below_bar(&self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
         match priority {
-            Some(priority) => self.with_priority.is_on && self.with_priority.is_above(priority),
-            None => self.without.is_on && self.without.is_above(drawn_for(client, now)),
+            Some(priority) => self.with_priority.is_above(priority) || load.is_below_bar(priority, now),
+            None if self.without.is_on || self.backlogged.is_on => {
+                let lot = drawn_for(load.client, now);
+                self.without.is_above(lot)
+                    || (now.steady < load.backlogged_until && self.backlogged.is_above(lot))
+            }
+            None => false,
         }
     }
 }
 
 impl Bar {
+    fn note(&mut self, wait: Millis) {
+        self.wait = self.wait.max(wait);
+    }
+
+    #[inline]
     fn is_above(&self, priority: Priority) -> bool {
-        f32::from(priority) + 0.5 < self.height * f32::from(PRIORITIES)
+        self.is_on && f32::from(priority) + 0.5 < self.height * f32::from(PRIORITIES)
     }
 
     fn step(&mut self, patience: &Patience, elapsed: Millis, now: Now) {
@@ -190,13 +277,22 @@ mod tests {
 
     use super::*;
 
-    /// A follower that serves a hundred reads a millisecond, and refuses any number.
-    #[derive(Default)]
+    /// A follower that serves a hundred reads a millisecond, and refuses any number. The reads come on a hundred
+    /// connections, which all have the same backlog.
     struct Follower {
         overload: Overload,
+        loads: Vec<ClientLoad>,
         now: Now,
         queue: VecDeque<(Millis, Priority)>,
         names_priorities: bool,
+    }
+
+    impl Default for Follower {
+        fn default() -> Follower {
+            let (overload, now, queue) = Default::default();
+            let loads = (0..PRIORITIES.into()).map(ClientLoad::new).collect();
+            Follower { overload, loads, now, queue, names_priorities: false }
+        }
     }
 
     impl Follower {
@@ -212,16 +308,23 @@ mod tests {
                 {
                     wait = self.now.since(at);
                     let named = self.names_priorities.then_some(priority);
-                    match self.overload.refuses_read(named, priority.into(), self.now) {
+                    match self.overload.refuses_hit(named, &self.loads[usize::from(priority)], self.now) {
                         true => refused.push(priority),
                         false => served += 1,
                     }
                 }
-                let with_priority = if self.names_priorities { wait } else { 0 };
-                self.overload.note_waits(Waits { with_priority, any: wait }, self.now);
+                self.loads.iter_mut().for_each(|load| self.overload.note_backlog(load, wait, self.now));
+                self.overload.note_turn(0, 0, self.now);
             }
             (refused, wait)
         }
+    }
+
+    /// Bars that have risen all the way, because leaders take half a second over misses.
+    fn waiting_for_leaders() -> (Overload, Now) {
+        let mut overload = Overload::default();
+        (0..5000).step_by(10).for_each(|steady| overload.note_turn(0, 500, Now { steady, wall_us: 0 }));
+        (overload, Now { steady: 5000, wall_us: 0 })
     }
 
     #[test]
@@ -233,13 +336,25 @@ mod tests {
     }
 
     #[test]
-    fn a_long_pipeline_costs_its_neighbours_no_page() {
-        let mut follower = Follower::default();
-        follower.offer(500_000, 1);
-        for _ in 0..500 {
-            follower.offer(0, 10);
-            assert!(!follower.overload.refuses_read(Some(0), 1, follower.now));
+    fn the_backlog_of_other_connections_costs_a_neighbour_nothing() {
+        for names_priorities in [false, true] {
+            let (mut follower, neighbour) =
+                (Follower { names_priorities, ..Follower::default() }, ClientLoad::new(1));
+            follower.offer(500_000, 1);
+            for _ in 0..500 {
+                follower.offer(200, 10);
+                for priority in [None, Some(0)] {
+                    assert!(!follower.overload.refuses_miss(priority, &neighbour, follower.now));
+                    assert!(!follower.overload.refuses_write(priority, &neighbour, follower.now));
+                }
+            }
         }
+    }
+
+    #[test]
+    fn a_hit_is_not_refused_because_leaders_are_slow() {
+        let ((mut overload, now), load) = (waiting_for_leaders(), ClientLoad::new(1));
+        assert!(overload.refuses_miss(Some(50), &load, now) && !overload.refuses_hit(Some(50), &load, now));
     }
 
     #[test]
@@ -290,14 +405,9 @@ mod tests {
 
     #[test]
     fn a_write_is_refused_only_while_reads_are() {
-        let mut follower = Follower { names_priorities: true, ..Follower::default() };
-        let waits = Waits { with_priority: 500, any: 500 };
-        (0..5000)
-            .step_by(10)
-            .for_each(|steady| follower.overload.note_waits(waits, Now { steady, wall_us: 0 }));
-        let now = Now { steady: 5000, wall_us: 0 };
-        assert!(!follower.overload.refuses_write(Some(0), 1, now));
-        assert!(follower.overload.refuses_read(Some(0), 1, now));
-        assert!(follower.overload.refuses_write(Some(0), 1, now));
+        let ((mut overload, now), load) = (waiting_for_leaders(), ClientLoad::new(1));
+        assert!(!overload.refuses_write(Some(0), &load, now));
+        assert!(overload.refuses_miss(Some(0), &load, now));
+        assert!(overload.refuses_write(Some(0), &load, now));
     }
 }

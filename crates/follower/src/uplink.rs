@@ -12,13 +12,14 @@ use crate::interest::Awake;
 use crate::job::{Answer, ClientId, Content, Job, Tally, Work};
 use crate::partitions::shared::{Shared, Standing};
 use crate::partitions::usage::Usage;
+use crate::reads::{Admission, LARGE_ANSWER};
 use crate::record::{Record, Seen};
 use crate::source::{HeartbeatRequests, Source};
 use crate::view::View;
 use crate::writes::Outage;
 
 /// Once this much has been answered in a turn, further reads wait for the next tick. Up to four partitions divide it.
-const ANSWER_BYTES_PER_TURN: usize = 64 << 20;
+const ANSWER_BYTES_PER_TURN: usize = 16 << 20;
 /// At this pace, 4,096 shards are each asked about once in 100 seconds.
 const ASLEEP_PER_TICK: usize = 2;
 
@@ -45,6 +46,7 @@ pub struct Uplink {
     pub heartbeat_requests: HeartbeatRequests,
     /// The writes to its shards that this follower has acknowledged, which every reader over HTTP must see.
     pub written: Record,
+    pub admission: Admission,
     pub answers: Vec<Answer>,
     pub answer_bytes: usize,
     pub tally: Tally,
@@ -188,6 +190,12 @@ impl Uplink {
             self.written.note(key, seen);
         }
         is_unstable
+    }
+
+    /// Small answers go on for longer than large ones, so that one client's large answers do not put off everyone's.
+    #[inline]
+    pub fn has_no_room_for(&self, bytes: usize) -> bool {
+        self.has_answered_enough() && (bytes > LARGE_ANSWER || self.answer_bytes > 4 * ANSWER_BYTES_PER_TURN)
     }
 
     pub fn has_answered_enough(&self) -> bool {

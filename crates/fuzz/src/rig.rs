@@ -145,7 +145,7 @@ impl Rig {
             partition.publish();
         }
         desk.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
-        for partition in partitions {
+        for partition in partitions.iter_mut() {
             for answer in partition.flush(now).filter(|answer| answer.client == *client) {
                 session.deliver(answer, desk);
             }
@@ -158,7 +158,9 @@ impl Rig {
         if session.is_paused() {
             session.resume(&mut NodeView::open(shared, 0), desk);
         }
-        !desk.jobs.is_empty() || session.sendable().next().is_some()
+        !desk.jobs.is_empty()
+            || partitions.iter().any(Partition::is_busy)
+            || session.sendable().next().is_some()
     }
 
     fn carry(&mut self, from: NodeId, to: NodeId) {

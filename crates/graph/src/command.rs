@@ -10,6 +10,9 @@ use crate::{Id, Key, Millis, ShardId, Version};
 /// Stands for a `ONCE` key together with the command that carried it.
 pub type Digest = [u8; 16];
 
+/// The memory that a node needs to keep track of an unanswered write, beyond its size.
+const OVERHEAD: usize = 448;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Write(Write),
@@ -168,6 +171,8 @@ pub enum Refusal {
     NoLeader,
     Overloaded,
     Expired,
+    /// It would rewrite much, and its log entry has had its share of such writes.
+    Costly,
 }
 
 impl AdminCommand {
@@ -177,6 +182,11 @@ impl AdminCommand {
 
 impl Operation {
     /// About how many bytes it takes in a message or a log.
+    /// About how much memory a node needs for the write until it is answered.
+    pub fn footprint(&self) -> usize {
+        self.size() + OVERHEAD
+    }
+
     pub fn size(&self) -> usize {
         use ObjectEdit::{Merge, Put, Update};
         64 + match self {
@@ -196,6 +206,11 @@ impl InverseWrite {
 }
 
 impl Command {
+    /// About how much memory a primary needs for the command until it is decided.
+    pub fn footprint(&self) -> usize {
+        self.size() + OVERHEAD
+    }
+
     pub fn size(&self) -> usize {
         match self {
             Command::Write(write) => write.operation.size(),

@@ -1,6 +1,7 @@
 //! What a read asks of one item, and whether a cached state is enough to answer it.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::iter::Take;
 
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,9 @@ pub const MAX_LIMIT: u64 = 10_000;
 
 /// The most bytes of links in one answer.
 pub const MAX_ANSWER: usize = 64 << 20;
+
+/// A leader keeps a read that walks more links than this apart, so that the quick ones do not wait for it.
+pub const LONG_WALK: u64 = 2000;
 
 /// Lists up to this long are fetched whole to look for a link. Longer ones are asked of the leader.
 const WHOLE_FOR_PICK: u64 = 128;
@@ -60,6 +64,33 @@ impl Query {
         ids.sort_unstable();
         ids.dedup();
         Query::Pick(ids)
+    }
+
+    /// The most links that a store would walk to answer the queries. A search for one id counts as ten.
+    pub fn links_walked<'a>(queries: impl IntoIterator<Item = &'a Query>) -> u64 {
+        let walk = |query: &Query| match *query {
+            Query::Range { offset, limit } => offset.saturating_add(limit),
+            Query::After { limit, .. } => limit,
+            Query::Pick(ref ids) => 10 * ids.len() as u64,
+            Query::Object | Query::Count => 0,
+        };
+        queries.into_iter().map(walk).fold(0, u64::saturating_add)
+    }
+
+    /// What is left of the query after `page`, which holds the first links of its answer. `None` means nothing.
+    pub fn after(&self, page: &List) -> Option<Query> {
+        let position = page.links.last()?.position;
+        let (low, limit) = match *self {
+            Query::Range { limit, .. } => (0, limit),
+            Query::After { low, limit, .. } => (low, limit),
+            Query::Pick(ref ids) => {
+                let found: BTreeSet<Id> = page.links.map(|link| link.position.id2).collect();
+                let rest: SmallVec<_> = ids.iter().copied().filter(|id| !found.contains(id)).collect();
+                return (!rest.is_empty()).then_some(Query::Pick(rest));
+            }
+            Query::Object | Query::Count => return None,
+        };
+        (limit > page.held).then(|| Query::After { position, low, limit: limit - page.held })
     }
 
     /// Returns `None` if the answer may include links that the state does not hold.

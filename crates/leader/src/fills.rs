@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use crate::hedges::PendingHedges;
 use crate::list_filters::{ListFilters, Stretch};
 use crate::queue::ReadQueue;
-use crate::reads::{ItemsFound, Job, Task};
+use crate::reads::{ItemsFound, Job, Task, exceeds};
 use crate::replies::Replies;
 use crate::streams::Streams;
 
@@ -76,19 +76,19 @@ impl Fills {
         follower: NodeId,
         request: u64,
         key: Key,
-        queries: Vec<Query>,
+        (queries, room): (Vec<Query>, usize),
         replies: &mut Replies,
     ) {
         self.asked += 1;
         let shard = replies.shard;
         let list = self.cache.get(shard, key).map(List::decode);
         if let states @ Some(_) = list.and_then(|list| self.list_filters.answer(key, &list, &queries)) {
-            return replies.answer(follower, (key, request), states, &self.cache);
+            return replies.answer(follower, (key, request), states, false, &self.cache);
         }
         if self.list_filters.deserves(key, &queries) || (list.is_none() && self.list_filters.has(key)) {
             self.begin_list_filter(shard, key);
         }
-        if !self.reads.push(Job { shard, key, task: Task::Answer { follower, request, queries } }) {
+        if !self.reads.push(Job { shard, key, task: Task::Answer { follower, request, queries, room } }) {
             replies.shed(follower, key, Some(request));
         }
     }
@@ -131,8 +131,15 @@ impl Fills {
                 Task::Fill { number, .. } => {
                     self.finish_fill(key, number, states.and_then(|mut s| s.pop()), replies)
                 }
-                Task::Answer { follower, request, .. } if replies.streams.has(shard, follower) => {
-                    replies.answer(follower, (key, request), states.map(SmallVec::into_vec), &self.cache)
+                Task::Answer { follower, request, room, .. } if replies.streams.has(shard, follower) => {
+                    let is_cut = states.as_ref().is_some_and(|states| exceeds(states, room));
+                    replies.answer(
+                        follower,
+                        (key, request),
+                        states.map(SmallVec::into_vec),
+                        is_cut,
+                        &self.cache,
+                    )
                 }
                 Task::Answer { .. } => {}
                 Task::Hedge { follower, request, .. } => self.finish_hedge(

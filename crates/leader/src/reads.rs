@@ -1,7 +1,8 @@
 //! Reads of the store, packed up to be run away from the leader's own thread.
 
 use bytes::Bytes;
-use liana_graph::query::Query;
+use liana_graph::list::List;
+use liana_graph::query::{LONG_WALK, Query};
 use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_store::disk::{Area, DiskError, Result};
 use liana_store::{ChunkRead, ChunksFound, Item, PrefetchRead, PrefetchResults, Reader};
@@ -12,9 +13,9 @@ use crate::scans::{PageFound, PageRead};
 
 /// Once a batch has read this much, the rest of it is shed.
 const BATCH_BYTES: usize = 16 << 20;
-/// A read that walks more links than this is kept apart, so that the quick ones do not wait for it.
-const LONG_WALK: u64 = 2000;
 const FEW_READS: usize = 8;
+/// A hedge is not answered in pages, so one whose answer is larger than this gets none.
+const HEDGE_BYTES: usize = 1 << 20;
 
 pub enum ReadBatch {
     Items(ItemReads),
@@ -38,7 +39,7 @@ pub(crate) struct Job {
 
 pub(crate) enum Task {
     Fill { number: u64, depth: u64 },
-    Answer { follower: NodeId, request: u64, queries: Vec<Query> },
+    Answer { follower: NodeId, request: u64, queries: Vec<Query>, room: usize },
     Hedge { follower: NodeId, request: u64, queries: Vec<Query> },
     ListFilter(Stretch),
 }
@@ -58,16 +59,10 @@ type States = SmallVec<[Bytes; 1]>;
 
 impl Job {
     pub fn is_slow(&self) -> bool {
-        let walk = |query: &Query| match *query {
-            Query::Range { offset, limit } => offset.saturating_add(limit),
-            Query::After { limit, .. } => limit,
-            Query::Pick(ref ids) => 10 * ids.len() as u64,
-            Query::Object | Query::Count => 0,
-        };
         match &self.task {
             Task::Fill { .. } => false,
             Task::Answer { queries, .. } | Task::Hedge { queries, .. } => {
-                queries.iter().map(walk).fold(0, u64::saturating_add) > LONG_WALK
+                Query::links_walked(queries) > LONG_WALK
             }
             Task::ListFilter(_) => true,
         }
@@ -80,7 +75,11 @@ impl Job {
                 smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
             }
             Task::Hedge { .. } if self.key.is_object() => smallvec![item.fill(0)?],
-            Task::Answer { queries, .. } | Task::Hedge { queries, .. } => item.answer(queries)?.into(),
+            Task::Hedge { queries, .. } => {
+                let states = item.answer(queries, HEDGE_BYTES)?;
+                if exceeds(&states, HEDGE_BYTES) { States::new() } else { states.into() }
+            }
+            Task::Answer { queries, room, .. } => item.answer(queries, *room)?.into(),
         })
     }
 }
@@ -125,6 +124,11 @@ impl ItemReads {
         found.resize(self.jobs.len(), None);
         Ok(ItemsFound { jobs: self.jobs, found })
     }
+}
+
+/// Whether an answer has run out of that much room, and so may have been cut short.
+pub(crate) fn exceeds(states: &[Bytes], room: usize) -> bool {
+    states.iter().map(|state| List::decode(state).links.0.len()).sum::<usize>() > room
 }
 
 /// A read that meets damage is shed. The engine has noted the damage, and the store sets the replica aside on its

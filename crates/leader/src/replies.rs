@@ -26,12 +26,13 @@ impl Replies<'_> {
         follower: NodeId,
         (key, request): (Key, u64),
         states: Option<Vec<Bytes>>,
+        is_cut: bool,
         cache: &Cache,
     ) {
         let Some(states) = states.filter(|_| !self.links.is_congested(follower)) else {
             return self.shed(follower, key, Some(request));
         };
-        let answer = StreamEvent::Answer { request, states };
+        let answer = StreamEvent::Answer { request, states, is_cut };
         self.streams.answer(self.shard, follower, key, answer, &mut Outlet { links: self.links, cache });
     }
 

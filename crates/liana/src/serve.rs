@@ -11,8 +11,6 @@ use liana_keys::{Folder, Identity};
 use liana_node::{Limits, Options};
 use tracing_subscriber::EnvFilter;
 
-const CLIENT_MEMORY: usize = 512 << 20;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Be one node of the cluster in this file, which `liana init` writes. Without it, hold every tier
@@ -86,8 +84,8 @@ struct LimitArgs {
     /// Unsent replies on one connection. At a third of this its commands wait, and beyond it reads are refused
     #[arg(long, value_name = "SIZE", default_value = "96MiB")]
     max_replies: ByteSize,
-    /// Commands and replies on all connections together. Beyond it, the largest connections are closed [default: 512MiB,
-    /// or a quarter of what the process may use if that is less]
+    /// Commands and replies on all connections together. Beyond it, the largest connections are closed [default: a quarter
+    /// of --memory, from 128MiB to 512MiB, but at most an eighth of what the process may use]
     #[arg(long, value_name = "SIZE")]
     client_memory: Option<ByteSize>,
     /// A connection that neither sends nor reads for this long is closed
@@ -96,15 +94,13 @@ struct LimitArgs {
 }
 
 impl LimitArgs {
-    fn limits(&self) -> Limits {
+    fn limits(&self, memory: usize) -> Limits {
         let bytes = |size: ByteSize| size.as_u64() as usize;
         Limits {
             clients: self.max_clients as usize,
             request: bytes(self.max_request),
             replies: bytes(self.max_replies),
-            memory: self
-                .client_memory
-                .map_or_else(|| CLIENT_MEMORY.min(liana_node::available_memory() / 4), bytes),
+            memory: self.client_memory.map_or_else(|| liana_node::client_memory(memory), bytes),
             idle: Duration::from_secs(self.idle_timeout.into()),
         }
     }
@@ -155,11 +151,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         std::process::abort();
     }));
     let identity = args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&Folder(keys), node));
+    let memory =
+        args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
         data: args.data.unwrap_or_else(|| "liana-data".into()),
-        memory: args
-            .memory
-            .map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?,
+        memory,
         threads: args.threads.map_or_else(usable_cores, usize::from),
         workers: args.threads.map_or_else(usable_cores, usize::from),
         scrub_rate: args.scrub_rate.as_u64(),
@@ -170,7 +166,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         trust_disk: args.trust_disk,
         identity: identity.transpose()?.map(Arc::new),
         insecure: args.insecure,
-        limits: args.limits.limits(),
+        limits: args.limits.limits(memory),
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),

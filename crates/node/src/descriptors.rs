@@ -4,6 +4,8 @@
 //! Anyone who can reach a port can make the node use a descriptor. So each use has a fixed share of the file limit,
 //! and the shares add up to no more than that limit.
 
+use std::os::fd::AsFd;
+
 use anyhow::{Result, ensure};
 use liana_graph::cluster::Role;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -17,6 +19,8 @@ const THREADS_ONE_IN: usize = 16;
 const FOR_EACH_HTTP: usize = 3;
 const MOST_HTTP: usize = 2048;
 const FEWEST_SOCKETS: usize = 64;
+/// Few nodes have more links than this, or more tables.
+const USUAL_OTHER_FILES: usize = 16_384;
 
 /// The most connections of each kind that may be open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +61,14 @@ impl Connections {
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// The kernel doubles its table of a process's files when that is full, and a thread that opens a file waits 10 to 40 ms for
+/// it. The table never shrinks, so one descriptor with a high number makes it large enough for good.
+pub fn reserve_file_table(any: impl AsFd, connections: Connections) {
+    let Connections { clients, http, peers } = connections;
+    let wanted = FIXED + clients + FOR_EACH_HTTP * http + peers.min(USUAL_OTHER_FILES) + USUAL_OTHER_FILES;
+    _ = rustix::io::fcntl_dupfd_cloexec(any, wanted.min(file_limit() - 1) as i32);
 }
 
 /// Each of a follower's threads has descriptors of its own, which must leave room for its clients.

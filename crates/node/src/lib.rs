@@ -31,6 +31,6 @@ mod serve;
 mod spacing;
 mod stall;
 
-pub use memory::available as available_memory;
+pub use memory::{available as available_memory, client_memory};
 pub use plan::{Limits, Options};
 pub use serve::{serve_alone, serve_node};

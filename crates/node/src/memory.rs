@@ -1,7 +1,7 @@
 //! Finds how much memory the process may use, and divides a leader's `--memory` among its uses.
 //!
 //! A follower's setting is all for its cache. A leader's covers everything that grows with its data or its load: the
-//! cache of items, the buffer of recent changes, and RocksDB's indexes, filters and write buffers. The indexes and
+//! cache of items, the buffer of recent changes, the writes in progress, and RocksDB's indexes, filters and write buffers. The indexes and
 //! filters grow with the store, and a get reads the disk two or three times once they do not fit. So they borrow what
 //! they need from the cache of items, which answers few misses when followers have caches of their own.
 
@@ -17,6 +17,11 @@ pub fn available() -> usize {
     let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limit = control_group_limit(&groups, Path::new("/sys/fs/cgroup"));
     limit.unwrap_or(usize::MAX).min(system.total_memory() as usize)
+}
+
+/// The default for what a follower's clients may hold. The least is room for one connection at its limits.
+pub fn client_memory(setting: usize) -> usize {
+    (setting / 4).clamp(128 * MIB, 512 * MIB).min(available() / 8)
 }
 
 /// `sysinfo` looks only at the root group, and so misses a limit that systemd or an operator has set on a service.
@@ -40,6 +45,9 @@ pub struct LeaderBudget {
     pub items: usize,
     /// For recent changes, from which a follower resumes after a short gap.
     pub replay: usize,
+    /// For the writes that are undecided, and for those that are about to be applied with the rows that they need.
+    pub proposals: usize,
+    pub prefetch: usize,
     pub store: StoreBudget,
 }
 
@@ -56,16 +64,19 @@ pub struct StoreBudget {
 }
 
 impl LeaderBudget {
-    /// Every part has a least size, so a setting below 200 MiB is exceeded.
+    /// Every part has a least size, so a setting below 256 MiB is exceeded.
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
         // A miss needs a second read of the disk if the indexes do not fit, so a small node serves them first.
         let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
         let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);
-        let items = setting.saturating_sub(blocks + 3 * write_buffer + replay).max(setting / 4);
+        let (proposals, prefetch) = ((setting / 32).max(16 * MIB), (setting / 32).clamp(8 * MIB, 32 * MIB));
+        let items = setting
+            .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch)
+            .max(setting / 4);
         let page_cache = available.saturating_sub(setting);
-        let borrowable = items / 4 * 3;
-        LeaderBudget { items, replay, store: StoreBudget { blocks, borrowable, write_buffer, page_cache } }
+        let store = StoreBudget { blocks, borrowable: items / 4 * 3, write_buffer, page_cache };
+        LeaderBudget { items, replay, proposals, prefetch, store }
     }
 }
 
@@ -77,9 +88,13 @@ mod tests {
 
     #[test]
     fn a_leaders_parts_add_up_to_its_setting() {
-        for setting in [200 * MIB, 1024 * MIB, 64 * 1024 * MIB] {
-            let LeaderBudget { items, replay, store } = LeaderBudget::new(setting, usize::MAX);
-            assert_eq!(items + replay + store.blocks + 3 * store.write_buffer, setting);
+        for setting in [256 * MIB, 1024 * MIB, 64 * 1024 * MIB] {
+            let LeaderBudget { items, replay, proposals, prefetch, store } =
+                LeaderBudget::new(setting, usize::MAX);
+            assert_eq!(
+                items + replay + proposals + prefetch + store.blocks + 3 * store.write_buffer,
+                setting
+            );
         }
     }
 

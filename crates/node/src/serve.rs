@@ -136,7 +136,9 @@ fn run(
     descriptors::raise_file_limit();
     let options = Options { threads: options.threads.min(descriptors::most_threads()), ..options };
     let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
+    descriptors::reserve_file_table(&http, connections);
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0, lone.is_some())?);
+    tracing::info!(threads = options.threads, memory_mib = (options.memory * tiers.len()) >> 20, "starting");
     connections.log_if_fewer_than(options.limits.clients);
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_graph::list::{Capacity, Link, Links, List, Position};
-use liana_graph::query::{MAX_ANSWER, Query};
+use liana_graph::query::Query;
 use liana_graph::{Id, Key};
 
 use crate::disk::{Area, Read, Result, Space, decode, keys};
@@ -81,9 +81,10 @@ impl Item<'_> {
         Ok(found.as_part_of(&list))
     }
 
-    /// For each query, a state that holds exactly its answer; or none, if they would be too large.
-    pub fn answer(&self, queries: &[Query]) -> Result<Vec<Bytes>> {
-        let (list, mut states, mut room) = (List::decode(&self.head), Vec::new(), MAX_ANSWER);
+    /// For each query, a state that holds exactly its answer. Once the links take more than `room`, it stops, perhaps in the
+    /// middle of an answer.
+    pub fn answer(&self, queries: &[Query], mut room: usize) -> Result<Vec<Bytes>> {
+        let (list, mut states) = (List::decode(&self.head), Vec::new());
         let starts = self.starts(&list, queries)?;
         for query in queries {
             let mut found = Found::default();
@@ -91,9 +92,9 @@ impl Item<'_> {
                 Some(selection) => selection.links().for_each(|link| found.push(link)),
                 None => self.search(query, &starts, &mut found, room)?,
             }
-            let Some(left) = room.checked_sub(found.bytes.len()) else { return Ok(Vec::new()) };
-            room = left;
             states.push(found.as_part_of(&list));
+            let Some(left) = room.checked_sub(found.bytes.len()) else { break };
+            room = left;
         }
         Ok(states)
     }
@@ -141,7 +142,7 @@ impl Item<'_> {
             Query::Range { offset: 0, limit } => (Position::TOP, 0, limit),
             Query::Range { offset, limit } => (starts[&offset], 0, limit),
             Query::After { position, low, limit } => (position, low, limit),
-            Query::Pick(ref ids) => return self.pick(ids, found),
+            Query::Pick(ref ids) => return self.pick(ids, found, room),
             Query::Object | Query::Count => return Ok(()),
         };
         self.rows(position, |link| {
@@ -153,7 +154,7 @@ impl Item<'_> {
         })
     }
 
-    fn pick(&self, ids: &[Id], found: &mut Found) -> Result<()> {
+    fn pick(&self, ids: &[Id], found: &mut Found, room: usize) -> Result<()> {
         let mut positions = Vec::new();
         for &id2 in ids {
             if let Some(time) = self.reader.0.get(Space::Graph, &self.area.time(self.key, id2))? {
@@ -165,6 +166,9 @@ impl Item<'_> {
             let data =
                 self.reader.0.get(Space::Graph, &self.area.row(self.key, position))?.unwrap_or_default();
             found.push(Link { position, data: &data });
+            if found.bytes.len() > room {
+                break;
+            }
         }
         Ok(())
     }

@@ -19,6 +19,8 @@ pub struct Settings {
     pub snapshot_bytes_per_second: usize,
     /// For all of a node's entries that are about to be applied, and the rows that have been read for them.
     pub prefetch_bytes: usize,
+    /// For all of a node's proposals that are undecided.
+    pub proposal_bytes: usize,
     pub start: Start,
 }
 
@@ -44,6 +46,7 @@ impl Default for Settings {
             snapshot_chunk_bytes: 128 << 10,
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
+            proposal_bytes: 64 << 20,
             start: Start::Recovering,
         }
     }

@@ -17,6 +17,7 @@ mod gateway;
 mod guard;
 mod login;
 mod ration;
+mod room;
 
 use std::sync::Arc;
 

@@ -12,6 +12,7 @@ use liana_wire::peer::{HeartbeatEntry, Message, StreamEvent};
 
 use super::Follower;
 use crate::job::shard_is_lost;
+use crate::partitions::usage::Use;
 use crate::reads::State;
 use crate::source::Source;
 use crate::view::View;
@@ -145,8 +146,9 @@ impl Follower {
                 self.lacks_catalog &= key != Key::CATALOG;
                 self.fills.push(Fill { from, key, depth, state, true_at: have.version });
             }
-            StreamEvent::Answer { request, states } => {
-                let asked_at = self.misses.answered(request, &states, have.version, &mut self.uplink);
+            StreamEvent::Answer { request, states, is_cut } => {
+                let asked_at =
+                    self.misses.answered(request, (&states, is_cut), have.version, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::Released(subscription) => view.release(shard, subscription),
@@ -159,6 +161,10 @@ impl Follower {
         if let Some(asked_at) = asked_at {
             let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
             let is_near = view.topology.region_of(from) == view.topology.region_of(view.me);
+            if is_near {
+                let in_flight = || self.uplink.shared.totals.get(Use::WritesInFlight);
+                self.uplink.shared.write_window.note_miss(wait, in_flight, now.steady);
+            }
             self.miss_wait.note(wait, is_near, self.misses_waiting(), now);
         }
     }

@@ -1,6 +1,7 @@
 //! Joins one partition's parts, and hands each input to the one that it concerns. It runs in turns: any number of
 //! inputs, and then one [`Follower::flush`].
 
+mod admitting;
 mod inbound;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use crate::job::{Answer, Job, Read, Tally, Work, shard_is_lost};
 use crate::overload::MissWait;
 use crate::partitions::usage::{Usage, Use};
 use crate::partitions::{Input, Layout, Shared};
-use crate::reads::{Gate, Misses};
+use crate::reads::{Admission, Gate, LargeHits, Misses};
 use crate::record::{self, Record};
 use crate::report::Status;
 use crate::scans::Scans;
@@ -46,6 +47,7 @@ pub struct Follower {
     /// The gates that the next flush must look at.
     stirred: BTreeSet<ShardId>,
     misses: Misses,
+    large_hits: LargeHits,
     miss_wait: MissWait,
     /// The fills whose readers have yet to be answered.
     fills: Vec<Fill>,
@@ -74,6 +76,7 @@ impl Follower {
             next_asleep: 0,
             heartbeat_requests: HeartbeatRequests::default(),
             written: Record::new(record::CONNECTION_ITEMS.max(record::FOLLOWER_ITEMS / shared.partitions())),
+            admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
             answers: Vec::new(),
             answer_bytes: 0,
             tally: Tally::default(),
@@ -94,6 +97,7 @@ impl Follower {
             gates,
             stirred: BTreeSet::new(),
             misses: Misses::default(),
+            large_hits: LargeHits::default(),
             miss_wait: MissWait::default(),
             fills: Vec::new(),
             writes,
@@ -192,9 +196,15 @@ impl Follower {
         self.uplink.written.prune(|shard| view.shard(shard).stable);
         self.stirred.iter().for_each(|&shard| self.gates[usize::from(shard)].expire(&mut self.uplink, now));
         self.fetch_catalog(view);
+        self.review_queued(view, now);
         self.misses.tick(view, &mut self.uplink, now);
         self.writes.tick(view, &mut self.uplink, now);
         self.scans.tick(&mut self.uplink, now);
+    }
+
+    /// Whether the next turn has work already.
+    pub fn is_busy(&self) -> bool {
+        self.uplink.admission.is_stirred() || self.large_hits.len() > 0
     }
 
     /// Ends a turn. The answers must reach each session in this order.
@@ -207,6 +217,7 @@ impl Follower {
                 self.read(read, view);
             }
         }
+        self.admit_queued(view, now);
         self.misses.hedge(&mut self.uplink);
         self.writes.flush(view, &mut self.uplink, now);
         self.uplink.answer_bytes = 0;
@@ -219,6 +230,7 @@ impl Follower {
         let reads = [
             (Use::Misses, self.misses.len()),
             (Use::Deferred, self.misses.deferred()),
+            (Use::Queued, self.queued()),
             (Use::Scans, self.scans.len()),
         ];
         let wait = self.miss_wait.get(self.uplink.now);
@@ -250,6 +262,7 @@ impl Follower {
     }
 
     fn read(&mut self, read: Read, view: &View) {
+        let Some(read) = self.admit(read, view) else { return };
         // A hit that came here because its view was withdrawn is not shed for the sake of the misses.
         match self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.uplink.now) {
             true => self.misses.read(read, view, &mut self.uplink),

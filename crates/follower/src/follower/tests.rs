@@ -107,6 +107,8 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         sees_all_writes: false,
         is_hedged: false,
         deadline: READ_TIME,
+        admitted_to: None,
+        queued_at: None,
     };
     follower.submit(Job(Work::Read(read)), view, now);
 

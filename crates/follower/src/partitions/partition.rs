@@ -86,6 +86,11 @@ impl Partition {
         self.follower.flush(&self.view, now)
     }
 
+    /// Whether it should be given another turn at once.
+    pub fn is_busy(&self) -> bool {
+        self.follower.is_busy()
+    }
+
     /// The jobs that the turn has left for other partitions.
     pub fn take_jobs(&mut self) -> std::vec::Drain<'_, Job> {
         self.follower.take_jobs()

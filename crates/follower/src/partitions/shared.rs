@@ -24,6 +24,11 @@ use crate::writes::{Outage, Window};
 pub struct Settings {
     /// For all partitions together.
     pub cache_bytes: usize,
+    /// For the writes that are unanswered, in all partitions together.
+    pub write_bytes: usize,
+    /// How much work a near leader is [given at once](crate::reads::Admission), and how large a page of an answer is.
+    pub window_bytes: usize,
+    pub page_bytes: usize,
     /// How many threads run sessions.
     pub readers: usize,
     pub interest: Interest,
@@ -34,6 +39,9 @@ impl Settings {
     pub fn for_one_thread(cache_bytes: usize) -> Settings {
         Settings {
             cache_bytes,
+            write_bytes: 256 << 20,
+            window_bytes: 4 << 20,
+            page_bytes: 1 << 20,
             readers: 1,
             interest: Interest::Everything,
             unsubscribe_policy: UnsubscribePolicy::default(),

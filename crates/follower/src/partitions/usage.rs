@@ -7,7 +7,10 @@ pub enum Use {
     Misses,
     /// The misses that have been put off to the next tick.
     Deferred,
+    /// The reads that wait for their connection's turn.
+    Queued,
     Writes,
+    /// The memory that unanswered writes take.
     WriteBytes,
     WritesInFlight,
     BusyLanes,

@@ -9,13 +9,15 @@ use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_graph::list::List;
+use liana_graph::query::LONG_WALK;
 use liana_graph::{Key, Map, Millis, NodeId, Now, ShardId, Version};
 use liana_wire::client::{Code, Error};
 use liana_wire::peer::Message;
 use smallvec::SmallVec;
 
 use super::hedges::Hedges;
-use super::replies::{Origin, State};
+use super::pages::{Pages, Paging};
+use super::replies::{Origin, State, too_large};
 use crate::job::Read;
 use crate::partitions::usage::Use;
 use crate::uplink::Uplink;
@@ -23,6 +25,8 @@ use crate::view::View;
 
 /// Reads that wait for a current stream must leave room for the other shards' misses.
 const MAX_HELD: usize = 32_768;
+/// With this much in other unfinished answers, an answer waits before it asks for its next page.
+const MAX_PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Progress {
@@ -46,6 +50,7 @@ pub(super) struct Ask {
     pub progress: Progress,
     pub asked_at: Millis,
     pub read: Read,
+    pages: Pages,
 }
 
 #[derive(Default)]
@@ -100,17 +105,25 @@ impl Misses {
         Some(fetch.asked_at)
     }
 
-    /// Returns the time at which the question was asked, if its read still waits.
+    /// Returns the time at which the question was asked, if its read still waits and a leader answers its like quickly.
     pub fn answered(
         &mut self,
         request: u64,
-        states: &[Bytes],
+        (states, is_cut): (&[Bytes], bool),
         true_at: Version,
         uplink: &mut Uplink,
     ) -> Option<Millis> {
-        let Ask { read, asked_at, .. } = self.asks.remove(&request)?;
-        read.answer_each(states, true_at, uplink);
-        Some(asked_at)
+        let Ask { read, asked_at, mut pages, .. } = self.asks.remove(&request)?;
+        let is_quick = read.links_walked() <= LONG_WALK && !is_cut;
+        match pages.add(&read, states, is_cut, uplink.now.since(asked_at)) {
+            Paging::Done(replies) => read.answer_each(replies, State { bytes: &states[0], true_at }, uplink),
+            Paging::More => {
+                uplink.admission.note_cost(&read, pages.bytes());
+                self.ask(read, pages, uplink)
+            }
+            Paging::TooLarge => read.fail(&too_large(), uplink),
+        }
+        is_quick.then_some(asked_at)
     }
 
     /// Gives back all of the shard's reads. Whatever was asked for them will be ignored if it comes.
@@ -181,7 +194,7 @@ impl Misses {
 
     /// `fetched` is the depth of the fill that brought the state, if one just did.
     fn answer_or_dig(&mut self, mut read: Read, state: State, fetched: Option<u64>, uplink: &mut Uplink) {
-        if uplink.has_answered_enough() {
+        if uplink.has_no_room_for(state.bytes.len() * read.parts.len()) {
             return self.deferred.push(read);
         }
         if !read.answer_from(state, fetched.map_or(Origin::Cache, |_| Origin::Stream), uplink) {
@@ -215,17 +228,34 @@ impl Misses {
 
     fn ask_or_divert(&mut self, read: Read, uplink: &mut Uplink) {
         if self.hedges.diverts(&read, uplink) {
-            let ask = Ask { progress: Progress::Diverted, asked_at: uplink.now.steady, read };
+            let ask = Ask {
+                progress: Progress::Diverted,
+                asked_at: uplink.now.steady,
+                read,
+                pages: Pages::default(),
+            };
             self.asks.insert(uplink.next_request(), ask);
         } else {
-            self.ask(read, uplink);
+            self.ask(read, Pages::default(), uplink);
         }
     }
 
-    fn ask(&mut self, read: Read, uplink: &mut Uplink) {
-        let (request, queries) = (uplink.next_request(), read.queries());
-        let progress = send(read.shard, &Message::Ask { request, key: read.key, queries }, uplink);
-        self.asks.insert(request, Ask { progress, asked_at: uplink.now.steady, read });
+    fn ask(&mut self, read: Read, pages: Pages, uplink: &mut Uplink) {
+        let request = uplink.next_request();
+        let progress = match self.has_room_for_page(&pages) {
+            true => send_ask(request, &read, &pages, uplink),
+            false => Progress::Shed,
+        };
+        self.asks.insert(request, Ask { progress, asked_at: uplink.now.steady, read, pages });
+    }
+
+    /// Past the limit, answers go on one at a time. An answer asks for its next page as soon as it has the last, so it
+    /// keeps its turn until it ends, and so makes room for the others.
+    fn has_room_for_page(&self, pages: &Pages) -> bool {
+        let others = || self.asks.values().filter(|ask| ask.pages.bytes() > 0);
+        pages.bytes() == 0
+            || others().map(|ask| ask.pages.bytes()).sum::<usize>() < MAX_PAGE_BYTES
+            || others().all(|ask| ask.progress != Progress::Sent)
     }
 
     pub(super) fn send_diverted_fetch(&mut self, key: Key, uplink: &mut Uplink) {
@@ -236,8 +266,7 @@ impl Misses {
 
     pub(super) fn send_diverted_ask(&mut self, request: u64, uplink: &mut Uplink) {
         if let Some(ask) = self.asks.get_mut(&request).filter(|ask| ask.progress == Progress::Diverted) {
-            let (key, queries) = (ask.read.key, ask.read.queries());
-            ask.progress = send(ask.read.shard, &Message::Ask { request, key, queries }, uplink);
+            ask.progress = send_ask(request, &ask.read, &ask.pages, uplink);
         }
     }
 
@@ -260,8 +289,8 @@ impl Misses {
         // Under new numbers, so that a late answer to the old question is not taken for the new.
         let asks = self.asks.iter().filter(|(_, ask)| wanted(ask.read.shard, ask.progress));
         for request in asks.map(|(&request, _)| request).collect::<Vec<_>>() {
-            let Ask { read, .. } = self.asks.remove(&request).expect("it was just listed");
-            self.ask(read, uplink);
+            let Ask { read, pages, .. } = self.asks.remove(&request).expect("it was just listed");
+            self.ask(read, pages, uplink);
         }
     }
 }
@@ -275,6 +304,11 @@ fn depth(read: &Read, known: Option<&List>) -> Option<u64> {
 
 fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
     if uplink.send(shard, message) { Progress::Sent } else { Progress::Unsent }
+}
+
+fn send_ask(request: u64, read: &Read, pages: &Pages, uplink: &mut Uplink) -> Progress {
+    let room = pages.room(uplink.shared.settings.page_bytes, uplink.source(read.shard).round_trip()) as u32;
+    send(read.shard, &Message::Ask { request, key: read.key, queries: pages.queries(read), room }, uplink)
 }
 
 fn catching_up(shard: ShardId) -> Error {

@@ -4,9 +4,13 @@ use liana_graph::query::{MAX_ANSWER, Query};
 use liana_graph::{Key, Version};
 use liana_wire::client::{Code, Error, Reply};
 
+use super::pages::{Pages, Paging};
 use crate::job::{Content, Read, error_reply};
 use crate::record::Seen;
 use crate::uplink::Uplink;
+
+/// A leader takes about as long to walk past a link as to send this many bytes.
+const BYTES_PER_LINK_WALKED: u64 = 160;
 
 /// Where the state that answers a read came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,18 +30,18 @@ pub struct State<'a> {
 impl Read {
     /// Answers every part from the one state, or none.
     pub fn answer_from(&self, state: State, origin: Origin, uplink: &mut Uplink) -> bool {
-        self.answer_with(state, origin, uplink, |_, query, reply| reply.answer(query, state.bytes))
+        self.answer_with(state, origin, 0, uplink, |query| {
+            let mut bytes = Vec::with_capacity(1024);
+            Reply::new(&mut bytes, self.protocol).answer(query, state.bytes).then_some(bytes)
+        })
     }
 
-    /// `states` holds a leader's answer to each part.
-    pub fn answer_each(&self, states: &[bytes::Bytes], true_at: Version, uplink: &mut Uplink) {
-        let write = |part: usize, query: &Query, reply: &mut Reply| {
-            states.get(part).map(|state| reply.selected(query, state)).is_some()
-        };
-        let first = states.first().map(|bytes| State { bytes, true_at });
-        if !first.is_some_and(|state| self.answer_with(state, Origin::Stream, uplink, write)) {
-            self.fail(&too_large(), uplink);
-        }
+    /// `replies` has one for each part, made from a leader's answers. `state` is one of those answers.
+    pub fn answer_each(&self, replies: Vec<Vec<u8>>, state: State, uplink: &mut Uplink) {
+        let (walk, mut replies) =
+            (self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED), replies.into_iter());
+        let answered = self.answer_with(state, Origin::Stream, walk as usize, uplink, |_| replies.next());
+        assert!(answered, "there is a reply for each part");
     }
 
     /// `states` is as in a [`HedgeAnswer`](liana_wire::peer::HedgeAnswer), and `first` is the first of them.
@@ -45,7 +49,10 @@ impl Read {
         if self.key.is_object() {
             self.answer_from(first, Origin::Stream, uplink);
         } else {
-            self.answer_each(states, first.true_at, uplink);
+            match Pages::default().add(self, states, false, 0) {
+                Paging::Done(replies) => self.answer_each(replies, first, uplink),
+                Paging::More | Paging::TooLarge => self.fail(&too_large(), uplink),
+            }
         }
     }
 
@@ -70,7 +77,7 @@ impl Read {
             uplink.answer(self.client, Content::Catalog(Err(error.clone())));
         }
         uplink.tally.misses += self.parts.len() as u64;
-        self.count(Some(error.code), uplink);
+        self.finish(Err(error.code), uplink);
         self.parts
             .iter()
             .for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
@@ -81,8 +88,9 @@ impl Read {
         &self,
         state: State,
         origin: Origin,
+        walk_cost: usize,
         uplink: &mut Uplink,
-        write: impl Fn(usize, &Query, &mut Reply) -> bool,
+        mut reply_to: impl FnMut(&Query) -> Option<Vec<u8>>,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
         let seen = Seen::in_state(self.shard, self.key, state.bytes, state.true_at);
@@ -93,14 +101,12 @@ impl Read {
         if self.key != Key::CATALOG {
             uplink.show(self.client, self.key, seen);
         }
-        for (part, (hole, query)) in self.parts.iter().enumerate() {
-            let mut bytes = Vec::with_capacity(1024);
-            if size > MAX_ANSWER {
-                bytes = error_reply(&too_large());
-            } else if !write(part, query, &mut Reply::new(&mut bytes, self.protocol)) {
+        for (hole, query) in &self.parts {
+            let reply = if size > MAX_ANSWER { Some(error_reply(&too_large())) } else { reply_to(query) };
+            let Some(bytes) = reply else {
                 uplink.answers.truncate(mark);
                 return false;
-            }
+            };
             size += bytes.len();
             uplink.answer(self.client, Content::Read(*hole, bytes));
         }
@@ -110,15 +116,17 @@ impl Read {
         let tally = &mut uplink.tally;
         *(if origin == Origin::Cache { &mut tally.hits } else { &mut tally.misses }) +=
             self.parts.len() as u64;
-        self.count(None, uplink);
+        self.finish(Ok(walk_cost.saturating_add(size.max(state.bytes.len()))), uplink);
         true
     }
 
-    fn count(&self, error: Option<Code>, uplink: &mut Uplink) {
-        uplink.activity.read(self.parts.len(), uplink.now.since(self.arrived_at()), error);
+    /// An answered read comes with its cost.
+    fn finish(&self, result: Result<usize, Code>, uplink: &mut Uplink) {
+        uplink.admission.release(self, result.ok());
+        uplink.activity.read(self.parts.len(), uplink.now.since(self.arrived_at()), result.err());
     }
 }
 
-fn too_large() -> Error {
+pub fn too_large() -> Error {
     Code::Err.because("the answer would be over 64 MiB; ask for less at a time")
 }

@@ -7,7 +7,7 @@ use liana_graph::Key;
 use liana_wire::client::{Code, Error};
 
 use super::state::{CatalogCheck, Desk, Session};
-use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::job::{Job, Need, Read, Work};
 use crate::partitions::NodeView;
 
 impl Session {
@@ -41,17 +41,10 @@ impl Session {
             CatalogCheck::None => self.catalog_check = CatalogCheck::Running,
         }
         self.ahead.mark_checked();
+        let shard = view.topology().catalog_shard();
         desk.jobs.push(Job(Work::Read(Read {
-            client: self.client,
-            protocol: self.protocol,
-            shard: view.topology().catalog_shard(),
-            key: Key::CATALOG,
-            parts: Default::default(),
             need: Need { floor: Need::FRESH, ..Need::default() },
-            seen: Default::default(),
-            sees_all_writes: false,
-            is_hedged: false,
-            deadline: self.arrived_at + READ_TIME,
+            ..Read::new(self.client, self.protocol, shard, Key::CATALOG, self.arrived_at)
         })));
         None
     }

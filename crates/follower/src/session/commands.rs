@@ -9,9 +9,16 @@ use liana_wire::client::{
 
 use super::ahead::Ahead;
 use super::reads::{not_reading, too_busy};
-use super::state::{CatalogCheck, Desk, FEW_COMMANDS, PAUSE_HOLES, PAUSE_WRITES, Session};
+use super::state::{CatalogCheck, Desk, FEW_COMMANDS, Session};
 use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
 use crate::partitions::NodeView;
+
+/// A session stops for other sessions once it has made this many bytes of replies in a turn.
+const TURN_BYTES: usize = 1 << 20;
+/// One command's hits may take this much. Its other items are passed on as if they had missed, and so take turns too.
+const COMMAND_BYTES: usize = 2 << 20;
+/// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
+const LIGHT_WRITES: usize = 16 << 10;
 
 impl Session {
     pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, desk: &mut Desk) {
@@ -79,6 +86,7 @@ impl Session {
                 self.unpark(desk);
             }
             Content::Seen(key, seen) => self.record.note(key, seen),
+            Content::Queued(wait) => self.load.note_queued(wait, desk.now),
             Content::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
                 self.catalog_check = CatalogCheck::None
             }
@@ -97,6 +105,10 @@ impl Session {
     /// Returns how many bytes it took.
     fn take_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
         self.still_sending = input.len() + self.ahead.bytes() >= FEW_COMMANDS;
+        let unsent = self.output.bytes();
+        self.turn_ends_at = unsent + TURN_BYTES;
+        self.hits_end_at =
+            self.output.text_bytes() + COMMAND_BYTES.min(self.sizes.replies.saturating_sub(unsent));
         let taken = self.parse_commands(input, view, desk);
         self.answer_batch(view, desk);
         taken
@@ -105,7 +117,7 @@ impl Session {
     /// May leave reads in the desk's batch.
     fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
-        (self.paused, self.needed) = (false, 0);
+        (self.paused, self.has_yielded, self.needed) = (false, false, 0);
         loop {
             let length = match Framing::split(&input[taken..], &mut frame) {
                 Ok(length) | Err(Framing::Incomplete(length)) if length > self.sizes.request => {
@@ -153,8 +165,12 @@ impl Session {
             self.arrived_at = desk.now.steady;
             return false;
         }
-        if self.output.holes() > PAUSE_HOLES
-            || self.output.unanswered_writes() > PAUSE_WRITES
+        if self.output.bytes() > self.turn_ends_at {
+            self.has_yielded = true;
+            return false;
+        }
+        if self.output.holes() > desk.allowance.holes
+            || self.output.unanswered_writes() > desk.allowance.write_bytes
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
             return false;
@@ -197,8 +213,7 @@ impl Session {
     fn admit_read(&mut self, view: &NodeView, desk: &mut Desk) {
         let Desk { now, overload, refusals, batch, .. } = desk;
         let ReadRequest { priority, ref items, .. } = *batch.vacancy();
-        self.names_priorities |= priority.is_some();
-        if overload.refuses_read(priority, self.client, *now) {
+        if overload.refuses_hit(priority, &self.load, *now) {
             refusals.read(items.len(), 0, Some(Code::Overloaded));
             batch.keep_shed();
         } else {
@@ -207,8 +222,7 @@ impl Session {
     }
 
     fn sheds_write(&mut self, write: &WriteRequest, desk: &mut Desk) -> bool {
-        self.names_priorities |= write.priority.is_some();
-        let is_shed = desk.overload.refuses_write(write.priority, self.client, desk.now);
+        let is_shed = desk.overload.refuses_write(write.priority, &self.load, desk.now);
         if is_shed {
             desk.refusals.wrote(0, Some(Code::Overloaded));
         }
@@ -230,6 +244,7 @@ impl Session {
             request,
             shard,
             far,
+            is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
             deadline: self.arrived_at + WRITE_TIME,
         })));
     }

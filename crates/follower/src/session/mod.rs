@@ -1,6 +1,7 @@
 //! One client's connection: bytes in, bytes out, and jobs for whatever the view cannot answer.
 
 mod ahead;
+mod allowance;
 mod batch;
 mod block;
 mod catalog;
@@ -15,5 +16,6 @@ mod state;
 mod terms;
 mod tickets;
 
+pub use allowance::Allowance;
 pub use state::{Desk, Session};
 pub use terms::{Sizes, Terms};

@@ -119,10 +119,29 @@ impl Output {
         self.end() - self.sent + self.filled_bytes - self.sent_of_gap
     }
 
+    /// How much text there has been since the start of the connection.
+    #[inline]
+    pub fn text_bytes(&self) -> usize {
+        self.end()
+    }
+
     /// The bytes that take up memory, which include those already sent of the first chunk.
     #[inline]
     pub fn kept_bytes(&self) -> usize {
         self.end() - self.first_chunk + self.filled_bytes
+    }
+
+    /// The room in its buffers that their growth so far does not explain.
+    #[inline]
+    pub fn spare_bytes(&self) -> usize {
+        let gaps = self.gaps.capacity().saturating_sub(2 * self.gaps.len()) * size_of::<Gap>();
+        self.open.capacity().saturating_sub(2 * self.open.len()) + gaps + self.spare.capacity()
+    }
+
+    pub fn free_spare_bytes(&mut self) {
+        self.spare = Vec::new();
+        self.open.shrink_to(2 * self.open.len());
+        self.gaps.shrink_to(2 * self.gaps.len());
     }
 
     /// The pieces that may go out now. None is empty.
@@ -188,6 +207,7 @@ impl Output {
         } else if self.open.len() >= CHUNK {
             self.base = self.end();
             self.spare.reserve(2 * CHUNK);
+            self.open.shrink_to((2 * self.open.len()).max(8 * CHUNK));
             self.closed.push_back(std::mem::replace(&mut self.open, std::mem::take(&mut self.spare)));
         }
     }

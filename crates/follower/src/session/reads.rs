@@ -6,7 +6,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::batch::{Sighted, Sightings};
 use super::state::{Desk, Session};
-use crate::job::{Job, Need, READ_TIME, Read, Work};
+use crate::job::{Job, Need, Read, Work};
 use crate::partitions::NodeView;
 use crate::record::Seen;
 use crate::view::ShardView;
@@ -22,7 +22,7 @@ type Deferred = SmallVec<[Read; 4]>;
 impl Session {
     pub(super) fn answer_batch(&mut self, view: &mut NodeView, desk: &mut Desk) {
         view.renew();
-        let Desk { now, jobs, tally, sampler, batch, .. } = desk;
+        let Desk { now, jobs, tally, sampler, batch, overload, refusals, .. } = desk;
         let (items, before) = (batch.items(), self.output.bytes());
         let mut sightings = Sightings::new();
         for read in batch.take(view, &mut sightings) {
@@ -31,7 +31,19 @@ impl Session {
                 continue;
             }
             sampler.see(read.request);
-            tally.hits += self.read(read, jobs, view, *now) as u64;
+            let (request, mut deferred) = (read.request, Deferred::new());
+            let parked = self.read(read, &mut deferred, view, *now);
+            if deferred.is_empty() {
+                tally.hits += request.items.len() as u64;
+            } else if overload.refuses_miss(request.priority, &self.load, *now) {
+                self.output.rewind();
+                self.reply().error(&too_busy());
+                refusals.read(request.items.len(), 0, Some(Code::Overloaded));
+            } else {
+                let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
+                tally.hits += (request.items.len() - missed) as u64;
+                self.pass_on(deferred, parked, jobs);
+            }
         }
         if items > 0 {
             self.batch_items =
@@ -39,33 +51,31 @@ impl Session {
         }
     }
 
-    /// Returns how many items hit.
+    /// Returns whether the items that it has deferred must wait for the connection's own writes.
     #[inline]
-    fn read(&mut self, read: Sighted, jobs: &mut Vec<Job>, view: &NodeView, now: Now) -> usize {
+    fn read(&mut self, read: Sighted, deferred: &mut Deferred, view: &NodeView, now: Now) -> bool {
         let request = read.request;
         self.output.begin();
         let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
-        let mut deferred = Deferred::new();
-        while !self.answer_items(read, parked, &mut deferred, view, now) {
+        while !self.answer_items(read, parked, deferred, view, now) {
             self.output.rewind();
-            deferred =
-                repeated_lists(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
+            *deferred =
+                repeated_items(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
         }
-        if deferred.is_empty() {
-            return request.items.len();
-        }
-        let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
-        deferred.retain(|read| !read.parts.is_empty());
-        if parked {
-            self.parked.extend(deferred);
-        } else {
-            jobs.extend(deferred.into_iter().map(|read| self.job_for(read)));
-        }
-        request.items.len() - missed
+        parked
     }
 
-    /// Writes each item's answer, or a hole for it. Items of one list must be of one version, so if an
-    /// entry answers one of them and then proves too short for another, it stops and returns false.
+    fn pass_on(&mut self, deferred: Deferred, parked: bool, jobs: &mut Vec<Job>) {
+        let reads = deferred.into_iter().filter(|read| !read.parts.is_empty());
+        if parked {
+            self.parked.extend(reads);
+        } else {
+            jobs.extend(reads.map(|read| self.job_for(read)));
+        }
+    }
+
+    /// Writes each item's answer, or a hole for it. Items of one object or list must be of one version, so if one of them
+    /// has been answered and another cannot be, it stops and returns false.
     #[inline]
     fn answer_items(
         &mut self,
@@ -82,8 +92,6 @@ impl Session {
         for (position, &(key, ref query)) in request.items.iter().enumerate() {
             if let Some(earlier) = deferred.iter_mut().find(|earlier| earlier.key == key) {
                 earlier.parts.push((self.output.hole(), query.clone()));
-            } else if self.output.bytes() > self.sizes.replies {
-                self.reply().error(&not_reading());
             } else if parked || !self.answer_item(read, position, view, now) {
                 if !parked && request.items[..position].iter().any(|item| item.0 == key) {
                     return false;
@@ -101,6 +109,7 @@ impl Session {
         let Some((shard, shard_view)) = read.shard(position) else { return false };
         let ShardView { watermark, stable, has_fallen_back, reads_held } = shard_view;
         if !need(&read.request.freshness, shard, view, now).is_met(watermark)
+            || self.output.text_bytes() > self.hits_end_at
             || reads_held.contains(&now.steady)
             || (*has_fallen_back && self.may_go_back(shard, *key, watermark.version))
         {
@@ -130,27 +139,19 @@ impl Session {
 
     fn defer(&self, key: Key, freshness: &Freshness, view: &NodeView, now: Now) -> Read {
         let shard = view.topology().shard_of(key.id);
-        let (need, deadline) = (need(freshness, shard, view, now), self.arrived_at + READ_TIME);
         Read {
-            client: self.client,
-            protocol: self.protocol,
-            shard,
-            key,
-            parts: SmallVec::new(),
-            need,
-            seen: Seen::default(),
+            need: need(freshness, shard, view, now),
             sees_all_writes: self.terms.sees_all_writes,
-            is_hedged: false,
-            deadline,
+            ..Read::new(self.client, self.protocol, shard, key, self.arrived_at)
         }
     }
 }
 
 /// With all of these deferred, a second attempt cannot fail. One at a time, there could be 500 attempts.
-fn repeated_lists(request: &ReadRequest) -> impl Iterator<Item = Key> {
+fn repeated_items(request: &ReadRequest) -> impl Iterator<Item = Key> {
     let earlier = |position, key| request.items[..position].iter().filter(|item| item.0 == key).count();
     let keys = request.items.iter().map(|item| item.0).enumerate();
-    keys.filter(move |&(position, key)| !key.is_object() && earlier(position, key) == 1).map(|(_, key)| key)
+    keys.filter(move |&(position, key)| earlier(position, key) == 1).map(|(_, key)| key)
 }
 
 #[inline]

@@ -7,6 +7,7 @@ use liana_graph::{Millis, Now};
 use liana_wire::client::{Access, Error, Protocol, Reply};
 
 use super::ahead::Ahead;
+use super::allowance::Allowance;
 use super::batch::Batch;
 use super::block::Block;
 use super::output::Output;
@@ -14,16 +15,12 @@ use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
-use crate::overload::{Overload, Waits};
+use crate::overload::{ClientLoad, Overload};
 use crate::partitions::Shared;
 use crate::record::{self, Record};
 
-/// With this many holes, a session takes no more commands.
-pub(super) const PAUSE_HOLES: usize = 32_768;
-/// Nor with this many bytes of unanswered writes, which is what one far shard can commit before they expire.
-pub(super) const PAUSE_WRITES: usize = 8 << 20;
 /// How much is taken from the socket of a session that waits for the catalog.
-const READ_AHEAD: usize = PAUSE_WRITES;
+const READ_AHEAD: usize = 8 << 20;
 /// Less input than this can wait for the client to read, and then only this much is kept ready for it.
 pub(super) const FEW_COMMANDS: usize = 64 << 10;
 const KEPT_READY: usize = 1 << 20;
@@ -42,26 +39,19 @@ pub struct Desk {
     pub added: u64,
     pub(super) batch: Batch,
     pub(super) overload: Overload,
-    /// The longest of this turn's.
-    backlogs: Waits,
+    pub allowance: Allowance,
 }
 
 impl Desk {
     /// The input that the session has just been given had waited this long, behind its own earlier input.
     #[inline]
-    pub fn note_backlog(&mut self, session: &Session, wait: Millis) {
-        self.backlogs.any = self.backlogs.any.max(wait);
-        if session.names_priorities {
-            self.backlogs.with_priority = self.backlogs.with_priority.max(wait);
-        }
+    pub fn note_backlog(&mut self, session: &mut Session, wait: Millis) {
+        self.overload.note_backlog(&mut session.load, wait, self.now);
     }
 
     /// To be called after each turn, with its length. What came just after it began has waited for all of it.
     pub fn note_turn(&mut self, length: Millis, shared: &Shared) {
-        let Waits { with_priority, any } = std::mem::take(&mut self.backlogs);
-        let shared = length + shared.miss_wait();
-        self.overload
-            .note_waits(Waits { with_priority: with_priority + shared, any: any + shared }, self.now);
+        self.overload.note_turn(length, shared.miss_wait(), self.now);
     }
 }
 
@@ -109,8 +99,13 @@ pub struct Session {
     pub(super) still_sending: bool,
     /// How many items are answered together. It is one until they have proved small.
     pub(super) batch_items: usize,
-    /// One of its commands has named a priority.
-    pub(super) names_priorities: bool,
+    /// With more replies unsent than this, it takes no further command in this turn.
+    pub(super) turn_ends_at: usize,
+    /// Once its output's text is longer than this, it passes further items on as if they had missed.
+    pub(super) hits_end_at: usize,
+    /// It is paused only so that other sessions have their turn.
+    pub(super) has_yielded: bool,
+    pub(super) load: ClientLoad,
     pub(super) output: Output,
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
     pub(super) own_writes: BTreeSet<Hole>,
@@ -147,7 +142,10 @@ impl Session {
             ended: false,
             still_sending: false,
             batch_items: 1,
-            names_priorities: false,
+            turn_ends_at: 0,
+            hits_end_at: 0,
+            has_yielded: false,
+            load: ClientLoad::new(client),
             output: Output::default(),
             own_writes: BTreeSet::new(),
             parked: VecDeque::new(),
@@ -182,6 +180,11 @@ impl Session {
         self.paused
     }
 
+    /// Whether it is paused only until the next turn.
+    pub fn has_yielded(&self) -> bool {
+        self.has_yielded
+    }
+
     /// The client has stopped sending. What it sent before is still answered.
     pub fn end_input(&mut self) {
         self.hung_up = true;
@@ -208,6 +211,30 @@ impl Session {
             + self.record.bytes()
             + self.output.kept_bytes()
             + self.output.holes() * size_of::<Read>()
+    }
+
+    /// The room that its buffers keep for later commands.
+    #[inline]
+    pub fn spare_bytes(&self) -> usize {
+        self.input.capacity().saturating_sub(2 * self.input.len()) + self.output.spare_bytes()
+    }
+
+    pub fn free_spare_bytes(&mut self) {
+        self.input.shrink_to(2 * self.input.len());
+        self.parked.shrink_to_fit();
+        self.output.free_spare_bytes();
+    }
+
+    /// How many bytes of replies it has made itself, from the start.
+    #[inline]
+    pub fn replied_bytes(&self) -> usize {
+        self.output.text_bytes()
+    }
+
+    /// The memory of its unanswered writes, which the partitions hold.
+    #[inline]
+    pub fn write_bytes(&self) -> usize {
+        self.output.unanswered_writes()
     }
 
     /// Frees the memory of its [record](crate::record), and returns whether there was any. After a fallback, the

@@ -213,6 +213,14 @@ impl Source {
         if let Stream::Open { from } = self.stream { Some(from) } else { None }
     }
 
+    /// To the replica that it streams from.
+    pub fn round_trip(&self) -> Millis {
+        self.replicas
+            .iter()
+            .find(|replica| Some(replica.node) == self.peer())
+            .map_or(0, |replica| replica.round_trip)
+    }
+
     /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
     pub fn hurry(&mut self, version: Version, links: &mut Links) {
         if let Some(peer) = self.peer().filter(|_| version > self.awaited) {

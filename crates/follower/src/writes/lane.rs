@@ -12,6 +12,7 @@ use liana_wire::client::{Code, Error};
 use super::order::Order;
 use super::outage::Outage;
 use super::pending::Pending;
+use super::throttle::Throttle;
 use crate::partitions::shared::Standing;
 use crate::source::Route;
 use crate::uplink::Uplink;
@@ -30,14 +31,15 @@ pub struct Lane {
     in_flight: BTreeMap<u64, (Route, Pending)>,
     bytes_in_flight: usize,
     order: Order,
+    throttle: Throttle,
     /// A write was refused a moment ago, so nothing is sent before the next tick, or a new route.
     resting: bool,
 }
 
 impl Lane {
     pub fn new(shard: ShardId) -> Lane {
-        let (queue, in_flight, order) = Default::default();
-        Lane { shard, queue, in_flight, bytes_in_flight: 0, order, resting: false }
+        let (queue, in_flight, order, throttle) = Default::default();
+        Lane { shard, queue, in_flight, bytes_in_flight: 0, order, throttle, resting: false }
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &Pending> {
@@ -84,7 +86,7 @@ impl Lane {
                 Some((far, Standing { outage: Some(outage), .. })) => {
                     write.fail(&outage.error(far, view), uplink)
                 }
-                None if self.order.depart(&write, route) => {
+                None if self.throttle.admits(write.client()) && self.order.depart(&write, route) => {
                     let command = write.command(view.watermark(self.shard));
                     let request = uplink.propose(self.shard, Some(route.lead.term), command);
                     write.sent_at = now.steady;
@@ -115,6 +117,10 @@ impl Lane {
                 self.resting = true;
                 self.order.hold(write)
             }
+            Outcome::Refused(Refusal::Costly) => {
+                self.throttle.note_refusal(write.client());
+                self.order.hold(write)
+            }
             Outcome::Conflict(version) => {
                 write.fail(&Code::Conflict.because(format!("the object's version is {version}")), uplink)
             }
@@ -141,6 +147,7 @@ impl Lane {
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         self.give_up_on(|_, write| write.deadline() <= now.steady, uplink);
         self.refuse_late(view, uplink, now);
+        self.throttle.tick();
         self.stir();
     }
 

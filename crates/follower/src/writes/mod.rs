@@ -9,6 +9,7 @@ mod lane;
 mod order;
 mod outage;
 mod pending;
+mod throttle;
 mod window;
 
 use std::collections::BTreeSet;
@@ -27,9 +28,8 @@ use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-/// With this much unanswered in all partitions, further writes are shed.
-const MAX_BYTES: usize = 256 << 20;
-const MAX_WRITES: usize = 200_000;
+/// The last part in this many of the memory for writes is kept for connections that have few writes unanswered.
+const RESERVED_ONE_IN: usize = 8;
 
 pub struct Writes {
     lanes: Vec<Lane>,
@@ -69,17 +69,17 @@ impl Writes {
     }
 
     pub fn submit(&mut self, write: Write, uplink: &mut Uplink) {
+        let limit = uplink.shared.settings.write_bytes;
+        let limit = if write.is_light { limit } else { limit - limit / RESERVED_ONE_IN };
         let (shard, far, write) = (write.shard, write.far, Pending::new(write));
-        if self.count + uplink.usage.others(Use::Writes) >= MAX_WRITES
-            || self.bytes + uplink.usage.others(Use::WriteBytes) >= MAX_BYTES
-        {
+        if self.bytes + uplink.usage.others(Use::WriteBytes) >= limit {
             return write.fail(
                 &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
                 uplink,
             );
         }
         self.count += 1;
-        self.bytes += write.size();
+        self.bytes += write.footprint();
         std::iter::once(shard).chain(far).for_each(|shard| uplink.want(shard));
         self.lanes[usize::from(shard)].push(write);
         self.busy.insert(shard);
@@ -114,7 +114,8 @@ impl Writes {
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        (self.count, self.bytes) = (self.committed.len(), 0);
+        self.count = self.committed.len();
+        self.bytes = self.committed.iter().map(|(write, _)| write.footprint()).sum();
         self.in_flight = 0;
         self.busy.retain(|&shard| !self.lanes[usize::from(shard)].is_empty());
         for &shard in &self.busy {
@@ -123,7 +124,7 @@ impl Writes {
             lane.tick(view, uplink, now);
             for write in lane.writes() {
                 self.count += 1;
-                self.bytes += write.size();
+                self.bytes += write.footprint();
             }
             self.due.insert(shard);
         }

@@ -38,12 +38,20 @@ impl Pending {
         Pending { shard: write.shard, far: write.far, write, sent_at: 0, unstable: Vec::new() }
     }
 
+    pub fn client(&self) -> ClientId {
+        self.write.client
+    }
+
     pub fn deadline(&self) -> Millis {
         self.write.deadline
     }
 
     pub fn size(&self) -> usize {
         self.write.request.operation.size()
+    }
+
+    pub fn footprint(&self) -> usize {
+        self.write.request.operation.footprint()
     }
 
     pub fn subject(&self) -> Subject {

@@ -1,6 +1,7 @@
 //! What a leader does with what its links bring.
 
 use liana_graph::cluster::Role;
+use liana_graph::query::MAX_ANSWER;
 use liana_graph::{Key, Millis, NodeId, Now, ShardId};
 use liana_store::Replica;
 use liana_store::disk::Result;
@@ -50,8 +51,9 @@ impl Leader {
             Message::Fetch { key, depth } => {
                 self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
             }
-            Message::Ask { request, key, queries } => {
-                self.serve(from, key, |fills, replies| fills.ask(from, request, key, queries, replies))
+            Message::Ask { request, key, queries, room } => {
+                let question = (queries, MAX_ANSWER.min(room as usize));
+                self.serve(from, key, |fills, replies| fills.ask(from, request, key, question, replies))
             }
             Message::Hedge(hedge) => {
                 if let Some(replica) = store.replica(self.topology.shard_of(hedge.key.id)) {

@@ -26,13 +26,13 @@ pub fn last_words(mut socket: impl Read) -> String {
     String::from_utf8_lossy(&words).into_owned()
 }
 
-fn peak_mebibytes(pid: Pid) -> u64 {
+pub fn peak_mebibytes(pid: Pid) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
     peak.unwrap().trim().parse::<u64>().unwrap() >> 10
 }
 
-fn put_a_megabyte(db: &mut Client, id: u64, letter: &str) {
+pub fn put_a_megabyte(db: &mut Client, id: u64, letter: &str) {
     db.insist(&format!("OBJ.PUT {id} large {}", letter.repeat(1 << 20)));
 }
 

@@ -17,6 +17,7 @@ mod import;
 mod init;
 mod limits;
 mod links;
+mod neighbours;
 mod promises;
 mod recover;
 mod rescue;

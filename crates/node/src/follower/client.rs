@@ -5,6 +5,7 @@ use std::time::Duration;
 use liana_follower::{ClientId, Session};
 use liana_graph::{Millis, Now};
 
+use super::budget::Charge;
 use super::intake::Intake;
 use crate::net::Socket;
 
@@ -24,8 +25,7 @@ pub struct Client {
     opened_at: Millis,
     /// When its socket was last ready for anything.
     pub active_at: Millis,
-    /// What the [budget](super::budget) counts for it.
-    pub held: usize,
+    pub charge: Charge,
 }
 
 impl Client {
@@ -39,7 +39,7 @@ impl Client {
             is_inside: false,
             opened_at: now.steady,
             active_at: now.steady,
-            held: 0,
+            charge: Charge::default(),
         }
     }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use liana_follower::{Desk, NodeView, Session};
 use liana_graph::{Millis, Now};
 
+use super::quota::Quota;
 use crate::net::Socket;
 
 /// About as much as one client may put into one turn.
@@ -24,6 +25,10 @@ pub struct Intake {
     ended: bool,
     /// When the session last wanted no input. That wait is the client's doing, and is not counted.
     held_at: Millis,
+    /// Since when bytes have been left in the socket for want of room here. What is read next is taken to be that old.
+    full_since: Option<Millis>,
+    /// The last input cost little, so the next may pass the [`Quota`].
+    is_light: bool,
 }
 
 impl Intake {
@@ -31,28 +36,26 @@ impl Intake {
         self.bytes
     }
 
-    /// Reads what has come. Returns it, if it is so little that it need not wait.
+    /// Reads what has come, until `allowance` bytes wait here. Returns it instead, if it is no more than a turn's share.
     pub fn read<'a>(
         &mut self,
         socket: &mut Socket,
         scratch: &'a mut [u8],
-        session: &Session,
+        (session, allowance): (&Session, usize),
         now: Now,
     ) -> &'a [u8] {
-        let room = if session.is_stranger() { SHARE } else { MAX_BYTES };
+        let room = if session.is_stranger() { SHARE } else { MAX_BYTES.min(allowance) };
+        let read_at = self.full_since.take().unwrap_or(now.steady);
         while !self.ended && self.bytes < room {
             match socket.read(scratch).map(<[u8]>::len) {
                 Ok(0) => break,
-                Ok(length @ ..=SHARE) if self.backlog.is_empty() => {
-                    return &scratch[..length];
-                }
-                Ok(length) => {
-                    self.bytes += length;
-                    self.backlog
-                        .extend(scratch[..length].chunks(CHUNK).map(|chunk| (now.steady, chunk.to_vec())));
-                }
+                Ok(length @ ..=SHARE) if self.backlog.is_empty() => return &scratch[..length],
+                Ok(length) => self.keep(&scratch[..length], read_at),
                 Err(_) => self.ended = true,
             }
+        }
+        if self.bytes >= room && socket.is_readable() {
+            self.full_since = Some(read_at);
         }
         &[]
     }
@@ -62,10 +65,61 @@ impl Intake {
         self.held_at = now.steady;
     }
 
-    /// Gives the session a turn's share. Returns how long the first of it had waited.
-    pub fn feed(&mut self, session: &mut Session, view: &mut NodeView, desk: &mut Desk) -> Millis {
+    /// Gives the session a turn's share, as far as the quota allows. `new` is what [`Intake::read`] returned. Returns how long
+    /// the oldest input had waited.
+    #[inline]
+    pub fn feed(
+        &mut self,
+        new: &[u8],
+        (session, quota): (&mut Session, &mut Quota),
+        view: &mut NodeView,
+        desk: &mut Desk,
+    ) -> Millis {
+        let (replied, mut fed) = (session.replied_bytes(), 0);
+        if quota.admits(new.len(), self.is_light) && !new.is_empty() {
+            session.receive(new, view, desk);
+            fed = new.len();
+        } else {
+            self.keep(new, desk.now.steady);
+        }
         let waited =
             self.backlog.front().map_or(0, |(read_at, _)| desk.now.since(self.held_at.max(*read_at)));
+        if fed == 0 && !quota.is_spent() {
+            fed = self.feed_backlog(session, view, desk);
+        }
+        if fed > 0 || session.replied_bytes() > replied {
+            self.is_light = quota.spend(fed, session.replied_bytes().saturating_sub(replied));
+        }
+        if self.ended && self.backlog.is_empty() {
+            session.end_input();
+        }
+        waited
+    }
+
+    /// Lets a paused session go on at the end of a turn. Returns false if it must wait for its share of the next.
+    pub fn resume(
+        &mut self,
+        (session, quota): (&mut Session, &mut Quota),
+        view: &mut NodeView,
+        desk: &mut Desk,
+    ) -> bool {
+        let (replied, may_go_on) = (session.replied_bytes(), self.is_light || !quota.is_spent());
+        if may_go_on {
+            session.resume(view, desk);
+            self.is_light &= quota.spend(0, session.replied_bytes().saturating_sub(replied));
+        }
+        may_go_on
+    }
+
+    fn keep(&mut self, bytes: &[u8], read_at: Millis) {
+        self.bytes += bytes.len();
+        self.backlog.extend(bytes.chunks(CHUNK).map(|chunk| (read_at, chunk.to_vec())));
+    }
+
+    fn feed_backlog(&mut self, session: &mut Session, view: &mut NodeView, desk: &mut Desk) -> usize {
+        if session.is_paused() {
+            session.resume(view, desk);
+        }
         let mut fed = 0;
         while fed < SHARE
             && session.wants_input()
@@ -75,9 +129,6 @@ impl Intake {
             session.receive(&bytes, view, desk);
         }
         self.bytes -= fed;
-        if self.ended && self.backlog.is_empty() {
-            session.end_input();
-        }
-        waited
+        fed
     }
 }

@@ -9,6 +9,7 @@ mod hub;
 mod intake;
 mod mail;
 mod partitions;
+mod quota;
 mod scheduler;
 mod worker;
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use liana_follower::{Interest, Layout, Settings, Shared, Tally, UnsubscribePolicy};
+use liana_follower::{Interest, Layout, Settings, Shared, Tally};
 use mio::Poll;
 
 use self::hub::Hub;
@@ -52,8 +53,12 @@ impl<'a> Node<'a> {
         let (topology, cache_bytes, threads) = (&plan.topology, plan.options.memory, polls.len());
         let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
         let layout = Layout::balanced(topology, serving.len(), cache_bytes);
-        let (interest, unsubscribe_policy) = (Interest::fitting(topology), UnsubscribePolicy::default());
-        let settings = Settings { cache_bytes, readers: threads, interest, unsubscribe_policy };
+        let settings = Settings {
+            write_bytes: plan.options.limits.memory / 2,
+            readers: threads,
+            interest: Interest::fitting(topology),
+            ..Settings::for_one_thread(cache_bytes)
+        };
         let shared = Shared::new(topology.clone(), plan.me, layout, settings);
         let owners = (0..shared.partitions()).zip(serving.clone());
         let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();

@@ -173,6 +173,9 @@ impl<'a> Runner<'a> {
         // Counted first, so that a client that has its reply finds the read in the metrics.
         self.node.count(partition.take_tally());
         self.left_over.extend(partition.take_jobs());
+        if partition.is_busy() {
+            self.node.mailboxes[runnable.owner].notify();
+        }
         let output = partition.take_output();
         if !output.is_empty() || counts.has_blocking() {
             self.node.mailboxes[HUB].outputs.push(TurnOutput { output, jobs: counts });

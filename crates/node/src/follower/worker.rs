@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use liana_follower::{Answer, ClientId, Desk, NodeView, Session, Sizes, TICK, Terms};
+use liana_follower::{Allowance, Answer, ClientId, Desk, NodeView, Session, Sizes, TICK, Terms};
 use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
@@ -18,6 +18,7 @@ use super::budget::Budget;
 use super::client::Client;
 use super::mail::{Mailbox, NewClient, Origin};
 use super::partitions::Runner;
+use super::quota::Quota;
 use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
 use crate::plan::Plan;
@@ -27,6 +28,10 @@ const PLACE_BITS: u32 = 20;
 const WORKER_BITS: u32 = 10;
 /// As many as one system call takes.
 const PIECES: usize = 1024;
+/// A client is sent about this much in a turn at most, however fast it reads.
+const SENT_IN_A_TURN: usize = 2 << 20;
+/// Smaller answers are weighed together, at the end of the turn.
+const LARGE_ANSWER: usize = 64 << 10;
 /// This many sockets are read before any of their commands is taken. A system call in between would push the
 /// commands' code and data out of the processor's caches.
 const TOGETHER: usize = 32;
@@ -44,6 +49,7 @@ pub struct Worker<'a> {
     admitted: u64,
     terms: Arc<Terms>,
     budget: Budget<'a>,
+    quota: Quota,
     /// The clients that may have something to read or to write.
     stirred: Vec<usize>,
     scratch: Vec<u8>,
@@ -79,6 +85,7 @@ impl<'a> Worker<'a> {
             admitted: 0,
             terms: Arc::new(Terms { users, sizes, ..Terms::default() }),
             budget: Budget::new(limits.memory, node.serving.len(), &node.client_bytes),
+            quota: Quota::default(),
             stirred,
             scratch,
             gathered: Vec::new(),
@@ -168,30 +175,39 @@ impl<'a> Worker<'a> {
 
     /// Takes commands from the clients that have sent any, a share from each.
     fn read(&mut self) {
+        self.quota.renew();
+        let mut served = 0;
         for first in (0..self.stirred.len()).step_by(TOGETHER) {
             let group = first..self.stirred.len().min(first + TOGETHER);
+            self.desk.allowance = Allowance::within(self.budget.allowance());
             let ends = self.gather(group.clone());
             let mut view = self.open_view();
             for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
                 let Client { session, intake, .. } = &mut self.clients[place];
-                if ends[0] < ends[1] {
-                    session.receive(&self.gathered[ends[0]..ends[1]], &mut view, &mut self.desk);
-                }
-                let waited = intake.feed(session, &mut view, &mut self.desk);
+                let new = &self.gathered[ends[0]..ends[1]];
+                served += usize::from(!self.quota.is_spent());
+                let waited = intake.feed(new, (session, &mut self.quota), &mut view, &mut self.desk);
                 self.desk.note_backlog(session, waited);
                 self.budget.weigh(&mut self.clients, place);
             }
         }
+        self.stirred.rotate_left(served);
     }
 
     /// Reads those of the stirred clients' sockets. Returns where each one's input starts and ends.
     fn gather(&mut self, group: Range<usize>) -> [usize; TOGETHER + 1] {
         let (now, mut ends) = (self.desk.now, [0; TOGETHER + 1]);
+        let allowance = self.budget.allowance();
         self.gathered.clear();
         for (&place, end) in self.stirred[group].iter().zip(&mut ends[1..]) {
             let Client { socket, session, intake, .. } = &mut self.clients[place];
             match session.wants_input() {
-                true => self.gathered.extend_from_slice(intake.read(socket, &mut self.scratch, session, now)),
+                true => self.gathered.extend_from_slice(intake.read(
+                    socket,
+                    &mut self.scratch,
+                    (session, allowance),
+                    now,
+                )),
                 false => intake.hold(now),
             }
             *end = self.gathered.len();
@@ -200,11 +216,18 @@ impl<'a> Worker<'a> {
     }
 
     /// An answer for a client that has gone is dropped.
-    fn deliver(&mut self, answer: Answer) {
+    fn deliver(&mut self, mut answer: Answer) {
         let place = answer.client as usize % (1 << PLACE_BITS);
         if let Some(client) = self.clients.get_mut(place).filter(|client| client.id == answer.client) {
+            let is_large = answer.read_bytes() > LARGE_ANSWER;
+            if is_large && !self.budget.has_room_for_reply(client, answer.read_bytes()) {
+                answer.refuse_read();
+            }
             client.session.deliver(answer, &mut self.desk);
             client.stir(place, &mut self.stirred);
+            if is_large {
+                self.budget.weigh(&mut self.clients, place);
+            }
         }
     }
 
@@ -215,7 +238,11 @@ impl<'a> Worker<'a> {
         self.node.count(tally);
         self.stirred.retain(|&place| {
             let client = &mut self.clients[place];
-            match client.write(|| NodeView::open(&self.node.shared, self.number), &mut self.desk) {
+            match client.write(
+                || NodeView::open(&self.node.shared, self.number),
+                &mut self.quota,
+                &mut self.desk,
+            ) {
                 Ok(more) if !client.is_finished() => {
                     client.stirred = more;
                     self.budget.weigh(&mut self.clients, place);
@@ -249,22 +276,36 @@ impl<'a> Worker<'a> {
 
 impl Client {
     /// Returns whether there is more to do without waiting for an event.
-    fn write<'a>(&mut self, open_view: impl Fn() -> NodeView<'a>, desk: &mut Desk) -> io::Result<bool> {
+    fn write<'a>(
+        &mut self,
+        open_view: impl Fn() -> NodeView<'a>,
+        quota: &mut Quota,
+        desk: &mut Desk,
+    ) -> io::Result<bool> {
         let sent_all = self.send()?;
-        if self.session.is_paused() {
-            self.session.resume(&mut open_view(), desk);
+        if self.session.is_paused() && !self.intake.resume((&mut self.session, quota), &mut open_view(), desk)
+        {
+            return Ok(true);
         }
         let more_to_send = sent_all && self.session.sendable().next().is_some();
         let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;
-        Ok(more_to_send || (more_to_take && self.session.wants_input()))
+        Ok(more_to_send || self.session.has_yielded() || (more_to_take && self.session.wants_input()))
     }
 
-    /// Returns whether the socket took all that there was.
+    /// Returns whether the socket took all that it was given.
     fn send(&mut self) -> io::Result<bool> {
+        let mut room = SENT_IN_A_TURN;
         loop {
-            let mut pieces = SmallVec::<[_; 16]>::new();
-            pieces.extend(self.session.sendable().take(PIECES).map(IoSlice::new));
-            let (is_last, length) = (pieces.len() < PIECES, pieces.iter().map(|piece| piece.len()).sum());
+            let (mut pieces, before) = (SmallVec::<[_; 16]>::new(), room);
+            for piece in self.session.sendable().take(PIECES) {
+                let length = piece.len().min(room);
+                pieces.push(IoSlice::new(&piece[..length]));
+                room -= length;
+                if room == 0 {
+                    break;
+                }
+            }
+            let (is_last, length) = (pieces.len() < PIECES || room == 0, before - room);
             let sent = self.socket.write_vectored(&mut pieces)?;
             drop(pieces);
             self.session.consume(sent);

@@ -76,6 +76,8 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
             log_age: plan.options.log_age.as_millis() as u64,
             log_bytes: plan.options.log_bytes.map_or_else(|| folder.room_for_log(), Ok)?,
             snapshot_bytes_per_second: plan.options.snapshot_rate,
+            proposal_bytes: budget.proposals,
+            prefetch_bytes: budget.prefetch,
             ..Default::default()
         },
     };

@@ -156,7 +156,9 @@ fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTre
             let kind = String::from_utf8_lossy(object.kind).into();
             (object.version, Value::Object { kind, data: head.slice_ref(object.data) })
         } else {
-            let all = item().answer(&[Query::Range { offset: 0, limit: MAX_LIMIT }]).expect("it was read");
+            let all = item()
+                .answer(&[Query::Range { offset: 0, limit: MAX_LIMIT }], usize::MAX)
+                .expect("it was read");
             let (head, list) = (List::decode(&head), List::decode(&all[0]));
             let long = if head.is_whole() { 0 } else { head.count };
             demand!(

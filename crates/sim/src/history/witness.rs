@@ -195,7 +195,7 @@ fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Optio
         return Some(Object::decode(&item.fill(0).ok()?) == expected);
     }
     let everything = [Query::Range { offset: 0, limit: MAX_LIMIT }];
-    let state = item.answer(&everything).ok()?.pop()?;
+    let state = item.answer(&everything, usize::MAX).ok()?.pop()?;
     let list = List::decode(&state);
     let expected =
         truth.links().iter().map(|link| (link.time, link.id2, &model.ledger.link_data(link.data)[..]));

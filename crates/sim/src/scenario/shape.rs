@@ -38,6 +38,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
     }
     plan.unsubscribe_policy = unsubscribe_policy(dice);
     plan.leader.store.prefetch_bytes = dice.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
+    plan.follower_page_bytes = dice.pick(&[400, 4000, 1 << 20]);
     plan
 }
 

@@ -56,6 +56,8 @@ impl FollowerProcess {
         let settings = Settings {
             interest: plan.interest,
             unsubscribe_policy: plan.unsubscribe_policy,
+            window_bytes: plan.follower_window_bytes,
+            page_bytes: plan.follower_page_bytes,
             ..Settings::for_one_thread(plan.follower_cache_bytes)
         };
         let shared = Shared::new(topology, me, Layout::from_table(&table), settings);
@@ -189,7 +191,7 @@ impl Owner {
     }
 
     fn has_work(&self) -> bool {
-        self.tick_due || !self.inputs.is_empty() || !self.jobs.is_empty()
+        self.tick_due || self.partition.is_busy() || !self.inputs.is_empty() || !self.jobs.is_empty()
     }
 
     fn has_results(&self) -> bool {

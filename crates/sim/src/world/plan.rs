@@ -12,6 +12,8 @@ pub struct Plan {
     /// The most workers that a leader may have, and the most partitions of a follower.
     pub workers: u64,
     pub follower_cache_bytes: usize,
+    pub follower_window_bytes: usize,
+    pub follower_page_bytes: usize,
     pub interest: Interest,
     pub unsubscribe_policy: UnsubscribePolicy,
     /// That of a machine with nothing wrong.
@@ -41,6 +43,8 @@ impl Plan {
             },
             workers: 1,
             follower_cache_bytes: 1 << 20,
+            follower_window_bytes: 4 << 20,
+            follower_page_bytes: 1 << 20,
             interest: Interest::Everything,
             unsubscribe_policy: UnsubscribePolicy::default(),
             pace: Pace { turn: 0, sync: 2 * MS, read: MS },

@@ -83,10 +83,10 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     Ok(())
 }
 
-/// A leader takes on only so many reads of its store at a time.
+/// A leader takes on only so many reads of its store at a time. Here one follower with a vast window does what many would.
 #[test]
 fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
-    let (mut cluster, _) = on_a_far_stream(three_regions())?;
+    let (mut cluster, _) = on_a_far_stream(Plan { follower_window_bytes: 1 << 40, ..three_regions() })?;
     fall_back(&mut cluster)?;
     cluster.world.wiretap();
     let ids: Vec<_> = cluster.ids_on(SHARD).take(20_000).collect();

@@ -37,9 +37,9 @@ use self::writer::{Progress, Writer};
 pub use self::writer::{Verdict, Waiting};
 use crate::disk::{Area, Draft, Read, Result, Space, decode};
 
-/// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other
-/// writes are refused, to be sent again, and a turn's other entries wait for the next.
-pub const MAX_EFFORT: usize = 16 << 20;
+/// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other such
+/// commands are refused, to be sent again, and a turn's other entries wait for the next.
+pub const MAX_EFFORT: usize = 1 << 20;
 
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -213,9 +213,6 @@ impl Writer<'_> {
     fn write(&mut self, Write { operation, once, expires }: Write) -> Result<Verdict> {
         if self.progress.watermark.age > expires {
             return Ok(Outcome::Refused(Refusal::Expired).into());
-        }
-        if *self.effort > MAX_EFFORT {
-            return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         let (shard, far) = self.topology.shards_for(&operation).unwrap_or((self.area.shard, None));
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.

@@ -4,12 +4,22 @@
 use bytes::Bytes;
 use liana_graph::catalog::Catalog;
 use liana_graph::change::{Change, Effect};
-use liana_graph::command::{ObjectEdit, Outcome, Receipt};
+use liana_graph::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_graph::object::{MAX_DATA, Object};
 use liana_graph::{Id, Key, Version, json};
 
+use super::MAX_EFFORT;
 use super::writer::Writer;
 use crate::disk::Result;
+
+/// A merge takes about as long as reading its object this many times.
+const READS_PER_REWRITE: usize = 8;
+/// A command that costs no more than this is never refused for what others cost.
+const LITTLE_EFFORT: usize = 1 << 10;
+/// One that costs no more than this is refused only at many times the usual limit. A refusal makes a write fail if a later
+/// one overtakes it, and long pipelines of merges into objects of this size are common.
+const MODEST_EFFORT: usize = 16 << 10;
+const MODEST_LIMIT: usize = 8 * MAX_EFFORT;
 
 impl Writer<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
@@ -21,7 +31,11 @@ impl Writer<'_> {
     pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
         let key = Key::object(id);
         let state = self.rows.get(self.area.item(key))?.unwrap_or_default();
-        *self.effort += state.len();
+        let rewritten =
+            if matches!(edit, ObjectEdit::Merge(_)) { state.len() } else { state.len() / READS_PER_REWRITE };
+        if !self.spend_effort(rewritten) {
+            return Ok(Outcome::Refused(Refusal::Costly));
+        }
         let old = Object::decode(&state);
         let present = old.map_or(0, |object| object.version);
         if if_version.is_some_and(|expected| expected != present) {
@@ -50,7 +64,9 @@ impl Writer<'_> {
 
     pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
         let state = self.rows.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
-        *self.effort += state.len();
+        if !self.spend_effort(state.len() / READS_PER_REWRITE) {
+            return Ok(Outcome::Refused(Refusal::Costly));
+        }
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse) {
             Ok(true) => _ = self.set_object(Key::CATALOG, Some((b"catalog", &catalog.data()))),
@@ -58,6 +74,16 @@ impl Writer<'_> {
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }
         Ok(Outcome::Done(self.receipt(0, 0)))
+    }
+
+    /// Returns false if the command must be left for a later entry.
+    fn spend_effort(&mut self, bytes: usize) -> bool {
+        let limit = if bytes <= MODEST_EFFORT { MODEST_LIMIT } else { MAX_EFFORT };
+        let is_allowed = *self.effort <= limit || bytes <= LITTLE_EFFORT;
+        if is_allowed {
+            *self.effort += bytes;
+        }
+        is_allowed
     }
 
     /// `value` is a type and data, or `None` to delete.

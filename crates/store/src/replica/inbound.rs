@@ -15,6 +15,10 @@ use crate::disk::Result;
 use crate::event::Ticket;
 
 impl Replica {
+    pub(crate) fn proposal_footprint(&self) -> usize {
+        self.proposals.footprint()
+    }
+
     /// Takes a command for the next entry, if this replica leads, and in `term` if that is given.
     pub(crate) fn propose(
         &mut self,

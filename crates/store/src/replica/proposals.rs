@@ -18,6 +18,7 @@ pub struct Bundle {
     pub tickets: Vec<Option<Ticket>>,
     /// Usually a little more than the commands take when they are encoded.
     pub bytes: usize,
+    footprint: usize,
 }
 
 #[derive(Default)]
@@ -27,9 +28,15 @@ pub struct Proposals {
     /// In the log, at this index and term.
     logged: VecDeque<((u64, u64), Bundle)>,
     bytes: usize,
+    footprint: usize,
 }
 
 impl Proposals {
+    /// About how much memory they take.
+    pub fn footprint(&self) -> usize {
+        self.footprint
+    }
+
     pub fn is_full(&self) -> bool {
         self.bytes > BACKLOG_BYTES
     }
@@ -45,18 +52,21 @@ impl Proposals {
         let (_, bundle) = self.gathering.back_mut().expect("one was just added");
         bundle.bytes += command.size();
         self.bytes += command.size();
+        bundle.footprint += command.footprint();
+        self.footprint += command.footprint();
         bundle.commands.push(command);
         bundle.tickets.push(ticket);
     }
 
     /// The caller must pass it to [`Proposals::logged`], or refuse its tickets.
     pub fn next_bundle(&mut self) -> Option<(u64, Bundle)> {
-        self.gathering.pop_front().inspect(|(_, bundle)| self.bytes -= bundle.bytes)
+        self.gathering.pop_front().inspect(|(_, bundle)| self.release(bundle))
     }
 
     pub fn logged(&mut self, at: (u64, u64), bundle: Bundle) {
         if !bundle.tickets.is_empty() {
             self.bytes += bundle.bytes;
+            self.footprint += bundle.footprint;
             self.logged.push_back((at, bundle));
         }
     }
@@ -67,7 +77,7 @@ impl Proposals {
         let (mut ours, mut lost) = (Vec::new(), Vec::new());
         while self.logged.front().is_some_and(|(at, _)| at.1 < term || at.0 <= index) {
             let (at, bundle) = self.logged.pop_front().expect("there is a front");
-            self.bytes -= bundle.bytes;
+            self.release(&bundle);
             if at == (index, term) {
                 ours = bundle.tickets;
             } else {
@@ -80,7 +90,12 @@ impl Proposals {
     /// A snapshot skipped over the log, so nobody here will learn what became of these.
     pub fn abandon(&mut self) -> Vec<Ticket> {
         let bundles: Vec<_> = self.logged.drain(..).map(|(_, bundle)| bundle).collect();
-        self.bytes -= bundles.iter().map(|bundle| bundle.bytes).sum::<usize>();
+        bundles.iter().for_each(|bundle| self.release(bundle));
         bundles.into_iter().flat_map(|bundle| bundle.tickets).flatten().collect()
+    }
+
+    fn release(&mut self, bundle: &Bundle) {
+        self.bytes -= bundle.bytes;
+        self.footprint -= bundle.footprint;
     }
 }

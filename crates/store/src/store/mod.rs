@@ -3,6 +3,7 @@
 mod damage;
 mod operator;
 mod prefetch;
+mod proposal_budget;
 mod replicas;
 mod snapshots;
 
@@ -18,6 +19,7 @@ use liana_wire::peer::{Health, Links};
 
 pub use self::damage::DamageCount;
 pub use self::operator::OrderResult;
+use self::proposal_budget::ProposalBudget;
 use crate::assignment::ShardSet;
 use crate::disk::{DiskError, Draft, Engine, Result};
 use crate::event::{Event, Ticket};
@@ -45,6 +47,7 @@ pub struct Store {
     opened: u64,
     draft: Draft,
     prefetches: PrefetchQueue,
+    proposal_budget: ProposalBudget,
     events: Vec<Event>,
     /// The replicas that the next flush must look at.
     touched: BTreeSet<ShardId>,
@@ -76,6 +79,7 @@ impl Store {
     ) -> Result<Store> {
         let mut store = Store {
             prefetches: PrefetchQueue::new(settings.prefetch_bytes, shards.workers()),
+            proposal_budget: ProposalBudget::new(settings.proposal_bytes, shards.workers()),
             host: Arc::new(Host { me, topology, settings, nonce, stopping: false }),
             shards,
             replicas: BTreeMap::new(),
@@ -132,6 +136,9 @@ impl Store {
         ticket: Option<Ticket>,
         command: Command,
     ) -> std::result::Result<(), Refusal> {
+        if !self.reserve_for_proposal(shard, &command) {
+            return Err(Refusal::Overloaded);
+        }
         self.replicas.get_mut(&shard).ok_or(Refusal::NoLeader)?.propose(term, ticket, command)?;
         self.touched.insert(shard);
         Ok(())
@@ -288,6 +295,7 @@ impl Store {
 
     /// Ends a turn. The events describe what the engine now holds.
     pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
+        self.proposal_budget.end_turn();
         if std::mem::take(&mut self.checks_for_damage) {
             self.confine_reported_damage()?;
         }

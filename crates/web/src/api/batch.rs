@@ -1,6 +1,6 @@
 //! `READ`.
 
-use axum::Json;
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 
 use super::Follower;
@@ -62,7 +62,7 @@ enum Item {
 }
 
 #[derive(Serialize)]
-pub struct Answers {
+struct Answers {
     items: Vec<Answer>,
 }
 
@@ -79,14 +79,16 @@ pub async fn read(
     follower: Follower,
     Query(_, options): Query<Plain, ReadOptions>,
     Body(Batch { items }): Body<Batch>,
-) -> Result<Json<Answers>> {
+) -> Result<Response> {
     if !(1..=MAX_ITEMS).contains(&items.len()) {
         return Err(Failure::malformed(format!("a batch holds 1 to {MAX_ITEMS} items")));
     }
     let command = items.iter().fold(Command::new("READ"), |command, item| item.add_to(command));
-    let replies = follower.send(options.add_to(command)).await?.items()?;
-    let items = items.into_iter().zip(replies).map(|(item, reply)| item.answer(reply));
-    Ok(Json(Answers { items: items.collect::<Result<_>>()? }))
+    let convert = |reply: Reply| {
+        let items = items.into_iter().zip(reply.items()?).map(|(item, reply)| item.answer(reply));
+        Ok(Answers { items: items.collect::<Result<_>>()? })
+    };
+    follower.read(options.add_to(command), convert).await
 }
 
 impl Item {

@@ -77,7 +77,7 @@ pub async fn range(
     follower: Follower,
     list: OfList,
     Query(Range { offset, limit }, options): Query<Range, ReadOptions>,
-) -> Result<Json<List>> {
+) -> Result<Response> {
     read(follower, on_list("LINK.RANGE", list).number(offset).number(limit), options).await
 }
 
@@ -85,7 +85,7 @@ pub async fn time_range(
     follower: Follower,
     list: OfList,
     Query(TimeRange { high, low, limit }, options): Query<TimeRange, ReadOptions>,
-) -> Result<Json<List>> {
+) -> Result<Response> {
     read(follower, on_list("LINK.TIMERANGE", list).word(high).word(low).number(limit), options).await
 }
 
@@ -93,7 +93,7 @@ pub async fn page(
     follower: Follower,
     list: OfList,
     Query(Page { time, id2, limit }, options): Query<Page, ReadOptions>,
-) -> Result<Json<List>> {
+) -> Result<Response> {
     read(follower, on_list("LINK.PAGE", list).word(time).word(id2).number(limit), options).await
 }
 
@@ -101,7 +101,7 @@ pub async fn pick(
     follower: Follower,
     Path((id1, kind, ids)): Path<(Decimal, Name, String)>,
     Query(_, options): Query<Plain, ReadOptions>,
-) -> Result<Json<List>> {
+) -> Result<Response> {
     // One more than the limit is enough for the follower to refuse.
     let mut ids = ids.split(',').take(MAX_IDS + 1).map(|id| Decimal::try_from(id.to_owned()));
     let command = ids.try_fold(on_list("LINK.GET", Path((id1, kind))), |command, id| Ok(command.word(id?)));
@@ -145,6 +145,6 @@ fn on_link(name: &str, Path((id1, kind, id2)): OfLink) -> Command {
     on_list(name, Path((id1, kind))).word(id2)
 }
 
-async fn read(follower: Follower, command: Command, options: ReadOptions) -> Result<Json<List>> {
-    List::of(follower.send(options.add_to(command)).await?).map(Json)
+async fn read(follower: Follower, command: Command, options: ReadOptions) -> Result<Response> {
+    follower.read(options.add_to(command), List::of).await
 }

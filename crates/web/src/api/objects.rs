@@ -52,9 +52,10 @@ pub async fn get(
     follower: Follower,
     Path(id): Path<Decimal>,
     Query(_, options): Query<Plain, ReadOptions>,
-) -> Result<Json<Object>> {
-    let reply = follower.send(options.add_to(Command::new("OBJ.GET").word(&id))).await?;
-    Object::of(id, reply)?.map(Json).ok_or_else(|| Failure::not_found("there is no such object"))
+) -> Result<Response> {
+    let command = options.add_to(Command::new("OBJ.GET").word(&id));
+    let convert = |reply| Object::of(id, reply)?.ok_or_else(|| Failure::not_found("there is no such object"));
+    follower.read(command, convert).await
 }
 
 pub async fn add(

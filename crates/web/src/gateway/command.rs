@@ -5,6 +5,7 @@ use std::io;
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 
 use super::reply::Reply;
+use crate::room::Claim;
 
 #[derive(Default)]
 pub struct Command {
@@ -41,8 +42,9 @@ impl Command {
     pub async fn exchange(
         self,
         connection: &mut (impl AsyncBufRead + AsyncWrite + Unpin + Send),
+        claim: Option<&mut Claim>,
     ) -> io::Result<Reply> {
         connection.write_all(&[format!("*{}\r\n", self.words).as_bytes(), &self.bytes].concat()).await?;
-        Reply::read(connection).await
+        Reply::read(connection, claim).await
     }
 }

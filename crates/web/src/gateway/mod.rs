@@ -12,11 +12,14 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use axum::response::Response;
+use serde::Serialize;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 
 use crate::failure::{Failure, Result};
+use crate::room::{Claim, Room, no_room_for_answer};
 
 pub use command::Command;
 pub use reply::Reply;
@@ -30,6 +33,8 @@ pub type Connect = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
 pub struct Gateway {
     connect: Connect,
     busy: Semaphore,
+    /// Large answers become JSON one at a time, since each is in memory twice meanwhile.
+    converting: Arc<Semaphore>,
 }
 
 /// One HTTP connection's way to the follower. The server must put the same one in the extensions of all its requests.
@@ -48,19 +53,20 @@ enum Session {
 pub struct Follower {
     gateway: Arc<Gateway>,
     caller: Caller,
+    room: Room,
 }
 
 impl Gateway {
     pub fn new(connect: Connect) -> Gateway {
-        Gateway { connect, busy: Semaphore::new(MAX_BUSY) }
+        Gateway { connect, busy: Semaphore::new(MAX_BUSY), converting: Arc::new(Semaphore::new(1)) }
     }
 
     /// Sends a command on a new connection, for the node's own questions.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.send_for(&Caller::default(), command).await
+        self.send_for(&Caller::default(), command, None).await
     }
 
-    async fn send_for(&self, caller: &Caller, command: Command) -> Result<Reply> {
+    async fn send_for(&self, caller: &Caller, command: Command, claim: Option<&mut Claim>) -> Result<Reply> {
         let _place = self.busy.try_acquire().map_err(|_| {
             Failure::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
         })?;
@@ -74,7 +80,7 @@ impl Gateway {
         let mut connection = connection.map_err(|error| {
             Failure::new("UNAVAILABLE", format!("this follower cannot take the request: {error}"))
         })?;
-        let reply = command.exchange(&mut connection).await.map_err(|_| {
+        let reply = command.exchange(&mut connection, claim).await.map_err(|_| {
             Failure::new("UNKNOWN", "the follower did not answer; send a write again with the same once key")
         })?;
         *session = Session::Open(connection);
@@ -90,8 +96,32 @@ impl Caller {
 }
 
 impl Follower {
+    /// For a command whose reply is small.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.gateway.send_for(&self.caller, command).await
+        self.gateway.send_for(&self.caller, command, None).await
+    }
+
+    /// For a read whose reply may be large. The reply takes room as it arrives, and a large one is turned into JSON on
+    /// another thread, so that other requests are served meanwhile.
+    pub async fn read<T: Serialize>(
+        &self,
+        command: Command,
+        convert: impl FnOnce(Reply) -> Result<T> + Send + 'static,
+    ) -> Result<Response> {
+        let mut claim = self.room.claim_for_answer();
+        let reply = self.gateway.send_for(&self.caller, command, Some(&mut claim)).await?;
+        if claim.is_refused() {
+            return Err(no_room_for_answer());
+        }
+        if claim.is_empty() {
+            return claim.into_json(&convert(reply)?);
+        }
+        let turn = self.gateway.converting.clone().acquire_owned().await;
+        let converted = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            claim.into_json(&convert(reply)?)
+        });
+        converted.await.unwrap_or_else(|_| Err(Failure::new("UNAVAILABLE", "this follower is stopping")))
     }
 }
 
@@ -100,7 +130,8 @@ impl FromRequestParts<Arc<Gateway>> for Follower {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Follower> {
         let caller = parts.extensions.get().cloned().expect("the server gives each request its caller");
-        Ok(Follower { gateway: gateway.clone(), caller })
+        let room = parts.extensions.get().cloned().expect("every request is rationed");
+        Ok(Follower { gateway: gateway.clone(), caller, room })
     }
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
 use crate::failure::{Failure, Result};
+use crate::room::Claim;
 
 /// All are well above what a follower sends.
 const MAX_LINE: u64 = 4096;
@@ -21,8 +22,12 @@ pub enum Reply {
 }
 
 impl Reply {
-    pub async fn read(input: &mut (impl AsyncBufRead + Unpin + Send)) -> io::Result<Reply> {
-        read(input, MAX_DEPTH).await
+    /// If the claim is refused, the rest of the reply is read and dropped, and what is returned is incomplete.
+    pub async fn read(
+        input: &mut (impl AsyncBufRead + Unpin + Send),
+        claim: Option<&mut Claim>,
+    ) -> io::Result<Reply> {
+        read(input, &mut Meter { bytes: 0, claim }, MAX_DEPTH).await
     }
 
     pub fn or_failure(self) -> Result<Reply> {
@@ -67,7 +72,24 @@ fn misshapen() -> Failure {
     Failure::new("INTERNAL", "the follower's reply has an unexpected shape")
 }
 
-async fn read(input: &mut (impl AsyncBufRead + Unpin + Send), depth: usize) -> io::Result<Reply> {
+/// Counts the memory that a reply has taken so far.
+struct Meter<'a> {
+    bytes: usize,
+    claim: Option<&'a mut Claim>,
+}
+
+impl Meter<'_> {
+    fn admits(&mut self, more: usize) -> bool {
+        self.bytes += more;
+        self.claim.as_mut().is_none_or(|claim| claim.covers(self.bytes))
+    }
+}
+
+async fn read(
+    input: &mut (impl AsyncBufRead + Unpin + Send),
+    meter: &mut Meter<'_>,
+    depth: usize,
+) -> io::Result<Reply> {
     let garbled = || io::Error::other("the answer is not in the Redis protocol");
     let mut line = String::new();
     input.take(MAX_LINE).read_line(&mut line).await?;
@@ -78,6 +100,10 @@ async fn read(input: &mut (impl AsyncBufRead + Unpin + Send), depth: usize) -> i
         (":", Ok(number)) => Reply::Number(number),
         ("$", _) if rest == "-1" => Reply::Nil,
         ("$", Ok(length)) if length as usize <= MAX_BULK => {
+            if !meter.admits(length as usize) {
+                tokio::io::copy_buf(&mut input.take(length + 2), &mut tokio::io::sink()).await?;
+                return Ok(Reply::Nil);
+            }
             let mut bytes = vec![0; length as usize + 2];
             input.read_exact(&mut bytes).await?;
             bytes.truncate(length as usize);
@@ -86,7 +112,11 @@ async fn read(input: &mut (impl AsyncBufRead + Unpin + Send), depth: usize) -> i
         ("*", Ok(length)) if depth > 0 => {
             let mut items = Vec::new();
             for _ in 0..length {
-                items.push(Box::pin(read(input, depth - 1)).await?);
+                let item = Box::pin(read(input, meter, depth - 1)).await?;
+                match meter.admits(size_of::<Reply>()) {
+                    true => items.push(item),
+                    false => items = Vec::new(),
+                }
             }
             Reply::Array(items)
         }

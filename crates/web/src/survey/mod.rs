@@ -49,7 +49,7 @@ async fn call(address: &str, pass: &Pass, words: &[&str]) -> anyhow::Result<Repl
     let exchange = async {
         let mut follower = BufReader::new(pass.connect(address).await?);
         let command = words.iter().fold(Command::default(), Command::word);
-        Ok(command.exchange(&mut follower).await?.or_failure()?)
+        Ok(command.exchange(&mut follower, None).await?.or_failure()?)
     };
     tokio::time::timeout(COMMAND_TIMEOUT, exchange).await.context("no answer")?
 }

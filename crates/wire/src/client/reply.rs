@@ -36,10 +36,9 @@ impl<'a> Reply<'a> {
         query.select(&list).map(|selection| self.list(query, &list, &selection)).is_some()
     }
 
-    /// Answers a query from a state that holds exactly the links asked for.
-    pub fn selected(&mut self, query: &Query, state: &[u8]) {
-        let list = List::decode(state);
-        self.list(query, &list, &Selection::all(&list));
+    /// Writes every link that the list holds, for an answer that is made in pieces. [`Reply::list_head`] must go before them.
+    pub fn links(&mut self, list: &List) {
+        self.selection(&Selection::all(list));
     }
 
     #[inline]
@@ -52,14 +51,25 @@ impl<'a> Reply<'a> {
 
     #[inline]
     fn list(&mut self, query: &Query, list: &List, selection: &Selection) {
+        self.list_head(query, list, selection.len);
+        self.selection(selection);
+    }
+
+    /// The start of an answer that has this many links.
+    #[inline(always)]
+    pub fn list_head(&mut self, query: &Query, list: &List, links: u64) {
         Line::append(self.out, |line| {
             let counting = matches!(query, Query::Count);
             line.text(if counting { b"*2\r\n:" } else { b"*3\r\n:" }).number(list.version);
             line.text(b"\r\n:").number(list.count).text(b"\r\n");
             if !counting {
-                line.text(b"*").number(selection.len).text(b"\r\n");
+                line.text(b"*").number(links).text(b"\r\n");
             }
         });
+    }
+
+    #[inline(always)]
+    fn selection(&mut self, selection: &Selection) {
         for Link { position, data } in selection.links() {
             Line::append(self.out, |line| {
                 line.text(b"*3\r\n:").number(position.id2).text(b"\r\n:").number(position.time);

@@ -56,6 +56,8 @@ pub enum Message {
         request: u64,
         key: Key,
         queries: Vec<Query>,
+        /// The answer may be cut short once its links take more bytes than this.
+        room: u32,
     },
     Stream {
         shard: ShardId,
@@ -178,11 +180,12 @@ pub enum StreamEvent {
         depth: u64,
         state: Bytes,
     },
-    /// One state for each query, all of one version; or none, if they would be too large. Unlike a
-    /// fill, it may be older than the stream's watermark, though no older than the question.
+    /// One state for each query, all of one version. Unlike a fill, it may be older than the stream's watermark, though no older than the question.
     Answer {
         request: u64,
         states: Vec<Bytes>,
+        /// The room ran out. The last state may lack its last links, and the queries after it have no states.
+        is_cut: bool,
     },
     /// The fetch, or the numbered question, was shed. It may be sent again.
     Busy {

@@ -1,0 +1,54 @@
+//! Slows down a connection whose writes cost far more than their size.
+//!
+//! A merge of a few bytes can rewrite a megabyte, and only the shard can tell. It refuses such writes once a log entry has
+//! had its share of them. Were they all sent again at once, the leader would do little else. So after such a refusal the
+//! connection may send only a few writes to that shard in each tick. The number grows until the next refusal halves it.
+
+use liana_graph::Map;
+
+use crate::job::ClientId;
+
+const FEWEST: usize = 2;
+/// A connection is free again after this many ticks in which it asked for no more than its rate.
+const CALM_TICKS: u32 = 20;
+
+#[derive(Default)]
+pub struct Throttle(Map<ClientId, Rate>);
+
+struct Rate {
+    each_tick: usize,
+    calm_ticks: u32,
+    /// These three are of the present tick.
+    sent: usize,
+    was_refused: bool,
+    was_held_back: bool,
+}
+
+impl Throttle {
+    /// Returns whether the client may send a write now.
+    #[inline]
+    pub fn admits(&mut self, client: ClientId) -> bool {
+        let Some(rate) = self.0.get_mut(&client) else { return true };
+        rate.was_held_back = rate.sent >= rate.each_tick;
+        rate.sent += usize::from(!rate.was_held_back);
+        !rate.was_held_back
+    }
+
+    pub fn note_refusal(&mut self, client: ClientId) {
+        let first =
+            Rate { each_tick: FEWEST, calm_ticks: 0, sent: FEWEST, was_refused: true, was_held_back: false };
+        self.0.entry(client).or_insert(first).was_refused = true;
+    }
+
+    pub fn tick(&mut self) {
+        self.0.retain(|_, rate| {
+            let (each_tick, calm_ticks) = match (rate.was_refused, rate.was_held_back) {
+                (true, _) => ((rate.each_tick / 2).max(FEWEST), 0),
+                (false, true) => (rate.each_tick + rate.each_tick.div_ceil(2), 0),
+                (false, false) => (rate.each_tick, rate.calm_ticks + 1),
+            };
+            *rate = Rate { each_tick, calm_ticks, sent: 0, was_refused: false, was_held_back: false };
+            calm_ticks < CALM_TICKS
+        });
+    }
+}

@@ -1,0 +1,156 @@
+//! One client cannot spoil another's reads, nor take a node far past its memory. `make measure-neighbours` times the same.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::{Duration, Instant};
+
+use crate::harness::{Client, Dev, List, Site};
+use crate::limits::{peak_mebibytes, put_a_megabyte};
+
+/// Longer than a follower puts up with a queue before it sheds.
+const FLOOD: Duration = Duration::from_secs(5);
+const SMALL_CLUSTER: &str =
+    "--survive nothing --followers 1 --threads 1 --follower-memory 32MiB --leader-memory 32MiB";
+/// A follower's margin with the least `--client-memory`, from `docs/memory.md`.
+const FOLLOWER_MIB: u64 = 32 + 64 + 3 * 128;
+
+/// A connection that sends the same commands again and again, and drops the replies. It ends when it is dropped.
+struct Greedy(TcpStream);
+
+impl Greedy {
+    fn start(address: &str, commands: String) -> Greedy {
+        let socket = TcpStream::connect(address).unwrap();
+        let (mut sending, mut receiving) = (socket.try_clone().unwrap(), socket.try_clone().unwrap());
+        std::thread::spawn(move || while sending.write_all(commands.as_bytes()).is_ok() {});
+        std::thread::spawn(move || std::io::copy(&mut receiving, &mut std::io::sink()));
+        Greedy(socket)
+    }
+}
+
+impl Drop for Greedy {
+    fn drop(&mut self) {
+        _ = self.0.shutdown(Shutdown::Both);
+    }
+}
+
+/// Any error fails the test.
+fn use_as_an_ordinary_client(db: &mut Client) {
+    db.write("OBJ.PUT 1 small x");
+    let began = Instant::now();
+    for cold in (1u64 << 40..).take_while(|_| began.elapsed() < FLOOD) {
+        assert_eq!(db.data(1).as_deref(), Some("x"));
+        assert_eq!(db.data(cold), None);
+        db.write(&format!("OBJ.PUT 2 small {cold}"));
+    }
+}
+
+#[test]
+fn endless_deep_pages_cost_a_neighbour_no_command() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve("--threads 1"), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE likes");
+    db.load((0..60_000).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
+    let _greedy = Greedy::start(&site.address(), "LINK.RANGE 5 likes 50000 10\r\n".repeat(100));
+    use_as_an_ordinary_client(&mut db);
+    assert_eq!(db.call::<List>("LINK.RANGE 5 likes 50000 1").2[0].0, 9999, "not even a deep page of its own");
+}
+
+#[test]
+fn crawlers_cost_a_neighbour_no_command_whatever_priority_they_name() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let crawl = |options: &str| (0..400_000).map(|n| format!("OBJ.GET {} {options}\r\n", 1000 + n)).collect();
+    let _greedy = ["", "", "PRIORITY 99"].map(|options| Greedy::start(&site.address(), crawl(options)));
+    use_as_an_ordinary_client(&mut dev.client("a"));
+    assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
+}
+
+#[test]
+fn endless_large_reads_writes_and_merges_cost_a_neighbour_no_command() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let mut db = dev.client("a");
+    (100..160).for_each(|id| put_a_megabyte(&mut db, id, "x"));
+    db.write(&format!(r#"OBJ.PUT 7 large {{"text":"{}"}}"#, "x".repeat(1_000_000)));
+    let read = format!("READ{}\r\n", (100..160).map(|id| format!(" OBJ {id}")).collect::<String>());
+    let write =
+        format!("*4\r\n$7\r\nOBJ.PUT\r\n$1\r\n8\r\n$1\r\nt\r\n$1000000\r\n{}\r\n", "y".repeat(1_000_000));
+    let _greedy =
+        [read, write, "OBJ.MERGE 7 {\"n\":1}\r\n".repeat(100)].map(|it| Greedy::start(&site.address(), it));
+    use_as_an_ordinary_client(&mut db);
+    assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
+}
+
+#[test]
+fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
+    const LINKS: u64 = 200;
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE fat");
+    let data = |n: u64| format!("{n:060000}");
+    (0..LINKS).for_each(|n| _ = db.write(&format!("LINK.ADD 1 fat {n} TIME {n} DATA {}", data(n))));
+    let ids: String = (0..LINKS).map(|n| format!(" {n}")).collect();
+    let is_right = |links: &[(u64, u64, String)], newest: u64| {
+        links.iter().zip((0..=newest).rev()).all(|(link, n)| *link == (n, n, data(n)))
+    };
+    let (.., picked): List = db.call(&format!("LINK.GET 1 fat{ids}"));
+    assert!(picked.len() == 200 && is_right(&picked, 199));
+    let (first, count, second): (List, (u64, u64), List) =
+        db.call("READ RANGE 1 fat 10 100 COUNT 1 fat TIMERANGE 1 fat 150 20 1000");
+    assert!(
+        first.2.len() == 100 && is_right(&first.2, 189) && second.2.len() == 131 && is_right(&second.2, 150)
+    );
+    assert_eq!([(first.0, first.1), (second.0, second.1)], [count; 2]);
+
+    // The newest link comes and goes, so pages of different versions would not add up to the count.
+    let _changing = Greedy::start(
+        &site.address(),
+        "LINK.ADD 1 fat 999 TIME 999\r\nLINK.DEL 1 fat 999\r\nLINK.DEFINE fat\r\n".into(),
+    );
+    for _ in 0..10 {
+        let (_, count, links): List = db.call("LINK.RANGE 1 fat 0 1000");
+        assert!(links.len() as u64 == count && is_right(&links[(count - LINKS) as usize..], 199));
+    }
+}
+
+#[test]
+fn idle_connections_do_not_keep_the_buffers_of_their_large_replies() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let mut db = dev.client("a");
+    put_a_megabyte(&mut db, 1, "x");
+    db.data(1);
+    let mut idle: Vec<_> = (0..700).map(|_| Client::connect(&site.address())).collect();
+    idle.iter_mut().for_each(|client| _ = client.data(1));
+    assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
+    idle.iter_mut().for_each(|client| client.call::<()>("PING"));
+}
+
+#[test]
+fn large_http_reads_take_bounded_memory_before_they_become_json() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let mut db = dev.client("a");
+    put_a_megabyte(&mut db, 1, "x");
+    let http = db.http_of("follower").remove(0);
+    let body = format!(r#"{{"items":[{}]}}"#, [r#"{"read":"object","id":"1"}"#; 30].join(","));
+    let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+    let ask = |_| {
+        let mut socket = TcpStream::connect(&http).unwrap();
+        write!(socket, "POST /v1/read HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+        socket
+    };
+    let unread: Vec<_> = (0..60).map(ask).collect();
+    unread.iter().for_each(|mut socket| socket.read_exact(&mut [0; 12]).unwrap());
+    let peak = peak_mebibytes(dev.pid("a-follower-1"));
+    assert!(peak < FOLLOWER_MIB, "{peak} MiB");
+}
+
+#[test]
+fn the_table_of_open_files_is_large_before_any_client_connects() {
+    let site = Site::new();
+    let server = site.serve("--max-clients 900");
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.pid().as_raw_nonzero())).unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    assert!(size.trim().parse::<u32>().unwrap() > 900);
+}

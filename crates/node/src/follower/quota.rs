@@ -1,0 +1,50 @@
+//! Keeps a worker's turn short, however many clients have a backlog.
+//!
+//! Each client has a [share](super::intake) of a turn, and they also have a quota between them, which is spent on their input
+//! and on the replies that it makes. Once the quota is spent, a client is served only if it has sent very little and its
+//! last replies were small. A second quota is for those that have sent very little, but are new or had large replies. The others come first in the next turn.
+
+/// About two milliseconds of hits.
+const TURN_BYTES: usize = 256 << 10;
+/// A byte of input takes about as long as this many bytes of replies.
+const REPLY_BYTES: usize = 32;
+/// A light client sends no more than this at a time, and gets no more than the replies that cost as much.
+const LITTLE: usize = 2 << 10;
+
+#[derive(Default)]
+pub struct Quota {
+    left: usize,
+    left_for_little: usize,
+    /// The last turn spent it all, so new input must not pass the backlogs.
+    was_spent: bool,
+}
+
+impl Quota {
+    pub fn renew(&mut self) {
+        *self = Quota { left: TURN_BYTES, left_for_little: TURN_BYTES, was_spent: self.is_spent() };
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.left == 0
+    }
+
+    /// Returns whether new input of that size may be taken without joining a backlog.
+    #[inline]
+    pub fn admits(&self, bytes: usize, is_light: bool) -> bool {
+        (bytes <= LITTLE && (is_light || self.left_for_little > 0)) || (!self.was_spent && !self.is_spent())
+    }
+
+    /// Returns whether a client that cost this much counts as light.
+    #[inline]
+    pub fn spend(&mut self, input: usize, replies: usize) -> bool {
+        let cost = input + replies / REPLY_BYTES;
+        let is_light = cost <= 2 * LITTLE;
+        if !is_light {
+            self.left = self.left.saturating_sub(cost);
+            if input <= LITTLE {
+                self.left_for_little = self.left_for_little.saturating_sub(cost);
+            }
+        }
+        is_light
+    }
+}

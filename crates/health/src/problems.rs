@@ -66,7 +66,8 @@ pub fn of_cluster<'a>(
 pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
     let line = |loss| {
         let lost: Vec<_> = shards.iter().filter(|it| it.loss == Some(loss)).map(|it| it.shard).collect();
-        let (names, reason) = (name_shards(&lost), explain_loss(loss));
+        let (names, reason) =
+            (name_shards(&lost), explain_loss(loss, shards.iter().all(|it| it.replicas == 1)));
         (!lost.is_empty()).then(|| format!("{names}: lost, because {reason}; run `liana recover`"))
     };
     [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
@@ -85,8 +86,10 @@ fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
     })
 }
 
-pub fn explain_loss(loss: Loss) -> &'static str {
+/// The owner of a lone server need not know what a voter is.
+pub fn explain_loss(loss: Loss, is_only_replica: bool) -> &'static str {
     match loss {
+        _ if is_only_replica => "the data on disk is damaged, missing or out of date",
         Loss::Majority => "a majority of the voters are empty, damaged or rolled back",
         Loss::Divergence => "a node has seen committed writes that the voters no longer have",
     }

@@ -1,21 +1,14 @@
-//! What survives of each lost shard, and what choosing each copy would lose.
-//!
-//! Every surviving copy, and every follower that has been shown the shard, is a *witness* of some point in the
-//! shard's history. Choosing a copy loses whatever a witness has seen and the copy lacks. That is a lower bound:
-//! writes that were acknowledged after the last witness saw the shard leave no trace, and are lost in any case.
+//! What survives of each lost shard, gathered from the nodes' inventories.
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Role;
-use liana_graph::history::{HistoryId, Position, Relation};
+use liana_graph::history::{HistoryId, Position};
 use liana_graph::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
-use liana_health::{ShardState, Status};
+use liana_health::{ShardState, ShardStatus, Status};
 use serde::Serialize;
 
+use super::ranking::{note_what_each_lacks, put_best_first};
 use crate::nodes::{Silent, Survey, Surveyed};
-
-/// A copy with unreadable rows may lose data of any age. An intact copy is therefore recommended before it,
-/// unless the intact one is further behind than this.
-const INTACT_COPY_MAY_LAG_US: u64 = 60_000_000;
 
 #[derive(Debug, Serialize)]
 pub struct Assessment {
@@ -35,6 +28,8 @@ pub struct Assessment {
 pub struct LostShard {
     pub shard: ShardId,
     pub loss: Loss,
+    #[serde(skip)]
+    pub has_one_replica: bool,
     pub furthest_seen: Option<Witness>,
     /// The copies that hold any of the shard's history. The first is the one recommended.
     pub copies: Vec<Copy>,
@@ -78,7 +73,7 @@ pub struct DamagedFolder {
 
 impl Assessment {
     pub fn new(status: &Status, survey: &Survey) -> Assessment {
-        let lost = status.shards.iter().filter_map(|it| Some(LostShard::new(it.shard, it.loss?, survey)));
+        let lost = status.shards.iter().filter_map(|it| LostShard::new(it, survey));
         let lost: Vec<_> = lost.collect();
         let is_lost = |shard| lost.iter().any(|it| it.shard == shard);
         let mut set_aside: Vec<_> = copies(survey, |it| is_set_aside(it.state) && !is_lost(it.shard));
@@ -110,35 +105,20 @@ impl Assessment {
 }
 
 impl LostShard {
-    fn new(shard: ShardId, loss: Loss, survey: &Survey) -> LostShard {
+    /// Returns `None` if the shard is not lost.
+    fn new(status: &ShardStatus, survey: &Survey) -> Option<LostShard> {
+        let (shard, loss) = (status.shard, status.loss?);
         let all = copies(survey, |copy| copy.shard == shard);
         let witnesses = witnesses(shard, &all, survey);
-        let positions = || witnesses.iter().map(|witness| witness.position);
-        let terms = all.iter().map(|copy| copy.report.term).chain(positions().map(|it| it.entry.term));
-        let floor = Recovery {
-            shard,
-            copy: 0,
-            accepted_damage: 0,
-            above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
-            above_term: terms.max().unwrap_or(0),
-            above_version: positions().map(|it| it.version).max().unwrap_or(0),
-        };
+        let floor = order_above(shard, &all, &witnesses);
         let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(Copy::is_empty);
         empty_voters.retain(|copy| copy.is_voter && !is_set_aside(copy.report.state));
-        for copy in &mut copies {
-            let spans = witnesses.iter().filter_map(|witness| lacks(&copy.report, witness));
-            copy.lacks = spans.reduce(Span::union);
-        }
-        if loss == Loss::Divergence && !shows_divergence(&copies, &witnesses) {
-            // The follower that proved the loss has restarted since, so the loss is certain and its extent unknown.
-            copies
-                .iter_mut()
-                .for_each(|copy| copy.lacks = Some(Span { from_us: None, to_us: copy.report.wall_us }));
-        }
+        note_what_each_lacks(&mut copies, &witnesses, loss);
         put_best_first(&mut copies, loss);
         let seen = witnesses.into_iter().filter(|witness| witness.position.version > 0);
         let furthest_seen = seen.max_by_key(|it| (it.position.history, it.position.entry.index));
-        LostShard { shard, loss, furthest_seen, copies, empty_voters, floor }
+        let has_one_replica = status.replicas == 1;
+        Some(LostShard { shard, loss, has_one_replica, furthest_seen, copies, empty_voters, floor })
     }
 
     pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
@@ -150,16 +130,6 @@ impl Copy {
     /// Whether the copy can be read, and holds no entry.
     pub fn is_empty(&self) -> bool {
         self.report.position.version == 0 && self.report.unapplied == 0 && self.report.unreadable.is_empty()
-    }
-
-    fn has_all_its_rows(&self) -> bool {
-        self.report.unreadable.iter().all(|part| *part == Unreadable::Log)
-    }
-}
-
-impl Span {
-    fn union(self, other: Span) -> Span {
-        Span { from_us: self.from_us.min(other.from_us), to_us: self.to_us.max(other.to_us) }
     }
 }
 
@@ -193,51 +163,15 @@ fn witnesses(shard: ShardId, copies: &[Copy], survey: &Survey) -> Vec<Witness> {
     of_followers.chain(of_copies).collect()
 }
 
-fn shows_divergence(copies: &[Copy], witnesses: &[Witness]) -> bool {
-    copies.iter().any(|Copy { report, .. }| {
-        witnesses
-            .iter()
-            .any(|seen| report.failovers.relation(&report.position, &seen.position) == Relation::Diverged)
-    })
-}
-
-/// The writes that the witness has seen, and that a recovery from the copy would not have.
-fn lacks(copy: &CopyReport, witness: &Witness) -> Option<Span> {
-    let (own, seen) = (&copy.position, &witness.position);
-    let has_applied = matches!(copy.failovers.relation(own, seen), Relation::Reached | Relation::Obsolete);
-    // A recovery applies the rest of the copy's log too.
-    let has_logged = (own.history, own.nonce) == (seen.history, seen.nonce) && copy.last_entry >= seen.entry;
-    if has_applied || has_logged {
-        return None;
-    }
-    // Two branches of a history need the same voters, so one ends before the other begins. If the witness's branch
-    // is the earlier one, the copy left it at the end of a term. Versions are the primary's microseconds.
-    let from_us = if seen.version > own.version {
-        Some(copy.wall_us)
-    } else {
-        copy.failovers.last_end_before(seen.version)
-    };
-    Some(Span {
-        from_us: from_us.filter(|&us| us > 0).map(|us| us.min(witness.wall_us)),
-        to_us: witness.wall_us,
-    })
-}
-
-fn put_best_first(copies: &mut [Copy], loss: Loss) {
-    // On one branch of history, Raft's rule finds the longest log. After a divergence the terms of the two branches
-    // say nothing about each other, and the branch with more entries was in service for longer.
-    let progress = |copy: &Copy| {
-        let CopyReport { position, last_entry, .. } = copy.report;
-        let term = if loss == Loss::Divergence { 0 } else { last_entry.term };
-        (position.history, term, last_entry.index, copy.report.state == CopyState::Live, copy.is_voter)
-    };
-    copies.sort_by_key(|copy| std::cmp::Reverse(progress(copy)));
-    let Some(furthest) = copies.first().map(|copy| copy.report.clone()) else { return };
-    let is_recent = |copy: &Copy| {
-        copy.report.position.history == furthest.position.history
-            && copy.report.wall_us.saturating_add(INTACT_COPY_MAY_LAG_US) >= furthest.wall_us
-    };
-    if let Some(intact) = copies.iter().position(|copy| copy.has_all_its_rows() && is_recent(copy)) {
-        copies[..=intact].rotate_right(1);
+fn order_above(shard: ShardId, copies: &[Copy], witnesses: &[Witness]) -> Recovery {
+    let positions = || witnesses.iter().map(|witness| witness.position);
+    let terms = copies.iter().map(|copy| copy.report.term).chain(positions().map(|it| it.entry.term));
+    Recovery {
+        shard,
+        copy: 0,
+        accepted_damage: 0,
+        above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
+        above_term: terms.max().unwrap_or(0),
+        above_version: positions().map(|it| it.version).max().unwrap_or(0),
     }
 }

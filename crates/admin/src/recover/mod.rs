@@ -1,13 +1,14 @@
 //! `liana recover`: shows what survives of each lost shard, and starts a new history from one copy when told.
 //!
-//! - `assessment` puts the nodes' inventories together: the copies, what each would lose, and the best one.
-//! - `plan` turns the operator's flags into steps, or refuses them. Both are free of I/O.
+//! - `assessment` puts the nodes' inventories together, and `ranking` finds what each copy would lose, and the best one.
+//! - `plan` turns the operator's flags into steps, or refuses them.
+//! - `text` lays all that out for a terminal. None of these does any I/O.
 //! - `progress` waits until the recovered shards serve.
-//! - `text` lays them out for a terminal.
 
 mod assessment;
 mod plan;
 mod progress;
+mod ranking;
 mod text;
 
 #[cfg(test)]

@@ -109,7 +109,9 @@ impl Request {
         if let Some(node) = &self.from {
             return match lost.copies.iter().filter(|copy| self.names(copy)).collect::<Vec<_>>()[..] {
                 [] => {
-                    bail!("{node} has not reported such a copy of shard {shard}; `liana recover` lists them")
+                    bail!(
+                        "no such copy of shard {shard} was found on '{node}'; `liana recover` lists the copies"
+                    )
                 }
                 [copy] => Ok(Some(copy)),
                 _ => bail!("{node} has several copies of shard {shard}; choose one with --copy"),

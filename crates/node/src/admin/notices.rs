@@ -43,8 +43,7 @@ fn need_of(report: &Report, is_alone: bool) -> Need {
     let describe = |loss| {
         let lost = report.replicas.iter().filter(|replica| replica.loss() == Some(loss));
         let lost: Vec<_> = lost.map(|replica| replica.shard).collect();
-        let reason =
-            if is_alone { "the data on disk is damaged, missing or out of date" } else { explain_loss(loss) };
+        let reason = explain_loss(loss, is_alone);
         (!lost.is_empty()).then(|| format!("{}, because {reason}", name_shards(&lost)))
     };
     let losses: Vec<_> = [Loss::Majority, Loss::Divergence].into_iter().filter_map(describe).collect();

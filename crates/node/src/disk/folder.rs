@@ -7,16 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use liana_graph::NodeId;
 use liana_graph::cluster::{Role, Topology};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::identity::{self, Identity};
 use super::scratch::Scratch;
 use super::synced::{self, Synced};
 
-const FORMAT: u32 = 4;
-const IDENTITY: &str = "identity.toml";
-/// Each of the two identity files restores the other.
-const IDENTITY_COPY: &str = "identity-copy.toml";
 pub(super) const STORE: &str = "store";
 /// A repaired store, for the moment before it takes the place of the original.
 pub(super) const NEXT_STORE: &str = "store.next";
@@ -27,61 +23,15 @@ const NEW_SHAPE: &str = "shape.tmp";
 /// Marks the folder of a lone server that found it empty, until the server has synced its first history.
 const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 const PROBE: &str = "probe.tmp";
+/// A new ext4 volume has this folder.
+const LOST_AND_FOUND: &str = "lost+found";
 /// A disk that failed is tried again once it has this much room, enough to save the write buffers.
 const ROOM_TO_RESUME: u64 = 128 << 20;
-
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-struct Identity {
-    format: u32,
-    cluster: String,
-    node: String,
-    layout: String,
-    /// Tells a damaged identity, which is rewritten, from another node's, which is refused.
-    checksum: String,
-}
 
 /// Locked for as long as it lives.
 pub struct DataFolder {
     path: PathBuf,
     lock: File,
-}
-
-impl Identity {
-    fn new(topology: &Topology, me: NodeId) -> Identity {
-        let (cluster, node) = (topology.spec().id.clone(), topology.node(me).name.clone());
-        let identity = Identity {
-            format: FORMAT,
-            cluster,
-            node,
-            layout: format!("{:016x}", topology.layout()),
-            checksum: String::new(),
-        };
-        Identity { checksum: identity.sum(), ..identity }
-    }
-
-    fn sum(&self) -> String {
-        format!(
-            "{:016x}",
-            xxh3_64(format!("{} {} {} {}", self.format, self.cluster, self.node, self.layout).as_bytes())
-        )
-    }
-
-    /// Of another release's identity, which must not be taken for a damaged one, only this number is understood.
-    fn other_format(folder: &Path) -> Option<i64> {
-        let mut table: toml::Table = fs::read_to_string(folder.join(IDENTITY)).ok()?.parse().ok()?;
-        let format = table.insert("format".into(), FORMAT.into())?.as_integer()?;
-        let is_ours = table.try_into().is_ok_and(|repaired: Identity| repaired.checksum == repaired.sum());
-        (format != i64::from(FORMAT) && !is_ours).then_some(format)
-    }
-
-    fn read(folder: &Path) -> Option<Identity> {
-        [IDENTITY, IDENTITY_COPY].into_iter().find_map(|name| Identity::read_file(&folder.join(name)))
-    }
-
-    fn read_file(file: &Path) -> Option<Identity> {
-        let identity: Identity = toml::from_str(&fs::read_to_string(file).ok()?).ok()?;
-        (identity.checksum == identity.sum()).then_some(identity)
-    }
 }
 
 impl DataFolder {
@@ -91,27 +41,11 @@ impl DataFolder {
 
     /// Says whether the node may use the folder, and changes nothing.
     pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
-        let (mine, shown) = (Identity::new(topology, me), path.display());
-        if let Some(format) = Identity::other_format(path) {
-            bail!("{shown} is in format {format}, and this program reads format {FORMAT}");
+        Identity::check_format(path)?;
+        match Identity::read(path) {
+            Some(found) => found.check_is(&Identity::new(topology, me), path),
+            None => check_unmarked(path),
         }
-        let Some(Identity { cluster, node, layout, .. }) = Identity::read(path) else {
-            return check_unmarked(path);
-        };
-        ensure!(
-            cluster == mine.cluster,
-            "{shown} belongs to {node} of another cluster, {cluster}; choose another --data"
-        );
-        ensure!(
-            node == mine.node,
-            "{shown} belongs to the node {node}, not to {}; choose another --data",
-            mine.node
-        );
-        ensure!(
-            layout == mine.layout,
-            "{shown} was made with a cluster file that places the shards differently; use that file"
-        );
-        Ok(())
     }
 
     /// `bootstraps_itself` says whether the node may start a history if the folder is missing or empty.
@@ -129,7 +63,8 @@ impl DataFolder {
             other => other.with_context(using)?,
         }
         let folder = DataFolder { path: path.into(), lock };
-        if bootstraps_itself && folder.names().with_context(using)?.iter().all(|name| name == "lost+found") {
+        if bootstraps_itself && folder.names().with_context(using)?.iter().all(|name| name == LOST_AND_FOUND)
+        {
             folder.write_durably(BOOTSTRAP_PENDING, &[]).with_context(using)?;
         }
         if topology.node(me).role == Role::Leader {
@@ -177,7 +112,7 @@ impl DataFolder {
     /// Only a folder with this mark is given an empty store. In any other, a missing store is a loss.
     fn mark_if_new(&self) -> std::io::Result<()> {
         let has = |name: &str| self.path.join(name).exists();
-        let was_used = [IDENTITY, IDENTITY_COPY, STORE, NEXT_STORE, SHAPE].into_iter().any(has);
+        let was_used = identity::FILES.into_iter().chain([STORE, NEXT_STORE, SHAPE]).any(has);
         if !was_used && Synced::read(&self.path)? == Synced::Unknown {
             Synced::NoStore.reset(&self.path)?;
         }
@@ -188,7 +123,7 @@ impl DataFolder {
         if Identity::read(&self.path).is_none() && self.path.join(STORE).exists() {
             tracing::warn!("no file says whose this data folder is; taking it to be {}'s", identity.node);
         }
-        for name in [IDENTITY, IDENTITY_COPY] {
+        for name in identity::FILES {
             if Identity::read_file(&self.path.join(name)).as_ref() != Some(identity) {
                 let written = self.write_durably(name, toml::to_string(identity)?.as_bytes());
                 // While one file is intact, a full disk must not keep the node from serving reads.
@@ -235,18 +170,8 @@ fn check_unmarked(path: &Path) -> Result<()> {
     };
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let files = [
-            IDENTITY,
-            IDENTITY_COPY,
-            STORE,
-            NEXT_STORE,
-            SHAPE,
-            NEW_SHAPE,
-            BOOTSTRAP_PENDING,
-            PROBE,
-            "lost+found",
-        ];
-        let ours = files.iter().chain(&synced::FILES).any(|ours| *ours == name)
+        let files = [STORE, NEXT_STORE, SHAPE, NEW_SHAPE, BOOTSTRAP_PENDING, PROBE, LOST_AND_FOUND];
+        let ours = files.iter().chain(&identity::FILES).chain(&synced::FILES).any(|ours| *ours == name)
             || name.starts_with(DAMAGED)
             || Scratch::is_name(&name);
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");

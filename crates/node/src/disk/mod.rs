@@ -1,6 +1,7 @@
 //! What a node keeps on disk.
 
 mod folder;
+mod identity;
 mod reader_pool;
 mod readers;
 mod rocks;

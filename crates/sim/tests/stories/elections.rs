@@ -59,6 +59,11 @@ fn set_sync_time(cluster: &mut Cluster, nodes: &[NodeId], sync: Micros) {
     nodes.iter().for_each(|&node| cluster.world.set_pace(node, pace));
 }
 
+fn term(cluster: &Cluster) -> Option<u64> {
+    let primary = cluster.world.store(cluster.world.leader_of(SHARD)?)?.replica(SHARD)?;
+    Some(primary.lead()?.term)
+}
+
 /// Each sync takes between a quarter of the time given and all of it, and most wait for an earlier one too.
 #[test]
 fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
@@ -75,15 +80,41 @@ fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
 
         let has_primary = |cluster: &Cluster| cluster.world.leader_of(SHARD).is_some();
         assert!(cluster.run_until(12 * SECOND, has_primary)?, "{regions} regions, seed {seed}");
-        let term = |cluster: &Cluster| {
-            let primary = cluster.world.store(cluster.world.leader_of(SHARD)?)?.replica(SHARD)?;
-            Some(primary.lead()?.term)
-        };
         let first = term(&cluster).expect("it has a primary");
         cluster.run_for(60 * SECOND)?;
         // The shard may go home once.
         assert!(term(&cluster).is_some_and(|term| term <= first + 1), "{regions} regions, seed {seed}");
     }
+    Ok(())
+}
+
+/// The primary takes writes again if a handover is slow, and the heir's log would then be too short to win.
+#[test]
+fn a_shard_goes_home_in_one_election_though_syncs_take_seconds() -> Checked {
+    for seed in 0..10 {
+        let mut cluster = Cluster::new(World::new(three_regions(), seed));
+        cluster.boot()?;
+        cluster.world.kill(HOME.leader);
+        cluster.run_for(4 * SECOND)?;
+        let before = term(&cluster).expect("another voter has taken over");
+        set_sync_time(&mut cluster, &[HOME.leader, NEAR.leader, FAR.leader], 1600 * MS);
+        cluster.world.start(HOME.leader)?;
+
+        cluster.run_for(40 * SECOND)?;
+        assert_eq!((cluster.world.leader_of(SHARD), term(&cluster)), (Some(HOME.leader), Some(before + 1)));
+    }
+    Ok(())
+}
+
+/// A power cut would make it forget that vote, and it could then help another candidate to win the same term.
+#[test]
+fn a_candidate_does_not_win_before_its_own_vote_is_saved() -> Checked {
+    let (mut cluster, _) = begin(Plan::roomy(5, Survive::Region))?;
+    let voters = cluster.world.topology().group(SHARD).voters.clone();
+    cluster.world.kill(voters[0]);
+    cluster.run_for(SECOND)?;
+    set_sync_time(&mut cluster, &voters[1..2], 600 * SECOND);
+    assert!(!cluster.run_until(10 * SECOND, |cluster| cluster.world.leader_of(SHARD) == Some(voters[1]))?);
     Ok(())
 }
 

@@ -1,12 +1,15 @@
-//! Keeps elections short. None of this bears on who may win one, only on who stands, and when.
+//! Who stands for election, and when. [`super::recovering`] says whose votes count.
 //!
 //! Raft would draw each timeout at random, and among many shards some vote would always split. Here voters
 //! wait their turn by rank instead. If two still stand at once, the worse one gives way during the pre-vote.
 //!
-//! The timeouts allow for a round trip, but a vote also needs two syncs, which may take any time. So they do not
+//! The timeouts allow for a round trip, but each vote also needs a sync, which may take any time. So they do not
 //! limit an election that is making progress:
 //!
-//! - While a voter's vote waits for its own disk, its timer stands still, and it ignores other candidates.
+//! - A candidate asks for votes at once, and counts them only when its own is on its disk, as etcd does. Otherwise the
+//!   others would stand meanwhile, or a primary that is handing over would give up and add to its log.
+//! - While a voter's vote waits for its own disk, its timer stands still. It ignores other candidates until the vote has
+//!   had time to take effect.
 //! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late votes.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,12 +33,16 @@ const MAX_RANK: usize = 9;
 pub struct Election {
     pre_votes: Ballot,
     votes: Ballot,
+    /// The votes that have come before the candidate's own was saved.
+    early_votes: BTreeMap<NodeId, RaftMessage>,
     /// The voter has been a candidate in its present term, and has done nothing since but ask for pre-votes.
     counts_late_votes: bool,
     /// The voters that have answered its last request for pre-votes, and so can hear.
     answered: BTreeSet<NodeId>,
     /// For how many more ticks each better candidate is given the chance to win.
     better_rivals: BTreeMap<NodeId, usize>,
+    /// For how many more ticks a vote that was slow to save is given the chance to elect its candidate.
+    vote_in_flight: usize,
     /// Some voter is recovering, so a winner may need every other vote.
     any_recovering: bool,
 }
@@ -52,7 +59,9 @@ impl Election {
         self.answered.clear();
     }
 
-    fn tick(&mut self, has_primary: bool) {
+    fn tick(&mut self, has_primary: bool, is_saving_vote: bool) {
+        self.vote_in_flight =
+            if is_saving_vote { TICKS_PER_RANK } else { self.vote_in_flight.saturating_sub(1) };
         self.better_rivals.values_mut().for_each(|ticks| *ticks -= 1);
         self.better_rivals.retain(|_, ticks| *ticks > 0);
         self.any_recovering &= !has_primary;
@@ -67,6 +76,7 @@ impl Election {
 
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
+        self.election.tick(self.lead().is_some(), self.is_saving_vote());
         let log = &self.raft.raft.raft_log;
         let may_stand = self.is_recent(log.last_term(), log.last_index()) && self.could_win();
         if !self.leads() && !may_stand {
@@ -85,7 +95,6 @@ impl Replica {
         if self.raft.tick() {
             self.election.stand(role);
         }
-        self.election.tick(self.lead().is_some());
         self.note_role();
         if let Some(office) = &mut self.office {
             office.hearing.tick(self.host.me, self.machine.members());
@@ -99,21 +108,33 @@ impl Replica {
     }
 
     /// A sole voter wins the moment that it stands, and Raft panics if its log is not on disk by then. Among
-    /// several, asking for votes waits for the sync.
+    /// several, counting the votes waits for the sync.
     pub(super) fn would_win_unsynced(&self) -> bool {
         let log = &self.raft.raft.raft_log;
         !self.leads() && log.persisted < log.last_index() && self.members().electorate().eq([self.host.me])
     }
 
+    /// Whether a pre-vote could depose the candidate that this replica has voted for, just as it wins.
+    pub(super) fn awaits_winner(&self) -> bool {
+        self.is_saving_vote() || self.election.vote_in_flight > 0
+    }
+
     /// Whether a vote that this replica has cast, for itself or for another, is still waiting for its sync.
-    pub(super) fn is_saving_vote(&self) -> bool {
-        let is_vote = |message: &RaftMessage| match message.kind {
-            Kind::Vote | Kind::HandoverVote => true,
-            Kind::VoteResponse => message.reject.is_none(),
-            _ => false,
-        };
+    fn is_saving_vote(&self) -> bool {
+        let is_grant = |message: &RaftMessage| message.kind == Kind::VoteResponse && message.reject.is_none();
         let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
-        self.lead().is_none() && waiting.any(|(_, message)| is_vote(message))
+        self.is_saving_own_vote() || (self.lead().is_none() && waiting.any(|(_, message)| is_grant(message)))
+    }
+
+    fn is_saving_own_vote(&self) -> bool {
+        self.raft.raft.state == StateRole::Candidate && self.raft.raft.term > self.synced_term
+    }
+
+    /// To be called after each sync.
+    pub(super) fn count_early_votes(&mut self) {
+        for (from, vote) in std::mem::take(&mut self.election.early_votes) {
+            self.count_answer(from, vote);
+        }
     }
 
     /// Fixed timeouts can bring two candidates together again and again, so the worse one gives way. And a
@@ -141,6 +162,10 @@ impl Replica {
         // A pre-vote is granted for the term after this one.
         let is_for_this_round = answer.term == self.raft.raft.term + u64::from(is_pre_vote);
         if !is_for_this_round || !self.members().votes(from) || (is_pre_vote && self.election.gives_way()) {
+            return;
+        }
+        if !is_pre_vote && self.is_saving_own_vote() {
+            self.election.early_votes.insert(from, answer);
             return;
         }
         let (must_be_intact, rebuilding) = (self.must_be_intact(), self.is_rebuilding());

@@ -6,7 +6,7 @@ use liana_graph::cluster::LogPosition;
 use liana_graph::command::{Outcome, Refusal};
 use liana_graph::{NodeId, Now};
 use liana_wire::peer::Links;
-use liana_wire::peer::raft::{GroupMessage, RaftMessage};
+use liana_wire::peer::raft::{GroupMessage, Kind, RaftMessage};
 use raft::eraftpb::{self, MessageType};
 
 use super::envelope::{self, Sender, node_id, raft_id};
@@ -119,6 +119,7 @@ impl Replica {
         if self.trusted_after.take_if(|needed| *needed <= sync).is_some() {
             self.recovering = false;
         }
+        self.count_early_votes();
         self.credit_recovering_peers();
         self.awaits_sync()
     }
@@ -180,6 +181,10 @@ impl Replica {
         if self.raft.raft.term > self.synced_term {
             messages.append(&mut at_once);
         }
+        let asks_for_vote = |(_, message): &mut (NodeId, RaftMessage)| {
+            matches!(message.kind, Kind::Vote | Kind::HandoverVote)
+        };
+        at_once.extend(messages.extract_if(.., asks_for_vote));
         self.send_all(at_once, context.links);
 
         if !ready.snapshot().is_empty() {

@@ -179,7 +179,7 @@ impl Replica {
             // Raft would grant this to the candidate that it voted for. But that candidate may have led
             // this very term and forgotten it, so it is refused, and learns the term instead.
             Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
-            Kind::PreVote if message.term > term && self.is_saving_vote() => return,
+            Kind::PreVote if message.term > term && self.awaits_winner() => return,
             Kind::PreVote if message.term > term => self.meet_rival(from, &message),
             Kind::TimeoutNow if self.recovering || self.host.stopping || self.would_win_unsynced() => return,
             Kind::Append if message.term >= term => {

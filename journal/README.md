@@ -8,6 +8,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 - [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](recovering-voters.md): how a node whose disk may be old is kept from doing harm.
+- [Elections on slow disks](slow-syncs.md): timeouts that do not count a sync, and rivals that do not split the vote.
 - [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
 - [A torn write or a lost one](synced-position.md): recording how far the store was synced, without a second fsync.
 - [One bad block in one tree](damaged-tables.md): patching a table, and why shards do not get files of their own.

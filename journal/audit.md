@@ -296,7 +296,7 @@ A second reviewer, who also wrote none of them, read the later changes up to 097
 | That operator waits for a leader that is repairing its store | As strict. It repeats only a command that changed nothing, for a limited time, and never passes `--ignore-silent`. |
 | *ack-without-majority*, *blind-unanimity*, *early-pruning*, *ignored-token*, *lost-mirror*, *unnoted-write* | Each plants the same defect in the new code. |
 | The unit tests of the pacer and of a follower's spacing are gone | Obsolete. The coalescer's tests cover what remains: a follower whose clients mostly block holds nothing, and nothing is held for long. |
-| The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. **The share and its limit remain in `leader/worker.rs`, with no test.** |
+| The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. The share and its limit had no test, and now have one in `leader/backlog.rs`. |
 | The write queue's tests moved, and other tests follow new interfaces | No assertion changed. |
 
 Three checks of the simulator changed after that. A third reviewer, who wrote none of them, read each.
@@ -309,7 +309,7 @@ Three checks of the simulator changed after that. A third reviewer, who wrote no
 
 **A gap that the simulator can no longer show.** A running repair may list a range that covers the engine's report of a rollback, and a worker that opens later then takes the report
 for absent. Its replicas start as if from an old disk, and not as rebuilding. That needs a rollback, and a bad block that ends just before the reports' keys in an older table of the log.
-The reviewer traced this in the code, and did not reproduce it.
+The reviewer traced this in the code. It has since been [reproduced and fixed](bugs-found.md#a-repair-could-hide-a-report-of-a-rollback).
 
 ## The audit of damage, recovery and the one rule
 
@@ -327,7 +327,7 @@ Together they had 5.6 million operations and 550 faults, at about 2,000 operatio
 | An answer within 5 s | **Not shown** for a few requests | They took up to 5.9 s while the recorder itself stalled for 1.3 s. All others took 4.8 s at most. |
 
 `liana verify` at 09795ba kept 23 of 23 with `--survive node`, and 24 of 24 with `--survive region`. The audit found that `liana recover` waits on a follower that is cut off, and three
-statements in the documents that were too hopeful or too broad. Those are corrected, and the wait is a known limit.
+statements in the documents that were too hopeful or too broad. Those are corrected, and the wait [has been fixed](bugs-found.md#liana-recover-waited-for-a-follower-that-was-cut-off).
 
 The auditor corrected the checker twice after seeing a verdict, and nobody has reviewed those changes. It had demanded that a restarted region refuse even the shards whose majority
 is inside it, and it had assumed that every fallback happens within 3 s.

@@ -453,31 +453,56 @@ which is less than an election after a failure takes, and then makes the same de
 Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected the same term again, and the
 empty entry that opens it had the index and term of the last true entry. The witness now compares the nonce that the next entry follows.
 
-## A token from a lost history can be ahead of the recovered shard (not fixed)
+## A token from a lost history was ahead of the recovered shard
 
-In damage seed 27159, a primary whose clock was 385 s fast acknowledged a write, the write was lost, and every follower restarted. The recovery started
-above every version that survived, but 0.3 s below that write's. Reads of the shard with that write's token get `UNAVAILABLE` until the clocks pass
-its version. No survivor knows that version, so a fix would have to put the history in the token.
+- **Symptom.** Damage seeds 27159, 51951, 111536, 121479 and 122663: a read with a session token got `UNAVAILABLE` from a healthy shard.
+- **Cause.** The token covered a write that was lost, and that no survivor had seen. A wrong clock then made the new history start below that write's version, so the
+  read waited for a version that was minutes away.
+- **Fix.** A barrier covers every acknowledged write that the shard has, so it meets any token. A read whose version has not come in half a second asks for one.
+  We had thought that the token would have to name the history. That would have made every token longer, and a token's floors stand for many shards, each with its own history.
+  Asking for a barrier at once would have needed no timeout, but would add a commit to most token reads in another region.
 
 ## The simulator demanded an answer that promise 8 forbids
 
 In seed 4021819 a region was cut off a second after it restarted, while a follower still streamed from another region, and the simulator demanded an item that the connection had already read at a newer version than the region's replica held. The follower was right to refuse, so after a second loss the simulator now accepts `UNAVAILABLE` in the lost region, only for an item that the connection wrote or read at a version that no replica there has reached.
 
-## Damage seeds that still fail
+## Half a snapshot came back as a copy
 
-At 4bb06c4, three of the 10,000 damage seeds from 50000 failed. None of them gave a wrong answer, and we have not yet traced them.
+- **Symptom.** Damage seeds 53311 and 127657: long after a recovery, a node had a superseded copy that nobody had set aside. No answer was wrong.
+- **Cause.** A snapshot that was never installed left its rows in the spare area, and a recovery did not clear it. When the node later lost its inventory, it took
+  every area with a row for a copy. One of an earlier history is kept until an operator deletes it.
+- **Fix.** A replica clears its spare area whenever it starts again empty, or is promoted.
 
-| Seed | What the simulator saw |
-|---|---|
-| 51951 | A read that demanded a fresh copy got `UNAVAILABLE` with no cause. |
-| 53311 | A leader was left with a damaged copy of a shard. |
-| 55399 | A read got `UNAVAILABLE` because its link type was unknown and the catalog's shard was thought lost. |
+## The simulator damaged a majority by mistake
+
+In damage seed 55399 the catalog's shard was lost in a scenario that promises to spare a majority. The server was right. One voter had a bad block in an old log entry,
+and the scenario took it for intact once the log had been cut. That deletion was not synced yet, so a power cut brought the block back, and the scenario then
+damaged a second voter. A bad block now counts until its deletion is synced, which also makes the check for repairs stricter.
+
+## A repair could hide a report of a rollback
+
+- **Symptom.** None was seen. [A reviewer](audit.md#the-changes-for-speed-and-the-last-fixes) traced it in the code, and a test on real RocksDB then reproduced it.
+- **Cause.** A leader's workers open one after another, and each reads the engine's report. A repair in between could list a range that covered the report's key,
+  and the later workers took the report for absent. Their replicas then voted as if they had lost nothing.
+- **Fix.** A repair writes each pending report again, and leaves its key out of the unreadable ranges. Taking every unreadable report for a present one would have let
+  one bad block cost a healthy node all of its shards.
+
+## `liana recover` waited for a follower that was cut off
+
+The command took a shard for recovered when a write through the operator's follower succeeded. Now the leaders' status decides, the follower gets ten more seconds, and the
+command ends with a warning that names it.
+
+## The simulator judged an excused election twice
+
+Voters with old disks may elect a term again, and the witness allows that while a shard may fork. But it kept the first winner. So when a story ended the allowance, the second
+winner, which was still the primary, was reported. The story had passed only because the same node won both times, until [elections changed](slow-syncs.md).
+The witness now records the second winner, and holds the term to it.
 
 ## A split vote after a heal kept a follower on a replica that was behind
 
 - **Symptom.** Seeds 5063238 and 5072135, against promise 4: five seconds after a heal, a read missed an acknowledged write. The copy was late, not stale for good.
 - **Cause.** Two of five voters had restarted, and two of the others stood at once and split the vote, so the election took nearly five seconds. No replica was current, so the follower stayed on its own region's, though it heard from others that had the write.
-- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The slow election is not fixed: candidates give way only once they know of a recovering voter.
+- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The split vote [was fixed later](slow-syncs.md#split-votes).
 
 ## A read went back to before an object's creation
 

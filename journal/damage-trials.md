@@ -51,7 +51,7 @@ No trial of the new code failed, nor did any of 1,500 at dd9f56f and 1,000 at e3
 
 Those nine (seeds 1, 2, 4, 11, 19, 21, 24, 28 and 29) all had three voters. None gave a wrong answer or reported damage, and two had not
 yet had a cut. In each, the slow syncs that the leaders logged had a median of about one second, and the shards kept losing their
-primaries. We infer that elections do not settle when every voter's sync takes that long. That is not confirmed, and not fixed.
+primaries. Elections did not settle when every voter's sync took that long, [which has been fixed](slow-syncs.md).
 
 The trials provoke the old defect seldom. A script that only writes large objects to a new lone server met it in 7 of 56 cuts on the same day, and
 we did not find out why it does so much better. More neighbours that commit ext4's journal, and only large writes, gave 3 in 180. The trials

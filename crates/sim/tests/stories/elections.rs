@@ -1,5 +1,5 @@
-use liana_graph::NodeId;
 use liana_graph::cluster::{Role, Survive};
+use liana_graph::{Id, NodeId};
 use liana_sim::world::{Pace, Plan, World};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -106,25 +106,27 @@ fn a_shard_goes_home_in_one_election_though_syncs_take_seconds() -> Checked {
     Ok(())
 }
 
-/// A power cut would make it forget that vote, and it could then help another candidate to win the same term.
-#[test]
-fn a_candidate_does_not_win_before_its_own_vote_is_saved() -> Checked {
-    let (mut cluster, _) = begin(Plan::roomy(5, Survive::Region))?;
+/// The primary of five voters has been dead for a second, and the disk of the next in rank hangs just before it stands.
+fn next_in_rank_hangs() -> Checked<(Cluster, Id, Vec<NodeId>)> {
+    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
     let voters = cluster.world.topology().group(SHARD).voters.clone();
     cluster.world.kill(voters[0]);
     cluster.run_for(SECOND)?;
     set_sync_time(&mut cluster, &voters[1..2], 600 * SECOND);
+    Ok((cluster, id, voters))
+}
+
+/// A power cut would make it forget that vote, and it could then help another candidate to win the same term.
+#[test]
+fn a_candidate_does_not_win_before_its_own_vote_is_saved() -> Checked {
+    let (mut cluster, _, voters) = next_in_rank_hangs()?;
     assert!(!cluster.run_until(10 * SECOND, |cluster| cluster.world.leader_of(SHARD) == Some(voters[1]))?);
     Ok(())
 }
 
 #[test]
 fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
-    let voters = cluster.world.topology().group(SHARD).voters.clone();
-    cluster.world.kill(voters[0]);
-    cluster.run_for(SECOND)?;
-    set_sync_time(&mut cluster, &voters[1..2], 600 * SECOND);
+    let (mut cluster, id, voters) = next_in_rank_hangs()?;
     cluster.run_for(2 * SECOND)?;
     save(&mut cluster, voters[4] + 1, put(id, "after"))?;
     assert_eq!(cluster.world.leader_of(SHARD), Some(voters[2]));

@@ -495,7 +495,7 @@ command ends with a warning that names it.
 ## The simulator judged an excused election twice
 
 Voters with old disks may elect a term again, and the witness allows that while a shard may fork. But it kept the first winner. So when a story ended the allowance, the second
-winner, which was still the primary, was reported. The story had passed only because the same node won both times, until [elections changed](slow-syncs.md).
+winner, which was still the primary, was reported. The story had passed only as long as its timing let the same node win both times.
 The witness now records the second winner, and holds the term to it.
 
 ## A split vote after a heal kept a follower on a replica that was behind

@@ -51,7 +51,15 @@ sync takes between a quarter of the time given and all of it. Each figure is fro
 On real processes, a preloaded library made every `fdatasync` take 0.7 to 1.3 s. A new cluster of three voters on a shared machine then refused all of 300 writes
 before the change. With all but the first part, it acknowledged all 300, in 1.6 s at the median and 2.5 s at most.
 
-REAL
+`liana-trials power --trials 30 --jobs 10` ran with the same library, on eight cores that were also running seeds. Twelve of those trials have three voters.
+
+| | Of the twelve, failed |
+|---|---|
+| Before | 12: the new cluster never took a write |
+| With all but the first part and the half second (db90fe0) | 5, most of them with a shard that had no current primary |
+| Now | 0 |
+
+Such a disk still costs time. A copy is often more than the 2 s behind that `liana status` allows, and an election takes longer than promise 6 allows.
 
 ## Split votes
 

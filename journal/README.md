@@ -47,6 +47,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
+- [Hedged reads in the clients](hedging.md): stalls on one machine, asking a second follower, and never going back.
 - [A second copy for slow misses](second-copy.md): hedging, diverting, and leaving a leader that stays slow.
 - [On time through faults](on-time-through-faults.md): it is the return that costs, and not the loss.
 

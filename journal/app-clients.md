@@ -1,7 +1,7 @@
 # The Python and TypeScript clients
 
 The numbers are from single runs of throwaway scripts, against three regions of `liana dev` on a busy machine.
-They served only to choose.
+They served only to choose. The pools of connections that are described here were [later replaced](hedging.md#python-and-typescript).
 
 ## Writes get their own connections
 

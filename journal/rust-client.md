@@ -9,7 +9,7 @@ At first that was because replies came in order. Now it takes [tickets](tickets.
 make a follower stop reading a connection. Every write carries `SESSION`, if only an empty one. Otherwise the connection would be
 a session, and every user's reads would wait for every other's writes.
 
-A frozen follower breaks no connection. A plain read gives it one second and then goes to another; a write waits the
+A frozen follower breaks no connection. A plain read is [hedged](hedging.md) after 20 ms, or if it cannot be, goes to another after one second; a write waits the
 contract's five, and one more. The follower is then avoided until it answers a `PING`.
 
 An error speaks of one attempt, and the caller wants to know about all of them. So once an attempt has had no outcome,

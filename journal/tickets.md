@@ -33,7 +33,7 @@ queue, and care with half-sent replies. It was simpler to let such a connection 
 The gain grows with the region, as we had reasoned. In regions of one leader, at 60,000, both were 99.98% on time, and in other such trials
 the machines' noise hid any difference.
 
-Stock clients, and ours in Python and TypeScript, gain nothing: they take their replies in order as before.
+Stock clients gain nothing: they take their replies in order as before. Ours in Python and TypeScript [took tickets later](hedging.md#python-and-typescript).
 
 ## Two things that clients need not do
 
@@ -44,4 +44,4 @@ follower carried both shares for longer. And the loss of a follower sends the le
 **Asking another follower.** The generator gave up on a follower that had owed a reply for 30 ms and said nothing, and asked others until it
 spoke (c77899e). In regions of four followers that never happened. In the region of twenty it gave 99.96% and 99.68% on time against 99.97% and 99.96%,
 and at the higher rate 99.0% and 99.7% against 98.1% and 98.7%. That is no clear gain. What holds renders up there is a leader's machine
-or the generator's own, and no other follower can help with either. Removed.
+or the generator's own, and no other follower can help with either. Removed, and [later built again](hedging.md), since that trial had no slow follower in it.

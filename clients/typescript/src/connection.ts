@@ -18,7 +18,7 @@ export interface SocketOptions {
   socketTimeout?: number;
 }
 
-/** Stands for one connection. */
+/** A follower, until one of its connections is replaced. Answers may go back on a new connection. */
 export type Source = { readonly address: string };
 
 /** What came of a command, and where from. */
@@ -47,7 +47,6 @@ export function split(address: string): { host: string; port: number } {
 
 export class Connection {
   isClosed = false;
-  readonly #source: Source;
   readonly #socket: Socket;
   readonly #timeout: number;
   #timer?: NodeJS.Timeout;
@@ -59,15 +58,14 @@ export class Connection {
   readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
 
   constructor(
-    address: string,
+    public source: Source,
     { username, password, tls, connectTimeout = 2000, socketTimeout = 6000 }: SocketOptions,
     private readonly progress: Progress,
   ) {
-    const { host, port } = split(address);
+    const { host, port } = split(source.address);
     const login = password ? [["AUTH", ...(username ? [username] : []), password]] : [];
     const greeting = [...login, ["HELLO", "3"], ["CLIENT", "TICKETS"]];
     const servername = isIP(host) ? undefined : host;
-    this.#source = { address };
     this.#timeout = socketTimeout;
     this.#greetingsOwed = greeting.length;
     this.#socket = tls ? connectTls({ host, port, servername, ...tls }) : connect({ host, port });
@@ -97,7 +95,7 @@ export class Connection {
     clearTimeout(this.#timer);
     this.progress.replied += this.#waiting.length;
     for (const attempt of this.attempts())
-      this.#finish(attempt, refusal ?? new NoAnswer(this.#source.address, cause, this.#greetingsOwed === 0));
+      this.#finish(attempt, refusal ?? new NoAnswer(this.source.address, cause, this.#greetingsOwed === 0));
     this.#waiting = [];
     this.#tickets.clear();
   }
@@ -159,7 +157,7 @@ export class Connection {
     if (error instanceof Overloaded) this.progress.overloaded++;
     if (call.isSettled || (error && call.attempts > 0)) return;
     call.isSettled = true;
-    call.settle({ error, reply, source: this.#source });
+    call.settle({ error, reply, source: this.source });
   }
 
   #flush(): void {

@@ -47,7 +47,10 @@ export class Connections {
     let connection = this.#lanes[lane].get(address);
     if (!connection || connection.isClosed) {
       const progress = lane === "read" ? this.monitor.progress(address) : new Progress();
-      this.#lanes[lane].set(address, (connection = new Connection(address, this.options, progress)));
+      const other = this.#lanes[lane === "read" ? "write" : "read"].get(address);
+      const source = other && !connection ? other.source : { address };
+      if (other) other.source = source;
+      this.#lanes[lane].set(address, (connection = new Connection(source, this.options, progress)));
     }
     return connection;
   }

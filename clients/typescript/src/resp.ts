@@ -1,7 +1,6 @@
 // The Redis protocol, version 3, as far as Liana uses it.
 //
-// ioredis has no public way to hear a push, which tickets need, and its work for each command was most of this
-// client's time.
+// ioredis passes on only the pushes of publish and subscribe, so it cannot take tickets.
 
 import { InvalidCommand } from "./errors.js";
 import type { Reply, Word } from "./wire.js";

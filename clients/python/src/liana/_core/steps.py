@@ -14,7 +14,7 @@ Lane = Literal["read", "write"]
 
 
 class Source(NamedTuple):
-    """One connection to a follower."""
+    """A follower, until one of its connections is replaced. Answers may go back on a new connection."""
 
     address: str
     number: int

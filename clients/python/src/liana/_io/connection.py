@@ -1,6 +1,5 @@
 """One socket, which all callers share. It takes tickets, so no reply waits for a slower one before it."""
 
-import itertools
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -13,8 +12,6 @@ from .._core.steps import NoAnswer, Outcome, Request, Source, Words, error_in
 from ..errors import InvalidCommand, LianaError, Overloaded, error_for
 from .loop import Cancellable, Loop, Transport
 from .settings import Settings
-
-_numbers = itertools.count(1)
 
 
 def encode(words: Words) -> bytes:
@@ -52,10 +49,10 @@ class Attempt:
 
 
 class Connection:
-    def __init__(self, address: str, loop: Loop, settings: Settings, progress: Progress) -> None:
+    def __init__(self, source: Source, loop: Loop, settings: Settings, progress: Progress) -> None:
         self.progress = progress
         self.is_closed = False
-        self._source = Source(address, next(_numbers))
+        self.source = source
         self._settings = settings
         self._loop = loop
         self._parser = hiredis.Reader(replyError=_refusal)
@@ -67,7 +64,7 @@ class Connection:
         # Each with the place of its item in the reply, or None if it stands for the whole.
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
         self._timer: Cancellable | None = None
-        host, _, port = address.rpartition(":")
+        host, _, port = source.address.rpartition(":")
         loop.connect(self, host.strip("[]"), int(port))
 
     def send(self, call: Call) -> None:
@@ -75,12 +72,14 @@ class Connection:
         self.progress.sent += 1
         self._waiting.append(Attempt(call, time.monotonic() + self._settings.socket_timeout))
         self._unsent.append(call.command)
-        if len(self._unsent) == 1:
-            # All that is sent in one turn of the loop shares a packet.
-            self._loop.call_soon(self._flush)
         self._timer = self._timer or self._loop.call_later(
             self._settings.socket_timeout, self._check_deadline
         )
+        if len(self._waiting) == 1:
+            self._flush()
+        elif len(self._unsent) == 1:
+            # On a busy connection, all that is sent in one turn of the loop shares a packet.
+            self._loop.call_soon(self._flush)
 
     def attempts(self) -> Iterator[Attempt]:
         """Those with no answer yet, oldest first."""
@@ -97,7 +96,7 @@ class Connection:
             self._transport.abort()
         self.progress.replied += len(self._waiting)
         for attempt in self.attempts():
-            message = f"no answer from {self._source.address}: {reason}"
+            message = f"no answer from {self.source.address}: {reason}"
             self._finish(attempt, refusal or NoAnswer(message, sent=not self._greetings_owed))
         self._waiting.clear()
         self._tickets.clear()
@@ -166,7 +165,7 @@ class Connection:
         if isinstance(error, Overloaded):
             self.progress.overloaded += 1
         if not call.request.answered_by and not (error and call.attempts):
-            call.request.answered_by = self._source
+            call.request.answered_by = self.source
             call.step.outcomes[call.place] = error or outcome
             call.step.missing -= 1
             if not call.step.missing:

@@ -1,13 +1,16 @@
 """Two connections to each follower. It hedges the reads that wait for a late one."""
 
+import itertools
 from collections.abc import Callable
 
 from .._core.monitor import TICK_SECONDS, Monitor, Progress
-from .._core.steps import Lane, Outcome, Request
+from .._core.steps import Lane, Outcome, Request, Source
 from ..errors import InvalidCommand
 from .connection import Call, Connection, Step, encode
 from .loop import Cancellable, Loop
 from .settings import Settings
+
+_numbers = itertools.count(1)
 
 
 class Pool:
@@ -45,7 +48,11 @@ class Pool:
         connection = self._connections.get((address, lane))
         if connection is None or connection.is_closed:
             progress = self._monitor.progress(address) if lane == "read" else Progress()
-            connection = Connection(address, self._loop, self._settings, progress)
+            other = self._connections.get((address, "write" if lane == "read" else "read"))
+            source = other.source if other and not connection else Source(address, next(_numbers))
+            if other:
+                other.source = source
+            connection = Connection(source, self._loop, self._settings, progress)
             self._connections[address, lane] = connection
         return connection
 

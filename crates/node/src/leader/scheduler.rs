@@ -62,9 +62,7 @@ impl<'a> Scheduler<'a> {
     pub fn run_owner(&self, worker: usize, parker: &Parker) -> Result<()> {
         while self.node.is_running() {
             let timeout = self.run_as_owner(worker)?;
-            if !self.outputs.1.is_empty() {
-                self.node.wake_network();
-            }
+            self.send_outputs();
             parker.park_timeout(timeout);
         }
         Ok(())
@@ -101,18 +99,22 @@ impl<'a> Scheduler<'a> {
     /// The same for a disk thread, which also sends the output.
     pub fn run_and_send(&self, worker: usize) -> Result<()> {
         self.run_or_wake(worker)?;
-        if !self.outputs.1.is_empty() {
-            let is_done = self.network.try_lock().is_some_and(|mut network| network.send_for_sleeper(self));
-            if !is_done {
-                self.node.wake_network();
-            }
-        }
+        self.send_outputs();
         Ok(())
     }
 
     /// Drops the workers. That closes their mailboxes and their queues to the disk threads, which then end.
     pub fn stop(&self) {
         self.workers.iter().for_each(|slot| *slot.lock() = None);
+    }
+
+    fn send_outputs(&self) {
+        if !self.outputs.1.is_empty() {
+            let is_done = self.network.try_lock().is_some_and(|mut network| network.send_for_sleeper(self));
+            if !is_done {
+                self.node.wake_network();
+            }
+        }
     }
 
     fn run(&self, slot: &mut Option<Slot>, leader: &mut Leader) -> Result<()> {

@@ -2,6 +2,7 @@ use liana_graph::Id;
 use liana_graph::command::{LinkEdit, Operation};
 use liana_sim::clients::{FRIEND, Receipt};
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_wire::peer::Message;
 
 use crate::cast::*;
 
@@ -121,4 +122,18 @@ fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() 
         assert!(store.iter().all(|store| store.blocking_reads() == 0));
     }
     cluster.audit()
+}
+
+#[test]
+fn a_write_of_an_item_that_its_follower_does_not_hold_takes_one_round_trip() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.wiretap();
+    for round in 0..10 {
+        save(&mut cluster, HOME.follower, put(id, round))?;
+    }
+    let messages = cluster.world.wiretap();
+    let count = |is_wanted: fn(&Message) -> bool| messages.iter().filter(|(.., it)| is_wanted(it)).count();
+    assert_eq!(count(|message| matches!(message, Message::Propose(_))), 10);
+    assert_eq!(count(|message| matches!(message, Message::Await { .. })), 0);
+    Ok(())
 }

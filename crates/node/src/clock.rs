@@ -14,6 +14,11 @@ pub fn now() -> Now {
     Now { steady: START.elapsed().as_millis() as Millis, wall_us: wall.as_micros() as u64 }
 }
 
+/// When a sleep that begins now would end, by the steady clock.
+pub fn after(timeout: Duration) -> Millis {
+    now().steady.saturating_add(timeout.as_millis().try_into().unwrap_or(Millis::MAX))
+}
+
 /// Fires once a period. Ticks that were missed, as in a pause, are not made up.
 pub struct Ticker {
     period: Millis,

@@ -7,11 +7,13 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use liana_graph::Millis;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
 
 use super::Node;
 use super::worker::Worker;
+use crate::clock;
 use crate::stall::Watch;
 
 /// A turn that starts with no more events than this counts as short.
@@ -33,12 +35,18 @@ pub trait Turns<'a>: Send {
 pub struct Scheduler<'a> {
     node: &'a Node<'a>,
     /// A thread holds its own lock except while it sleeps. Another thread only ever tries to take it.
-    workers: Vec<Mutex<Box<dyn Turns<'a> + 'a>>>,
+    workers: Vec<Mutex<Slot<'a>>>,
+}
+
+struct Slot<'a> {
+    turns: Box<dyn Turns<'a> + 'a>,
+    /// When its own thread's present sleep ends, at the latest.
+    wakes_at: Millis,
 }
 
 impl<'a> Scheduler<'a> {
     pub fn new(node: &'a Node<'a>, workers: impl Iterator<Item = Box<dyn Turns<'a> + 'a>>) -> Self {
-        Scheduler { node, workers: workers.map(Mutex::new).collect() }
+        Scheduler { node, workers: workers.map(|turns| Mutex::new(Slot { turns, wakes_at: 0 })).collect() }
     }
 
     /// Runs a worker on this thread until the node stops.
@@ -53,7 +61,8 @@ impl<'a> Scheduler<'a> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
                 other => other?,
             }
-            let (mut own, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
+            let (mut slot, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
+            let own = &mut slot.turns;
             let ticking = own.take_events(&events, poll.registry());
             let is_short = sleeps && !ticking && events.iter().count() <= FEW_EVENTS;
             own.worker().runner.may_take_a_turn = is_short;
@@ -62,6 +71,7 @@ impl<'a> Scheduler<'a> {
                 self.run_or_wake(sleeper);
             }
             timeout = own.patience().min(own.worker().until_tick());
+            slot.wakes_at = clock::after(timeout);
         }
         Ok(())
     }
@@ -71,9 +81,9 @@ impl<'a> Scheduler<'a> {
         if mailbox.is_asleep()
             && let Some(mut sleeper) = self.workers[number].try_lock()
         {
-            sleeper.worker().desk.now = crate::clock::now();
-            sleeper.finish_turn(false);
-            if sleeper.patience() == Duration::MAX {
+            sleeper.turns.worker().desk.now = clock::now();
+            sleeper.turns.finish_turn(false);
+            if clock::after(sleeper.turns.patience()) >= sleeper.wakes_at {
                 return;
             }
         }

@@ -4,8 +4,8 @@
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use liana_graph::Now;
 use liana_graph::cluster::Role;
+use liana_graph::{Millis, Now};
 use liana_leader::Dispatcher;
 use liana_store::TICK;
 use liana_store::disk;
@@ -22,6 +22,8 @@ pub struct Network<'a> {
     dispatcher: Dispatcher,
     mesh: Mesh,
     ticker: Ticker,
+    /// When the network thread's present sleep ends, at the latest.
+    wakes_at: Millis,
 }
 
 /// The network thread's loop. It holds the network's lock except while it sleeps.
@@ -40,14 +42,14 @@ pub fn run(scheduler: &Scheduler, mut poll: Poll) -> Result<(), Stop> {
 impl<'a> Network<'a> {
     pub fn new(node: &'a Node, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
         mesh.follow(dispatcher.mux.topology());
-        Network { node, dispatcher, mesh, ticker: Ticker::new(TICK) }
+        Network { node, dispatcher, mesh, ticker: Ticker::new(TICK), wakes_at: 0 }
     }
 
     /// Sends the workers' outputs while the network thread sleeps. Returns whether that thread may go on sleeping.
     pub fn send_for_sleeper(&mut self, scheduler: &Scheduler) -> bool {
         self.dispatch();
         self.send(scheduler, clock::now());
-        self.patience() == Duration::MAX
+        clock::after(self.patience()) >= self.wakes_at
     }
 
     /// Returns how long the thread may sleep.
@@ -68,7 +70,9 @@ impl<'a> Network<'a> {
         self.send(scheduler, now);
         let patience =
             if may_read || self.dispatcher.mux.has_inputs() { self.patience() } else { LOOK_AGAIN };
-        Ok(patience.min(worker_timeout).min(self.ticker.timeout(false)))
+        let timeout = patience.min(worker_timeout).min(self.ticker.timeout(false));
+        self.wakes_at = clock::after(timeout);
+        Ok(timeout)
     }
 
     /// Returns how long this thread may sleep as the owner of a worker.

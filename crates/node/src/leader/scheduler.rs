@@ -3,7 +3,7 @@
 //! Each worker has a thread of its own, its *owner*, and under load only the owner runs it. But to wake a sleeping
 //! thread takes longer than a small turn does. If every step woke the next thread, a lone write would wake the network
 //! thread, the owner, the sync thread, the owner again and the network thread again. So a thread that has a little work
-//! for an idle worker runs that turn itself, and a disk thread then also sends the turn's output, unless the network
+//! for an idle worker runs that turn itself, and whoever has run a turn also sends its output, unless the network
 //! thread is awake. A lone write wakes only the network thread and the sync thread on its way, and a lone miss only the
 //! network thread and a reader.
 //!
@@ -96,7 +96,7 @@ impl<'a> Scheduler<'a> {
         Ok(())
     }
 
-    /// The same for a disk thread, which also sends the output.
+    /// The same for a disk thread, which then sends the output.
     pub fn run_and_send(&self, worker: usize) -> Result<()> {
         self.run_or_wake(worker)?;
         self.send_outputs();

@@ -34,7 +34,7 @@ start_follower "$many"
 for _ in $(seq "$runs"); do
     for threads in 1 "$many"; do
         start_follower "$threads"
-        load=(--connections $((16 * threads)) --threads $((threads == 1 ? 2 : others * 5 / 8)))
+        load=(--connections $((32 * threads)) --threads $((threads == 1 ? 2 : others * 5 / 8)))
         render "${load[@]}" --seconds $((threads == 1 ? 10 : 3)) >/dev/null
         show_threads leader-1 follower-1 &
         record "$threads cores" "$(render "${load[@]}" --seconds 3)"

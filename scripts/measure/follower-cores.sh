@@ -35,7 +35,8 @@ for _ in $(seq "$runs"); do
     for threads in 1 "$many"; do
         start_follower "$threads"
         load=(--connections $((32 * threads)) --threads $((threads == 1 ? 2 : others * 5 / 8)))
-        render "${load[@]}" --seconds $((threads == 1 ? 10 : 3)) >/dev/null
+        # A cold follower misses most items, and would shed some if all the renders were in flight at once.
+        render "${load[@]}" --in-flight 4 --seconds $((threads == 1 ? 12 : 4)) >/dev/null
         show_threads leader-1 follower-1 &
         record "$threads cores" "$(render "${load[@]}" --seconds 3)"
     done

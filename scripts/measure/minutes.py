@@ -1,0 +1,84 @@
+#!/usr/bin/env python3
+"""Reports a long run minute by minute. It reads the nodes' metrics, so they may be on other machines.
+
+  minutes.py watch CLUSTER_FILE FIRST_SECOND MINUTES >NOTES   notes every node's metrics; FIRST_SECOND is a Unix time
+  minutes.py tell NOTES REPORT                                sets them beside the generator's report
+"""
+import json
+import re
+import sys
+import time
+import urllib.request
+from collections import Counter
+from pathlib import Path
+
+MIB = 1 << 20
+WRITE_BUCKET = re.compile(r'liana_write_duration_seconds_bucket\{le="(.*)"\}')
+HEADINGS = (
+    "minute", "on time", "leader MiB", "follower MiB", "write p50 ms", "p99", "slowest", "write stalls", "store MiB", "cores",
+)  # fmt: skip
+
+
+def metrics(address):
+    with urllib.request.urlopen(f"http://{address}/metrics", timeout=10) as reply:
+        lines = [line.rsplit(" ", 1) for line in reply.read().decode().splitlines() if not line.startswith("#")]
+    return {name: float(value) for name, value in lines}
+
+
+def watch(cluster_file, first_second, minutes):
+    nodes = re.findall(r'^role = "(\w+)".*?^http = "(.*?)"', Path(cluster_file).read_text(), re.MULTILINE | re.DOTALL)
+    for minute in range(int(minutes) + 1):
+        time.sleep(max(0, int(first_second) + 60 * minute - time.time()))
+        print(json.dumps([(role, metrics(address)) for role, address in nodes]), flush=True)
+
+
+def total(note):
+    sums = Counter()
+    for _, figures in note:
+        sums.update(figures)
+    return sums
+
+
+def write_latency(change, share):
+    """The upper bound, in milliseconds, of the histogram's bucket that this share of the writes reaches."""
+    buckets = sorted((float(found[1]), change[name]) for name in change if (found := WRITE_BUCKET.fullmatch(name)))
+    return next(f"{1000 * bound:g}" for bound, count in buckets if count >= share * buckets[-1][1])
+
+
+def on_time(seconds):
+    return sum(second["on_time"] for second in seconds) / max(1, sum(second["renders"] for second in seconds))
+
+
+def row(minute, before, after, seconds):
+    def largest_mib(role):
+        return int(max(figures["process_resident_memory_bytes"] for its, figures in after if its == role) / MIB)
+
+    change = total(after)
+    change.subtract(total(before))
+    return (
+        minute,
+        f"{on_time(seconds):.3%}",
+        largest_mib("leader"),
+        largest_mib("follower"),
+        *(write_latency(change, share) for share in (0.5, 0.99, 1)),
+        int(change["liana_store_write_stalls_total"]),
+        int(total(after)["liana_store_bytes"] / MIB),
+        f"{change['process_cpu_seconds_total'] / 60:.1f}",
+    )
+
+
+def tell(notes_file, report_file):
+    notes = [json.loads(line) for line in Path(notes_file).read_text().splitlines()]
+    regions = [tally["seconds"] for tally in json.loads(Path(report_file).read_text())["regions"].values()]
+    rows = [HEADINGS]
+    for minute, (before, after) in enumerate(zip(notes, notes[1:])):
+        seconds = [second for region in regions for second in region[60 * minute : 60 * minute + 60]]
+        rows.append(row(minute + 1, before, after, seconds))
+    for cells in rows:
+        print("  ".join(f"{cell:>{max(8, len(heading))}}" for cell, heading in zip(cells, HEADINGS)))
+    stalls = sum(cells[HEADINGS.index("write stalls")] for cells in rows[1:])
+    print(f"{min(map(on_time, regions)):.3%} on time over {len(rows) - 1} minutes, with {stalls} write stalls")
+
+
+action, *arguments = sys.argv[1:]
+{"watch": watch, "tell": tell}[action](*arguments)

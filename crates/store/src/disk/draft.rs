@@ -60,7 +60,7 @@ impl Draft {
     pub fn encode(&mut self, value: &impl Serialize) -> Bytes {
         self.scratch.clear();
         self.scratch =
-            postcard::to_extend(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
+            postcard::to_io(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
         Bytes::copy_from_slice(&self.scratch)
     }
 

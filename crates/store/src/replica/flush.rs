@@ -155,7 +155,7 @@ impl Replica {
             recovery_nonces: office.recovering_peers.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
-        let data = postcard::to_extend(&entry, Vec::with_capacity(bundle.bytes));
+        let data = postcard::to_io(&entry, Vec::with_capacity(bundle.bytes));
         if self.raft.propose(Vec::new(), data.expect("an entry always encodes")).is_err() {
             return Err(bundle);
         }

@@ -16,6 +16,8 @@ echo "The nodes are held to $((limit_kib / 1024)) MiB. The leader is set to $((l
 limit_memory $((limit_kib / 1024))
 liana=$(confined "$liana") start_cluster
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads 2
+# Compactions that the load left would lower the highest rate, and so make the long run easier.
+scripts/measure/minutes.py settle "$scratch/dev/cluster.toml"
 find_peak
 
 # The generator first works out the length of every list, which takes a few seconds for each million users.

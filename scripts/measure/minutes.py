@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Reports a long run minute by minute. It reads the nodes' metrics, so they may be on other machines.
 
+  minutes.py settle CLUSTER_FILE                              waits until no leader has compactions to catch up on
   minutes.py watch CLUSTER_FILE FIRST_SECOND MINUTES >NOTES   notes every node's metrics; FIRST_SECOND is a Unix time
   minutes.py tell NOTES REPORT                                sets them beside the generator's report
 """
@@ -25,8 +26,18 @@ def metrics(address):
     return {name: float(value) for name, value in lines}
 
 
+def nodes_in(cluster_file):
+    """The role and the HTTP address of each."""
+    return re.findall(r'^role = "(\w+)".*?^http = "(.*?)"', Path(cluster_file).read_text(), re.MULTILINE | re.DOTALL)
+
+
+def settle(cluster_file):
+    while any(metrics(address)["liana_store_compaction_backlog_bytes"] for _, address in nodes_in(cluster_file)):
+        time.sleep(2)
+
+
 def watch(cluster_file, first_second, minutes):
-    nodes = re.findall(r'^role = "(\w+)".*?^http = "(.*?)"', Path(cluster_file).read_text(), re.MULTILINE | re.DOTALL)
+    nodes = nodes_in(cluster_file)
     for minute in range(int(minutes) + 1):
         time.sleep(max(0, int(first_second) + 60 * minute - time.time()))
         print(json.dumps([(role, metrics(address)) for role, address in nodes]), flush=True)
@@ -81,4 +92,4 @@ def tell(notes_file, report_file):
 
 
 action, *arguments = sys.argv[1:]
-{"watch": watch, "tell": tell}[action](*arguments)
+{"settle": settle, "watch": watch, "tell": tell}[action](*arguments)

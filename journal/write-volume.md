@@ -41,6 +41,40 @@ The write-ahead log takes 2.6 bytes for each: 1.1 for the Raft log and 1.5 for t
 compaction, so no option reaches the aim. The graph's rows would have to skip the write-ahead log, and be applied again from the Raft log after a crash.
 A restart would then go back by a whole write buffer, and the [inspection](damaged-tables.md) could no longer take a gap in the sequence numbers as a loss. It was not built.
 
+That design would also save less than those 1.5 bytes. The Raft log could no longer be truncated until the graph's write buffer was flushed, so nearly every
+entry would reach a table. That costs about 0.7 again.
+
+## A second search for cheap savings
+
+None of these was kept. Each is one run of `liana bench load` into one region with `--threads 1 --leader-memory 96MiB`, counted by `scripts/measure/disk_writes.py`.
+The options were set through a temporary variable. Compactions vary by a third between runs, according to how many tables wait at level 0 when the load ends.
+
+| MiB for 1,108 MiB of graph, on a shared machine with a load average of 60 to 160 | Write-ahead log | Flushes | Compactions | For each byte |
+|---|---|---|---|---|
+| As it is | 2,786 | 1,675 | 2,815 | 6.6 |
+| The graph loaded in the order of its ids | 2,786 | 1,687 | 2,501 | 6.3 |
+| Each level 4 times the last, and not 10 | 2,783 | 1,678 | 2,834 | 6.6 |
+| Universal compaction | 2,781 | 1,642 | 2,098 | 5.9 |
+| Two of the log's write buffers flushed together | 2,783 | 1,544 | 1,972 | 5.7 |
+| No compression of tables | 2,761 | 1,751 | 2,819 | 6.6 |
+
+| MiB for 438 MiB of graph, on an idle virtual machine of 8 cores | Write-ahead log | Flushes | Compactions | For each byte |
+|---|---|---|---|---|
+| 6fd6d29 | 1,122 | 1,003 | 885 | 6.9 |
+| As it is | 1,091 | 672 | 718 | **5.7** |
+| The graph loaded in the order of its ids | 1,089 | 662 | 718 | 5.6 |
+| 4,096 writes in flight, and not 32,768 | 1,094 | 580 | 734 | 5.5 |
+| Two of the log's write buffers flushed together | 1,095 | 606 | 696 | 5.5 |
+
+- **Sorted input does not make compactions trivial moves**, as we had guessed. Keys begin with their shard, so each table at level 0 spans all shards, and overlaps
+  every table below it. Inverse links also land at random ids.
+- **Flushing two of the log's buffers together** saves 70 to 130 MiB of flushes, because more entries are truncated first. It cannot affect the graph's compactions, so the rest of that
+  row's gain is chance. It takes 16 MiB more memory, and leaves only one free buffer during a flush. We did not think 2% worth a likelier stall.
+- **In five regions the log is flushed whatever we do**: flushes are 930 MiB against 670. An entry must stay until the farthest replica has it, and at 40 MB/s that is more than a write buffer.
+- **Compressing log entries** was not built. The benchmark's payloads are noise, and are five sixths of the log, so it could save 3% at most here. Real data would gain more, at a cost to the thread that [limits a load](loading.md).
+- **A list's head** already reaches the engine only once for each turn, however many links it gains in that turn.
+- **A larger store writes more.** Each leader of [the 30 GB run](big-graph.md) wrote 9.3 and 10.2 bytes for each, in two loads. Compactions are about three fifths of that.
+
 ## A leader's memory during a load
 
 Most of the excess was freed memory that the allocator held. With mimalloc, a leader of 160 MiB peaked at 717 MiB; at 528 without huge pages; at 489 when it returned

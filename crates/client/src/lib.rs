@@ -41,7 +41,7 @@ pub use error::{Error, Result};
 pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
-pub use window::Window;
+pub use window::{Sequence, Window};
 pub use write::{Write, Written, verb};
 
 /// A command's priority is below this.

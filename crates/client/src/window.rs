@@ -1,5 +1,6 @@
 //! How many writes a bulk load should keep unanswered.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// A write has five seconds, and one across the world needs up to one of them.
@@ -13,24 +14,55 @@ const FIRST: f64 = 4096.0;
 /// Once the cluster is as busy as it can be, the window holds two seconds of its work, however fast or slow it is.
 /// Until then answers come sooner and count for more, so it doubles in each round trip. A write that fails makes
 /// no room, so retries cannot keep a queue long.
+///
+/// The window slides only past writes that are answered, as TCP's does. With tickets, answers come in any order. If
+/// each made room at once, the whole window would gather on the slowest shard, and wait there for longer than a write may.
 pub struct Window {
     /// Each write's part in this fades.
     saved: f64,
     as_of: Instant,
+    /// Every write from the oldest that is unanswered.
+    sent: VecDeque<Sent>,
+    /// The sequence number of the first of those.
+    oldest: u64,
 }
+
+struct Sent {
+    at: Instant,
+    /// Once it is answered, whether it was saved.
+    is_saved: Option<bool>,
+}
+
+/// Names a write to the window that counts it.
+#[derive(Clone, Copy)]
+pub struct Sequence(u64);
 
 impl Window {
     pub fn new(now: Instant) -> Window {
-        Window { saved: FIRST, as_of: now }
+        Window { saved: FIRST, as_of: now, sent: VecDeque::new(), oldest: 0 }
     }
 
-    pub fn note_saved(&mut self, sent_at: Instant, now: Instant) {
-        let weight = QUEUE.div_duration_f64((now - sent_at).clamp(QUEUE / 2, QUEUE));
-        *self = Window { saved: self.faded(now) + weight, as_of: now };
+    /// How many more writes may be sent. It is zero only while some write is unanswered.
+    pub fn room(&self, now: Instant) -> usize {
+        (LEAST + self.faded(now) as usize).saturating_sub(self.sent.len())
     }
 
-    pub fn size(&self, now: Instant) -> usize {
-        LEAST + self.faded(now) as usize
+    pub fn note_sent(&mut self, now: Instant) -> Sequence {
+        self.sent.push_back(Sent { at: now, is_saved: None });
+        Sequence(self.oldest + self.sent.len() as u64 - 1)
+    }
+
+    /// To be called once for each write.
+    pub fn note_answered(&mut self, write: Sequence, is_saved: bool, now: Instant) {
+        self.sent[(write.0 - self.oldest) as usize].is_saved = Some(is_saved);
+        while let Some(&Sent { at, is_saved: Some(is_saved) }) = self.sent.front() {
+            self.sent.pop_front();
+            self.oldest += 1;
+            if is_saved {
+                let weight = QUEUE.div_duration_f64((now - at).clamp(QUEUE / 2, QUEUE));
+                (self.saved, self.as_of) = (self.faded(now) + weight, now);
+            }
+        }
     }
 
     fn faded(&self, now: Instant) -> f64 {
@@ -40,36 +72,56 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
-
     use super::*;
 
     const STEP: Duration = Duration::from_millis(10);
     const ROUND_TRIP: Duration = Duration::from_millis(500);
 
-    /// Loads a cluster that can save `rate` writes a second. Returns how many it saved, and the longest wait.
-    fn load(window: &mut Window, now: &mut Instant, rate: usize, seconds: u32) -> (usize, Duration) {
-        let (mut sent, mut saved, mut longest) = (VecDeque::new(), 0, Duration::ZERO);
-        for _ in 0..100 * seconds {
-            sent.resize(sent.len().max(window.size(*now)), *now);
-            *now += STEP;
-            let done = sent.partition_point(|&at| *now - at >= ROUND_TRIP).min(rate / 100);
-            for sent_at in sent.drain(..done) {
-                longest = longest.max(*now - sent_at);
-                window.note_saved(sent_at, *now);
-            }
-            saved += done;
+    struct Cluster {
+        window: Window,
+        now: Instant,
+        /// The writes that each shard has yet to answer.
+        shards: Vec<VecDeque<(Sequence, Instant)>>,
+    }
+
+    impl Cluster {
+        fn new(shards: usize) -> Cluster {
+            let now = Instant::now();
+            Cluster { window: Window::new(now), now, shards: vec![VecDeque::new(); shards] }
         }
-        (saved, longest)
+
+        /// The writes are spread evenly over the shards, each of which can save its own number in a second. Returns
+        /// how many were saved, and the longest wait. The writes that are unanswered at the end fail.
+        fn load(&mut self, rates: &[usize], seconds: u32) -> (usize, Duration) {
+            let (mut saved, mut longest) = (0, Duration::ZERO);
+            for _ in 0..100 * seconds {
+                for _ in 0..self.window.room(self.now) {
+                    let write = self.window.note_sent(self.now);
+                    self.shards[write.0 as usize % rates.len()].push_back((write, self.now));
+                }
+                self.now += STEP;
+                for (queue, rate) in self.shards.iter_mut().zip(rates) {
+                    let done = queue.partition_point(|&(_, at)| self.now - at >= ROUND_TRIP).min(rate / 100);
+                    for (write, sent_at) in queue.drain(..done) {
+                        longest = longest.max(self.now - sent_at);
+                        self.window.note_answered(write, true, self.now);
+                    }
+                    saved += done;
+                }
+            }
+            for (write, _) in self.shards.iter_mut().flat_map(|queue| queue.drain(..)) {
+                self.window.note_answered(write, false, self.now);
+            }
+            (saved, longest)
+        }
     }
 
     #[test]
     fn it_keeps_a_slow_cluster_or_a_fast_one_busy_and_no_write_waits_long() {
         for rate in [200, 5000, 200_000] {
-            let mut now = Instant::now();
-            let mut window = Window::new(now);
-            load(&mut window, &mut now, rate, 10);
-            let (saved, longest) = load(&mut window, &mut now, rate, 20);
+            let mut cluster = Cluster::new(1);
+            cluster.load(&[rate], 10);
+            let (saved, longest) = cluster.load(&[rate], 20);
             assert!(saved > 19 * rate, "{saved} at {rate} a second");
             assert!(longest < Duration::from_millis(3200), "{longest:?} at {rate} a second");
         }
@@ -77,14 +129,19 @@ mod tests {
 
     #[test]
     fn it_opens_in_a_few_round_trips_and_does_not_overshoot() {
-        let mut now = Instant::now();
-        let (saved, longest) = load(&mut Window::new(now), &mut now, 50_000, 10);
+        let (saved, longest) = Cluster::new(1).load(&[50_000], 10);
         assert!(saved > 8 * 50_000 && longest < Duration::from_millis(2800), "{saved}, {longest:?}");
+    }
+
+    #[test]
+    fn writes_do_not_gather_on_the_slowest_shard() {
+        let (saved, longest) = Cluster::new(5).load(&[50_000, 50_000, 50_000, 50_000, 5000], 30);
+        assert!(saved > 28 * 5 * 5000 && longest < Duration::from_millis(3200), "{saved}, {longest:?}");
     }
 
     #[test]
     fn it_closes_while_nothing_is_saved() {
         let now = Instant::now();
-        assert_eq!(Window::new(now).size(now + Duration::from_secs(20)), LEAST);
+        assert_eq!(Window::new(now).room(now + Duration::from_secs(20)), LEAST);
     }
 }

@@ -6,7 +6,7 @@ use std::{iter, thread};
 
 use anyhow::{bail, ensure};
 use indicatif::ProgressBar;
-use liana_client::Window;
+use liana_client::{Sequence, Window};
 use slab::Slab;
 
 use super::{Bench, join, progress_bar};
@@ -60,10 +60,10 @@ pub fn load(bench: &Bench<impl Target>, part: u64, parts: u64) -> anyhow::Result
 /// The writes in flight. Each is harmless to repeat, so any that fails is sent again.
 #[derive(Default)]
 struct Loading {
-    in_flight: Slab<(Write, Instant)>,
+    in_flight: Slab<(Write, Sequence)>,
     again: Vec<Write>,
-    /// When each of those that were just saved had been sent.
-    saved: Vec<Instant>,
+    /// Those that were just answered, and whether each was saved.
+    answered: Vec<(Sequence, bool)>,
     retries: u64,
     last_error: String,
 }
@@ -80,7 +80,7 @@ pub fn write_all(
     let mut last_progress = Instant::now();
     while writes.peek().is_some() || !loading.in_flight.is_empty() || !loading.again.is_empty() {
         let now = Instant::now();
-        let size = window.size(now).min(IN_FLIGHT_FOR_A_REGION / threads);
+        let size = (loading.in_flight.len() + window.room(now)).min(IN_FLIGHT_FOR_A_REGION / threads);
         while loading.in_flight.len() < size
             && let Some(write) = loading.again.pop().or_else(|| writes.next())
         {
@@ -88,7 +88,7 @@ pub fn write_all(
                 loading.again.push(write);
                 break;
             }
-            loading.in_flight.insert((write, now));
+            loading.in_flight.insert((write, window.note_sent(now)));
         }
         client.send();
         thread::sleep(Duration::from_millis(1));
@@ -96,10 +96,13 @@ pub fn write_all(
         if loading.last_error.starts_with("ERR") {
             bail!("a write was rejected: {}", loading.last_error);
         }
-        if !loading.saved.is_empty() {
-            last_progress = Instant::now();
-            progress.inc(loading.saved.len() as u64);
-            loading.saved.drain(..).for_each(|sent_at| window.note_saved(sent_at, last_progress));
+        let (now, saved) = (Instant::now(), loading.answered.iter().filter(|answer| answer.1).count());
+        if saved > 0 {
+            last_progress = now;
+            progress.inc(saved as u64);
+        }
+        for (sequence, is_saved) in loading.answered.drain(..) {
+            window.note_answered(sequence, is_saved, now);
         }
         ensure!(
             last_progress.elapsed() < GIVE_UP_AFTER,
@@ -114,13 +117,12 @@ impl Replies for Loading {
     fn read(&mut self, _: Flight, _: Result<ReadReply, Failure>) {}
 
     fn written(&mut self, flight: Flight, reply: Result<WriteReply, Failure>) {
-        let (write, sent_at) = self.in_flight.remove(flight);
+        let (write, sequence) = self.in_flight.remove(flight);
+        self.answered.push((sequence, reply.is_ok()));
         if let Err(failure) = reply {
             self.again.push(write);
             self.retries += 1;
             self.last_error = failure.message();
-        } else {
-            self.saved.push(sent_at);
         }
     }
 }

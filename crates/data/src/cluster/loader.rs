@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 
-use liana_client::{Client, Id, Window};
+use liana_client::{Client, Id, Sequence, Window};
 use tokio::task::JoinSet;
 
 use crate::row::Row;
@@ -31,8 +31,8 @@ pub struct Loader<T> {
     window: Window,
     most: usize,
     keeps_types: bool,
-    /// Each gives its name, its size and when it was sent.
-    sent: JoinSet<(Name, usize, Instant, Outcome<T>)>,
+    /// Each gives its name, its size and its place in the window.
+    sent: JoinSet<(Name, usize, Sequence, Outcome<T>)>,
     /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
     /// files give a link and its inverse on lines side by side.
     behind: HashMap<Name, VecDeque<Write<T>>>,
@@ -56,8 +56,9 @@ impl<T: Send + 'static> Loader<T> {
 
     /// No row may be pushed until this gives `None`.
     pub async fn make_room(&mut self) -> Option<Outcome<T>> {
-        let window = self.window.size(Instant::now()).min(self.most);
-        if self.rows >= window || self.bytes >= MAX_BYTES { self.next().await } else { None }
+        let is_full =
+            self.window.room(Instant::now()) == 0 || self.rows >= self.most || self.bytes >= MAX_BYTES;
+        if is_full { self.next().await } else { None }
     }
 
     pub fn push(&mut self, kind: String, row: Row, note: T) {
@@ -73,11 +74,9 @@ impl<T: Send + 'static> Loader<T> {
 
     /// `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, sent_at, outcome) = self.sent.join_next().await?.expect("a write does not panic");
+        let (name, bytes, sequence, outcome) = self.sent.join_next().await?.expect("a write does not panic");
         (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
-        if outcome.1.is_ok() {
-            self.window.note_saved(sent_at, Instant::now());
-        }
+        self.window.note_answered(sequence, outcome.1.is_ok(), Instant::now());
         match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
             Some(write) => self.send(write),
             None => _ = self.behind.remove(&name),
@@ -86,10 +85,11 @@ impl<T: Send + 'static> Loader<T> {
     }
 
     fn send(&mut self, (kind, row, note): Write<T>) {
-        let (client, name, bytes, now) = (self.client.clone(), name(&row), row.data().len(), Instant::now());
-        let keeps_types = self.keeps_types;
-        self.sent
-            .spawn(async move { (name, bytes, now, (note, write(&client, &kind, row, keeps_types).await)) });
+        let (client, name, bytes) = (self.client.clone(), name(&row), row.data().len());
+        let (sequence, keeps_types) = (self.window.note_sent(Instant::now()), self.keeps_types);
+        self.sent.spawn(async move {
+            (name, bytes, sequence, (note, write(&client, &kind, row, keeps_types).await))
+        });
     }
 }
 

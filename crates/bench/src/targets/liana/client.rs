@@ -20,7 +20,8 @@ use crate::op::{MOST_READS, Read, Write};
 use crate::targets::{Client, Failure, Flight, Hedges, ReadReply, Replies, WriteSession};
 
 /// Without tickets, a write that crosses the world holds up those behind it. Writes then have about this many connections
-/// in all, but within these bounds for each follower. With tickets they have one to each, as in the Rust client.
+/// in all, but within these bounds for each follower. With tickets they have one to each, as in the Rust client, except
+/// in a bulk load.
 const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
 
@@ -30,6 +31,7 @@ pub struct Manner {
     pub read_connections: usize,
     pub takes_tickets: bool,
     pub hedges: bool,
+    pub is_loading: bool,
 }
 
 pub struct LianaClient<'a> {
@@ -58,14 +60,13 @@ impl<'a> LianaClient<'a> {
     pub fn connect(
         followers: &[SocketAddr],
         routes: Option<Routes>,
-        Manner { read_connections, takes_tickets, hedges }: Manner,
+        Manner { read_connections, takes_tickets, hedges, is_loading }: Manner,
         payloads: &'a Payloads,
     ) -> anyhow::Result<Self> {
         let (fewest, most) = WRITE_CONNECTIONS_EACH;
-        let (greeting, writers) = match takes_tickets {
-            true => (protocol::TAKE_TICKETS, 1),
-            false => (&b""[..], (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most)),
-        };
+        let greeting = if takes_tickets { protocol::TAKE_TICKETS } else { b"" };
+        let many_writers = (WRITE_CONNECTIONS / followers.len().max(1)).clamp(fewest, most);
+        let writers = if takes_tickets && !is_loading { 1 } else { many_writers };
         let addresses = followers.iter().cycle().take(followers.len() * (read_connections + writers));
         let hedger = hedges.then(|| Hedger::new(followers.len()));
         Ok(LianaClient {

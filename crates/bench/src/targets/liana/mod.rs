@@ -113,11 +113,13 @@ impl Target for Liana {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
         let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
-        let takes_tickets = self.routed && !self.in_order && !self.is_loading;
+        // A load takes them as `liana import` does. In order, every write would take as long as the slowest.
+        let takes_tickets = (self.routed || self.is_loading) && !self.in_order;
         let manner = Manner {
             read_connections: self.read_connections,
             takes_tickets,
-            hedges: takes_tickets && self.hedges,
+            hedges: takes_tickets && self.hedges && !self.is_loading,
+            is_loading: self.is_loading,
         };
         LianaClient::connect(&self.followers(region)?, routes, manner, payloads)
     }

@@ -521,3 +521,9 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** Seed 7006419, against promise 7: a region that was cut off refused reads, although its follower had known the replica before it restarted.
 - **Cause.** The replica installed a snapshot, reported the new position, and lost power 6 ms later, before the sync. It came back five entries behind its own report, which is just what an old disk looks like, so the follower was right to refuse it.
 - **Fix.** The class of the bug is any report of more than the disk would keep. A replica now may not answer while it has applied more than it has synced, for whatever reason. A leader also looks at its waiting subscribers on each tick, since a sync can now make a replica ready.
+
+## A diverted miss was never sent to its source
+
+- **Symptom.** Seed 9236320 at the first version of [the second copy](second-copy.md): a read got `OVERLOADED` after 4.6 s, with no fault.
+- **Cause.** The miss was diverted to a replica that was moving away, and was deleted before it answered. The search that gives up on a diversion ran only while the region had a second copy, and the same shape had ended that.
+- **Fix.** Every tick ends the overdue diversions, whatever the shape. A read's progress must not depend on a condition that exists only to save work.

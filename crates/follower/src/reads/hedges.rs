@@ -59,12 +59,14 @@ enum Place {
 }
 
 impl Hedges {
-    /// To be called with each new miss. Returns whether to keep it from the source.
-    pub fn diverts(&mut self, read: &Read, uplink: &Uplink) -> bool {
+    /// To be called with each new miss, and the number of reads `waiting`. Returns whether to keep it from the source.
+    pub fn diverts(&mut self, read: &Read, waiting: usize, uplink: &Uplink) -> bool {
         let source = uplink.source(read.shard);
         let Some(leader) = source.peer().filter(|_| source.has_second_copy()) else { return false };
         self.leaders.note_miss(leader);
-        let diverts = self.leaders.is_silent(leader) && self.second_copy(read, uplink).is_some();
+        let diverts = self.leaders.is_silent(leader)
+            && waiting < OVERLOADED
+            && self.second_copy(read, uplink).is_some();
         if diverts {
             self.search_at = 0;
         }
@@ -111,9 +113,9 @@ impl Hedges {
         if let Some(source) = source {
             self.leaders.note_overdue(source, asked_at);
         }
-        if progress == Progress::Diverted {
+        if progress != Progress::Sent {
             uplink.activity.hedges.diverted += 1;
-        } else if progress == Progress::Unsent || self.leaders.spend_budget() {
+        } else if self.leaders.spend_budget() {
             uplink.activity.hedges.sent += 1;
         } else {
             uplink.activity.hedges.over_budget += 1;
@@ -133,9 +135,10 @@ impl Misses {
     /// To be called at the end of each turn.
     #[inline]
     pub fn hedge(&mut self, uplink: &mut Uplink) {
-        if uplink.has_second_copies && uplink.now.steady >= self.hedges.search_at && self.len() > 0 {
+        let is_due = uplink.has_second_copies && uplink.now.steady >= self.hedges.search_at;
+        if is_due && (1..OVERLOADED).contains(&self.len()) {
             self.hedges.search_at = uplink.now.steady + SEARCH_EVERY;
-            self.search(uplink);
+            self.visit_waiting(|hedges, read, place, wait| hedges.consider(read, place, wait, uplink));
         }
     }
 
@@ -157,31 +160,28 @@ impl Misses {
         read.answer_from_second_copy(state, &answer.states, uplink);
     }
 
-    fn search(&mut self, uplink: &mut Uplink) {
+    /// To be called on each tick, even if the region no longer has a second copy: only this ends every diversion.
+    pub(super) fn end_overdue_diversions(&mut self, uplink: &mut Uplink) {
         let (now, mut overdue) = (uplink.now, Vec::new());
-        let is_overloaded = self.len() >= OVERLOADED;
-        let mut visit = |read: &mut Read, place, (progress, asked_at)| {
-            if !is_overloaded {
-                self.hedges.consider(read, place, (progress, asked_at), uplink);
-            }
+        self.visit_waiting(|_, read, place, (progress, asked_at)| {
             if progress == Progress::Diverted && now.since(asked_at) >= HEDGE_AFTER {
                 overdue.push((read.key, place));
             }
-        };
-        for fetch in self.fetches.values_mut() {
-            for read in &mut fetch.readers {
-                let place = Place::Fetch { client: read.client, hole: first_hole(read) };
-                visit(read, place, (fetch.progress, fetch.asked_at));
-            }
-        }
-        for (&request, ask) in &mut self.asks {
-            visit(&mut ask.read, Place::Ask { request }, (ask.progress, ask.asked_at));
-        }
+        });
         for (key, place) in overdue {
             self.send_diverted(key, place, uplink);
         }
-        if is_overloaded {
-            self.hedges.search_at = now.steady + HEDGE_AFTER;
+    }
+
+    fn visit_waiting(&mut self, mut visit: impl FnMut(&mut Hedges, &mut Read, Place, (Progress, Millis))) {
+        for fetch in self.fetches.values_mut() {
+            for read in &mut fetch.readers {
+                let place = Place::Fetch { client: read.client, hole: first_hole(read) };
+                visit(&mut self.hedges, read, place, (fetch.progress, fetch.asked_at));
+            }
+        }
+        for (&request, ask) in &mut self.asks {
+            visit(&mut self.hedges, &mut ask.read, Place::Ask { request }, (ask.progress, ask.asked_at));
         }
     }
 

@@ -159,6 +159,7 @@ impl Misses {
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
         self.hedges.tick(uplink);
+        self.end_overdue_diversions(uplink);
         self.fetches.retain(|_, fetch| {
             let before = fetch.readers.len();
             fetch.readers.retain(|read| !expire(read, fetch.progress, uplink, now));
@@ -208,10 +209,11 @@ impl Misses {
 
     fn fetch(&mut self, depth: u64, read: Read, uplink: &mut Uplink) {
         self.waiting += 1;
+        let waiting = self.len();
         match self.fetches.entry(read.key) {
             Entry::Occupied(fetch) => fetch.into_mut().readers.push(read),
             Entry::Vacant(place) => {
-                let progress = match self.hedges.diverts(&read, uplink) {
+                let progress = match self.hedges.diverts(&read, waiting, uplink) {
                     true => Progress::Diverted,
                     false => send(read.shard, &Message::Fetch { key: read.key, depth }, uplink),
                 };
@@ -227,7 +229,7 @@ impl Misses {
     }
 
     fn ask_or_divert(&mut self, read: Read, uplink: &mut Uplink) {
-        if self.hedges.diverts(&read, uplink) {
+        if self.hedges.diverts(&read, self.len(), uplink) {
             let ask = Ask {
                 progress: Progress::Diverted,
                 asked_at: uplink.now.steady,

@@ -219,7 +219,7 @@ def try_beside(name, neighbour):
 
 chosen, missed = os.environ.get("NEIGHBOURS", "").split(","), 0
 everyone = neighbours(load())
-print(f"{'Beside':44}{'on time':>9}{'refused':>8}{'worst ms':>9}{'follower':>9}{'leader':>7} (peak MiB)")
+print(f"{'Beside':44}{'on time':>9}{'refused':>8}{'worst ms':>9}{'follower':>9}{'leader':>7} (peak MiB)", flush=True)
 for name, neighbour in everyone.items():
     if any(part in name for part in chosen):
         missed += not try_beside(name, neighbour)

@@ -29,6 +29,8 @@ use crate::job::ClientId;
 const SHORT_WAIT: f32 = 18.0;
 /// The thread is short of time if commands wait this long for it.
 const SHORT_OF_TIME: Millis = 5;
+/// Backlogged connections fill every turn and every window, and can so add this much to the common wait. Only they are shed for it.
+const COST_OF_TURNS: Millis = 80;
 /// The bar is moved this often.
 const STEP: Millis = 10;
 /// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
@@ -68,6 +70,7 @@ pub struct Overload {
     input_wait: Millis,
     own_wait: Millis,
     short_of_time_until: Millis,
+    has_backlog_until: Millis,
     stepped_at: Millis,
     refused_read_at: Option<Millis>,
 }
@@ -142,8 +145,12 @@ impl Overload {
     /// To be called after each turn, with its length.
     pub fn note_turn(&mut self, length: Millis, miss_wait: Millis, now: Now) {
         self.common_wait = length + miss_wait;
-        self.with_priority.note(self.common_wait);
-        self.without.note(self.common_wait);
+        if self.own_wait > 0 {
+            self.has_backlog_until = now.steady + length + CALM;
+        }
+        let excused = if now.steady < self.has_backlog_until { COST_OF_TURNS } else { 0 };
+        self.with_priority.note(self.common_wait.saturating_sub(excused));
+        self.without.note(self.common_wait.saturating_sub(excused));
         self.backlogged.note(std::mem::take(&mut self.own_wait) + self.common_wait);
         if length + std::mem::take(&mut self.input_wait) >= SHORT_OF_TIME {
             self.short_of_time_until = now.steady + length + 5 * STEP;

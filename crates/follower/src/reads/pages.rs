@@ -53,6 +53,8 @@ impl Pages {
 
     pub fn room(&self, page_bytes: usize, round_trip: u64) -> usize {
         let first = page_bytes * (1 + round_trip / ROOM_TIME) as usize;
+        // Many questions may be asked at once before any is known to be large.
+        let first = if self.bytes == 0 && self.restarts == 0 { first / 4 } else { first };
         let doublings = 2 * self.restarts + (self.taken / DOUBLING_TIME) as u32;
         first.saturating_mul(2usize.saturating_pow(doublings)).min(MAX_ANSWER)
     }

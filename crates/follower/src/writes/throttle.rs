@@ -8,7 +8,7 @@ use liana_graph::Map;
 
 use crate::job::ClientId;
 
-const FEWEST: usize = 2;
+const FEWEST: usize = 1;
 /// A connection is free again after this many ticks in which it asked for no more than its rate.
 const CALM_TICKS: u32 = 20;
 
@@ -50,5 +50,35 @@ impl Throttle {
             *rate = Rate { each_tick, calm_ticks, sent: 0, was_refused: false, was_held_back: false };
             calm_ticks < CALM_TICKS
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sent_in_a_tick(throttle: &mut Throttle, client: ClientId) -> usize {
+        throttle.tick();
+        (0..1000).filter(|_| throttle.admits(client)).count()
+    }
+
+    #[test]
+    fn only_the_refused_connection_is_slowed_and_it_speeds_up_until_the_next_refusal() {
+        let mut throttle = Throttle::default();
+        throttle.note_refusal(1);
+        assert_eq!([(); 5].map(|()| sent_in_a_tick(&mut throttle, 1)), [1, 2, 3, 5, 8]);
+        throttle.note_refusal(1);
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 4);
+        assert_eq!(sent_in_a_tick(&mut throttle, 2), 1000);
+    }
+
+    #[test]
+    fn a_connection_stays_slowed_while_its_writes_are_in_flight_and_is_free_after_a_calm() {
+        let mut throttle = Throttle::default();
+        throttle.note_refusal(1);
+        (0..5).for_each(|_| throttle.tick());
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 1);
+        (0..=CALM_TICKS).for_each(|_| throttle.tick());
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 1000);
     }
 }

@@ -61,3 +61,18 @@ impl Window {
         size.div_ceil(lanes.max(1)).max(size.saturating_sub(others))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_miss_halves_the_writes_in_flight_once_and_only_if_they_are_many() {
+        let window = Window::default();
+        window.note_miss(100, || LEAST, 1000);
+        assert_eq!(window.room(1, 0), MOST / 4);
+        window.note_miss(100, || 16_000, 1000);
+        window.note_miss(100, || 8000, 1001);
+        assert_eq!(window.room(1, 0), 8000);
+    }
+}

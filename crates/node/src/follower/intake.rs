@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use liana_follower::{Desk, NodeView, Session};
 use liana_graph::{Millis, Now};
 
-use super::quota::Quota;
+use super::quota::{Quota, Work};
 use crate::net::Socket;
 
 /// About as much as one client may put into one turn.
@@ -75,7 +75,7 @@ impl Intake {
         view: &mut NodeView,
         desk: &mut Desk,
     ) -> Millis {
-        let (replied, mut fed) = (session.replied_bytes(), 0);
+        let (before, mut fed) = (Work::of(session, desk), 0);
         if quota.admits(new.len(), self.is_light) && !new.is_empty() {
             session.receive(new, view, desk);
             fed = new.len();
@@ -87,8 +87,9 @@ impl Intake {
         if fed == 0 && !quota.is_spent() {
             fed = self.feed_backlog(session, view, desk);
         }
-        if fed > 0 || session.replied_bytes() > replied {
-            self.is_light = quota.spend(fed, session.replied_bytes().saturating_sub(replied));
+        let work = Work::of(session, desk).since(before);
+        if fed + work > 0 {
+            self.is_light = quota.spend(fed, work);
         }
         if self.ended && self.backlog.is_empty() {
             session.end_input();
@@ -103,10 +104,10 @@ impl Intake {
         view: &mut NodeView,
         desk: &mut Desk,
     ) -> bool {
-        let (replied, may_go_on) = (session.replied_bytes(), self.is_light || !quota.is_spent());
+        let (before, may_go_on) = (Work::of(session, desk), self.is_light || !quota.is_spent());
         if may_go_on {
             session.resume(view, desk);
-            self.is_light &= quota.spend(0, session.replied_bytes().saturating_sub(replied));
+            self.is_light &= quota.spend(0, Work::of(session, desk).since(before));
         }
         may_go_on
     }

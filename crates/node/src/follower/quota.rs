@@ -1,15 +1,39 @@
 //! Keeps a worker's turn short, however many clients have a backlog.
 //!
 //! Each client has a [share](super::intake) of a turn, and they also have a quota between them, which is spent on their input
-//! and on the replies that it makes. Once the quota is spent, a client is served only if it has sent very little and its
+//! and on the replies and jobs that it makes. Once the quota is spent, a client is served only if it has sent very little and its
 //! last replies were small. A second quota is for those that have sent very little, but are new or had large replies. The others come first in the next turn.
+
+use liana_follower::{Desk, Session};
 
 /// About two milliseconds of hits.
 const TURN_BYTES: usize = 256 << 10;
 /// A byte of input takes about as long as this many bytes of replies.
 const REPLY_BYTES: usize = 32;
+/// A miss or a write takes the thread about as long as this many bytes of input that hits.
+const JOB_BYTES: usize = 64;
 /// A light client sends no more than this at a time, and gets no more than the replies that cost as much.
 const LITTLE: usize = 2 << 10;
+
+/// What a session has made so far. Two of these tell what it has cost in between.
+#[derive(Clone, Copy)]
+pub struct Work {
+    replies: usize,
+    jobs: usize,
+}
+
+impl Work {
+    #[inline]
+    pub fn of(session: &Session, desk: &Desk) -> Work {
+        Work { replies: session.replied_bytes(), jobs: desk.jobs.len() }
+    }
+
+    /// In bytes of input.
+    #[inline]
+    pub fn since(self, earlier: Work) -> usize {
+        self.replies.saturating_sub(earlier.replies) / REPLY_BYTES + (self.jobs - earlier.jobs) * JOB_BYTES
+    }
+}
 
 #[derive(Default)]
 pub struct Quota {
@@ -36,8 +60,8 @@ impl Quota {
 
     /// Returns whether a client that cost this much counts as light.
     #[inline]
-    pub fn spend(&mut self, input: usize, replies: usize) -> bool {
-        let cost = input + replies / REPLY_BYTES;
+    pub fn spend(&mut self, input: usize, work: usize) -> bool {
+        let cost = input + work;
         let is_light = cost <= 2 * LITTLE;
         if !is_light {
             self.left = self.left.saturating_sub(cost);

@@ -39,7 +39,7 @@ use crate::disk::{Area, Draft, Read, Result, Space, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other such
 /// commands are refused, to be sent again, and a turn's other entries wait for the next.
-pub const MAX_EFFORT: usize = 1 << 20;
+pub const MAX_EFFORT: usize = 512 << 10;
 
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -19,7 +19,7 @@ const LITTLE_EFFORT: usize = 1 << 10;
 /// One that costs no more than this is refused only at many times the usual limit. A refusal makes a write fail if a later
 /// one overtakes it, and long pipelines of merges into objects of this size are common.
 const MODEST_EFFORT: usize = 16 << 10;
-const MODEST_LIMIT: usize = 8 * MAX_EFFORT;
+const MODEST_LIMIT: usize = 16 * MAX_EFFORT;
 
 impl Writer<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {

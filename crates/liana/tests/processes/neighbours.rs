@@ -11,8 +11,9 @@ use crate::limits::{peak_mebibytes, put_a_megabyte};
 const FLOOD: Duration = Duration::from_secs(5);
 const SMALL_CLUSTER: &str =
     "--survive nothing --followers 1 --threads 1 --follower-memory 32MiB --leader-memory 32MiB";
-/// A follower's margin with the least `--client-memory`, from `docs/memory.md`.
+/// What its nodes may take, by `docs/memory.md`.
 const FOLLOWER_MIB: u64 = 32 + 64 + 3 * 128;
+const LEADER_MIB: u64 = 190 + 300;
 
 /// A connection that sends the same commands again and again, and drops the replies. It ends when it is dropped.
 struct Greedy(TcpStream);
@@ -79,6 +80,21 @@ fn endless_large_reads_writes_and_merges_cost_a_neighbour_no_command() {
         [read, write, "OBJ.MERGE 7 {\"n\":1}\r\n".repeat(100)].map(|it| Greedy::start(&site.address(), it));
     use_as_an_ordinary_client(&mut db);
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
+}
+
+#[test]
+fn floods_of_writes_on_many_connections_keep_both_nodes_within_their_margins() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let large = |id| {
+        format!("*4\r\n$7\r\nOBJ.PUT\r\n$3\r\n{id}\r\n$1\r\nt\r\n$1000000\r\n{}\r\n", "y".repeat(1_000_000))
+    };
+    let small = |id: u64| (0..20_000).map(|n| format!("OBJ.PUT {} t x\r\n", id * 20_000 + n)).collect();
+    let floods = (100..140).map(large).chain((1..40).map(small));
+    let _greedy: Vec<_> = floods.map(|commands| Greedy::start(&site.address(), commands)).collect();
+    std::thread::sleep(FLOOD);
+    let peaks = ["a-follower-1", "a-leader-1"].map(|node| peak_mebibytes(dev.pid(node)));
+    assert!(peaks[0] < FOLLOWER_MIB && peaks[1] < LEADER_MIB, "{peaks:?} MiB");
 }
 
 #[test]

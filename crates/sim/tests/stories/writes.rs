@@ -1,5 +1,5 @@
-use liana_graph::Id;
-use liana_graph::command::{LinkEdit, Operation};
+use liana_graph::command::{LinkEdit, Operation, Outcome, Refusal};
+use liana_graph::{Id, NodeId};
 use liana_sim::clients::{FRIEND, Receipt};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_wire::peer::Message;
@@ -135,5 +135,27 @@ fn a_write_of_an_item_that_its_follower_does_not_hold_takes_one_round_trip() -> 
     let count = |is_wanted: fn(&Message) -> bool| messages.iter().filter(|(.., it)| is_wanted(it)).count();
     assert_eq!(count(|message| matches!(message, Message::Propose(_))), 10);
     assert_eq!(count(|message| matches!(message, Message::Await { .. })), 0);
+    Ok(())
+}
+
+#[test]
+fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_later() -> Checked {
+    let mut plan = three_regions();
+    plan.leader.store.proposal_bytes = 0;
+    let (mut cluster, _) = begin(plan)?;
+    cluster.world.wiretap();
+    let (client, ids) = (cluster.connect(HOME.follower), cluster.ids_on(SHARD).take(12_000));
+    let send = |id| {
+        let write = cluster.model.ledger.enter(put(id, "x"), false).expect("it is new");
+        let receipt = cluster.send_write(client, write, None);
+        cluster.keep(receipt)
+    };
+    for receipt in ids.map(send).collect::<Vec<_>>() {
+        assert_eq!(cluster.reply(receipt)?.code(), None);
+    }
+    let is_refusal = |(.., message): &(NodeId, NodeId, Message)| {
+        matches!(message, Message::Outcome { outcome: Outcome::Refused(Refusal::Overloaded), .. })
+    };
+    assert!(cluster.world.wiretap().iter().any(is_refusal), "the primary took them all at once");
     Ok(())
 }

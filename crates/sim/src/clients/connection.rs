@@ -23,7 +23,7 @@ pub enum Command {
     /// Either command by which a connection comes to take tickets. No fault excuses an error.
     Handshake,
     /// An operator's. It names no item, so there is nothing to check.
-    AdminCommand,
+    Admin,
 }
 
 pub struct Sent {

@@ -145,7 +145,7 @@ impl Clients {
     pub fn admin_command(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> Receipt {
         let mut command = Words::default();
         words.iter().for_each(|word| _ = command.data(word));
-        self.send(client, &command, Command::AdminCommand, None, world)
+        self.send(client, &command, Command::Admin, None, world)
     }
 
     /// To be called after each of a follower's turns.
@@ -219,7 +219,7 @@ impl Clients {
             sent.check_deadline(*follower, world)?;
         }
         let succeeded = match &sent.command {
-            Command::AdminCommand => true,
+            Command::Admin => true,
             Command::Handshake => {
                 demand!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
                 true

@@ -35,7 +35,7 @@ One thread applies all of a node's shards. Of its time, 35% went to gets and 32%
 
 | Tried | Result |
 |---|---|
-| Large batches go to [a thread of their own](../crates/node/src/disk/write_queue.rs), which sorts them; a turn's writes are kept in a hash map | 11 µs a write became 7.7. The other thread takes 3.3, so no CPU is saved. Kept. |
+| Large batches go to [a thread of their own](../crates/node/src/disk/write_queue/mod.rs), which sorts them; a turn's writes are kept in a hash map | 11 µs a write became 7.7. The other thread takes 3.3, so no CPU is saved. Kept. |
 | The memtable remembers where each table was last written | Inserts went from 14.9% to 13.3% of a leader, in one profile each. Kept, as it is one option. |
 | A busy shard makes an entry every 8 ms, and not in every turn | Leaders' CPU fell by 5.6% at 4,000 writes a second, and by 3.7% at 7,500, with both clusters running side by side. Kept. The guess had been 17%. |
 | Saving the graph a second behind the log, so that rewritten keys and settled inverse writes never reach RocksDB | Not built. Fills, snapshots, truncation and restarts would all have to know of it, for perhaps a tenth of a leader. |

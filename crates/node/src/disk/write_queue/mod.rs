@@ -5,6 +5,9 @@
 //! costs less than waking a thread. When the engine stalls, the queue [backs up](WriteQueue::is_backed_up). The worker
 //! then stops making batches and goes on answering misses, since a snapshot's gets look in the waiting batches first.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
@@ -251,116 +254,5 @@ impl Read for Overlay {
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.whole.scan(space, range, visit)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use liana_store::disk::MemoryEngine;
-
-    use super::*;
-
-    fn key(number: usize) -> RawKey {
-        number.to_be_bytes()[..].into()
-    }
-
-    /// Sets the first `keys` keys to `round`, and clears the next thousand.
-    fn batch(keys: usize, round: u8) -> Arc<Batch> {
-        let values = (0..keys).map(|number| ((Space::Graph, key(number)), Some(vec![round].into())));
-        Arc::new(Batch { cleared: vec![(Space::Graph, key(keys)..key(1000))], values: values.collect() })
-    }
-
-    fn everything(view: &dyn Read) -> Vec<u8> {
-        let mut values = Vec::new();
-        let mut visit = |_: &[u8], value: &[u8]| {
-            values.extend(value);
-            true
-        };
-        view.scan(Space::Graph, &key(0)[..]..&key(1000)[..], &mut visit).map(|()| values).unwrap()
-    }
-
-    #[test]
-    fn a_batch_shows_at_once_and_a_snapshot_shows_no_later_one() {
-        let engine = Arc::new(MemoryEngine::default());
-        let (queue, mut snapshots) = (WriteQueue::start(engine.clone()), Vec::new());
-        for (round, keys) in (0..=200).zip([900, 3, 500, 400, 1].into_iter().cycle()) {
-            queue.write(batch(keys, round)).unwrap();
-            assert_eq!(queue.get(Space::Graph, &key(keys - 1)).unwrap(), Some(vec![round].into()));
-            assert_eq!(queue.get(Space::Graph, &key(keys)).unwrap(), None);
-            snapshots.push((queue.snapshot(), vec![round; keys]));
-        }
-        snapshots.iter().for_each(|(snapshot, expected)| assert_eq!(&everything(&**snapshot), expected));
-        queue.write(batch(700, 201)).unwrap();
-        drop(queue);
-        assert_eq!(everything(&*engine), [201; 700]);
-    }
-
-    /// Takes no write while the test holds `gate`.
-    #[derive(Default)]
-    struct Stalling {
-        engine: MemoryEngine,
-        gate: Mutex<()>,
-    }
-
-    impl Read for Stalling {
-        fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-            self.engine.get(space, key)
-        }
-
-        fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-            self.engine.scan(space, range, visit)
-        }
-    }
-
-    impl Engine for Stalling {
-        fn write(&self, batch: Arc<Batch>) -> Result<()> {
-            let _open = self.gate.lock();
-            self.engine.write(batch)
-        }
-
-        fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
-            self.gate.try_lock().map_or(Ok(false), |_open| self.engine.try_write(batch))
-        }
-
-        fn snapshot(&self) -> Arc<dyn Read> {
-            self.engine.snapshot()
-        }
-    }
-
-    #[test]
-    fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() {
-        let engine = Arc::new(Stalling::default());
-        let queue = WriteQueue::start(engine.clone());
-        let far = ((Space::Graph, key(2000)), Some(vec![99].into()));
-        queue
-            .write(Arc::new(Batch { values: [far].into_iter().collect(), ..(*batch(5, 0)).clone() }))
-            .unwrap();
-        queue.write(batch(5, 0)).unwrap();
-
-        let stall = engine.gate.lock();
-        (1..=8).for_each(|round| queue.write(batch(2, round)).unwrap());
-        assert!(queue.is_backed_up());
-        let snapshot = queue.snapshot();
-        queue.write(batch(2, 9)).unwrap();
-        let found = snapshot.get_many(Space::Graph, &[key(1), key(2000), key(4), key(3000)]).unwrap();
-        assert_eq!(found, [Some(vec![8].into()), Some(vec![99].into()), None, None]);
-
-        drop(stall);
-        assert_eq!(everything(&*snapshot), [8, 8]);
-    }
-
-    #[test]
-    fn after_a_batch_has_failed_nothing_is_written_or_read_or_taken_for_saved() {
-        let engine = Arc::new(MemoryEngine::default());
-        let queue = WriteQueue::start(engine.clone());
-        engine.set_full(true);
-        queue.write(batch(500, 1)).unwrap();
-        assert!(queue.catch_up().is_err());
-
-        engine.set_full(false);
-        assert!(queue.write(batch(1, 2)).is_err() && queue.catch_up().is_err());
-        assert!(queue.get(Space::Graph, &key(0)).is_err());
-        assert!(queue.snapshot().get(Space::Graph, &key(0)).is_err());
-        assert!(everything(&*engine).is_empty());
     }
 }

@@ -14,12 +14,7 @@ use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
 use crate::disk::{Draft, Result, decode};
 use crate::event::{Event, Ticket};
-use crate::machine::{Entry, MAX_EFFORT, PrefetchQueue, Verdict, is_pin};
-use crate::reader::Reader;
-use crate::scan::Pinned;
-
-/// A replica applies no further entry in a flush once it has applied this much of its log, so that turns stay short.
-const APPLY_BYTES: usize = 8 << 10;
+use crate::machine::{Entry, PrefetchQueue};
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
@@ -65,7 +60,7 @@ impl Replica {
 
     /// The replica now holds all that it ever acknowledged. If it was rebuilding, it says otherwise until the sync
     /// numbered `sync` is done, because a power cut would bring the old inventory back.
-    fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
+    pub(super) fn catch_up(&mut self, sync: u64, draft: &mut Draft) {
         if self.is_rebuilding() {
             self.inventory_mut().rebuilding = false;
             self.inventory.save(draft);
@@ -94,14 +89,6 @@ impl Replica {
     /// Whether another flush would find work at once.
     pub(crate) fn is_busy(&self) -> bool {
         self.raft.has_ready() || self.can_apply()
-    }
-
-    /// Whether the next entry is committed, and the rows that it needs have been read.
-    pub(super) fn can_apply(&self) -> bool {
-        let lookahead = &self.machine.lookahead;
-        let is_prepared =
-            self.backlog.front().is_some_and(|next| lookahead.is_prepared((next.index, next.term)));
-        is_prepared && !lookahead.is_waiting() && !self.inventory.diverged
     }
 
     pub(crate) fn is_recovering(&self) -> bool {
@@ -214,13 +201,6 @@ impl Replica {
         Ok(needs_sync)
     }
 
-    /// A snapshot is applied before it is synced. Raft's own call would panic at that, and so would an
-    /// election that looked for unapplied entries in the log which the snapshot has replaced.
-    fn tell_raft_applied(&mut self) {
-        let (log, (applied, _)) = (&mut self.raft.raft.raft_log, self.machine.applied());
-        if applied > log.persisted { log.applied = applied } else { self.raft.advance_apply_to(applied) }
-    }
-
     pub(crate) fn awaits_sync(&self) -> bool {
         !self.unsynced.is_empty() || self.trusted_after.is_some()
     }
@@ -256,76 +236,6 @@ impl Replica {
                 self.raft.report_unreachable(raft_id(to));
             }
         }
-    }
-
-    fn apply(&mut self, sync: u64, context: &mut Context) -> Result<()> {
-        let (shard, follows, mut changes) = (self.shard, self.watermark().version, Vec::new());
-        let mut decided: Vec<(Ticket, Verdict)> = Vec::new();
-        let (applied_before, mut effort, mut bytes) = (self.applied(), 0, 0);
-        self.machine.set_history(self.history());
-        while effort < MAX_EFFORT
-            && bytes < APPLY_BYTES
-            && self.can_apply()
-            && let Some(eraftpb::Entry { index, term, data, .. }) = self.backlog.pop_front()
-        {
-            let entry = match self.machine.lookahead.take_entry() {
-                None if !data.is_empty() => Some(decode::<Entry>(&data)?),
-                entry => entry,
-            };
-            bytes += data.len();
-            if entry.as_ref().is_some_and(|entry| !self.machine.is_followed_by(entry)) {
-                self.diverge();
-                break;
-            }
-            let carries_nonce =
-                entry.as_ref().is_some_and(|entry| entry.recovery_nonces.contains(&self.nonce));
-            let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
-            let former = Entry::regroups(&data).then(|| self.members().clone());
-            let verdicts =
-                self.machine.apply((index, term), entry, &self.host.topology, context.draft, &mut changes)?;
-            effort += self.machine.effort + data.len();
-            former.map_or(Ok(()), |former| self.regrouped(&former))?;
-            if carries_nonce {
-                self.catch_up(sync, context.draft);
-            }
-            if pins {
-                self.pin(index, context)?;
-            }
-            let (ours, lost) = self.proposals.decide((index, term));
-            decided
-                .extend(lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into())));
-            decided.extend(
-                ours.into_iter().zip(verdicts).filter_map(|(ticket, verdict)| Some((ticket?, verdict))),
-            );
-        }
-        self.raft.mut_store().set_applied(self.machine.applied());
-        self.tell_raft_applied();
-        if self.applied() != applied_before {
-            self.review_evidence();
-        }
-        if self.inventory.diverged {
-            // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
-            self.conclude(decided.into_iter().map(|(ticket, _)| ticket), &Outcome::Unknown, context);
-            return Ok(());
-        }
-        if self.watermark().version != follows {
-            context.events.push(Event::Advanced { shard, changes });
-        }
-        context.events.extend(decided.into_iter().map(|(ticket, verdict)| Event::Decided {
-            shard,
-            ticket,
-            verdict,
-        }));
-        Ok(())
-    }
-
-    /// Writes the draft early, since later entries of this turn must not show in the pin. That is safe:
-    /// between two entries, every replica's part of the draft is whole.
-    fn pin(&self, pin: u64, context: &mut Context) -> Result<()> {
-        context.draft.write()?;
-        let pinned = Pinned { reader: Reader(context.draft.engine().snapshot()), area: self.area() };
-        context.events.push(Event::Pinned { shard: self.shard, pin, pinned });
-        Ok(())
     }
 
     pub(super) fn conclude(

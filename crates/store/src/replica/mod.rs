@@ -1,5 +1,6 @@
 //! One replica of one shard: a Raft node, its log, and the state machine that it feeds.
 
+mod apply;
 mod catch_up;
 mod chunk_read;
 mod currency;

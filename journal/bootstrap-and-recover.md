@@ -62,3 +62,16 @@ the link again, because a link that comes back can be deleted once more, and one
 
 - `liana recover` has no offline mode. A damaged lone server keeps running and serves its intact shards, so one code path is enough.
 - `check`, `backup` and `export` learn of a loss from the nodes' status. To a client, a lost shard and a failover both say `UNAVAILABLE`.
+
+## Following the runbook as a newcomer
+
+We ran the runbook's cases by hand, for a cluster and for a lone server, and read only what the commands printed. Every step worked, but these things misled us:
+
+| What we saw | Now |
+|---|---|
+| A lone server had lost a shard because of "a majority of the voters". | It says that the data on disk is damaged, missing or out of date. |
+| One node was listed as empty, and in the next line as holding the recommended copy. | Only voters with no copy at all are listed so. |
+| `--all --accept-loss` said "There is nothing to do" while two voters of three were down. | It says which shards have no primary, and to start the voters. |
+| After a lost manifest, a recovery would lose "possibly any other part", though no part had been named. | It loses "an unknown number of rows, perhaps none". |
+| With no copy of any shard left, the suggested command started only shard 0. | It suggests `--all`. |
+| The runbook never said that the nodes must be running, or how to name a follower. | Its first lines do. |

@@ -61,6 +61,11 @@ impl<T> Pipe<T> {
         self.requested - self.waiting.len() as u64
     }
 
+    /// The tags of the requests that have no reply yet, oldest first.
+    pub fn waiting(&self) -> impl Iterator<Item = &T> {
+        self.waiting.iter()
+    }
+
     /// The tags of the requests and tickets that have no answer yet.
     pub fn awaited(&self) -> impl Iterator<Item = &T> {
         self.tickets.values().chain(&self.waiting)

@@ -99,6 +99,12 @@ impl Versions {
         })
     }
 
+    /// Brings these items into the processor's cache. Many fetches in a row overlap, while one alone waits for memory.
+    #[inline]
+    pub fn prefetch(&self, items: impl Iterator<Item = u64>) {
+        std::hint::black_box(items.fold(0, |sum, item| sum ^ self.buckets[locate(item).0].0[0].state));
+    }
+
     fn record(&mut self, item: u64, state: u64, follower: u16) {
         let (bucket, hash) = locate(item);
         let entries = self.buckets[bucket].0.iter_mut();

@@ -24,6 +24,8 @@ use crate::targets::{Client, Failure, Flight, Hedges, ReadReply, Replies, WriteS
 /// in a bulk load.
 const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
+/// In bytes, for a guess at how many replies have come.
+const SHORT_REPLY: usize = 256;
 
 #[derive(Clone, Copy)]
 pub struct Manner {
@@ -273,6 +275,10 @@ impl Client for LianaClient<'_> {
         for (index, pipe) in readers.iter_mut().enumerate() {
             let (connection, follower) =
                 (u64::from(pipe.openings) << 32 | index as u64, index % self.followers);
+            if let Some(hedger) = &self.reading.hedger {
+                let answered = pipe.waiting().take(pipe.unread().len() / SHORT_REPLY);
+                hedger.versions.prefetch(answered.flat_map(|part| self.reading.rounds.keys(part)));
+            }
             take_all(pipe, |pipe| {
                 let deliver = |part, reply: Result<ReadReply, Failure>| {
                     self.reading.take(part, reply, follower, replies)

@@ -18,7 +18,7 @@ pub struct Hedger {
     /// Each follower's `OVERLOADED` replies.
     pub overloaded: Vec<u64>,
     pub counts: Hedges,
-    versions: Versions,
+    pub versions: Versions,
 }
 
 impl Hedger {

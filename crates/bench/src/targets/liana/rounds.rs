@@ -101,6 +101,13 @@ impl Rounds {
         places
     }
 
+    /// The items that the part reads, if it is still awaited.
+    pub fn keys(&self, part: &Part) -> impl Iterator<Item = u64> {
+        let (round, command) = (self.all.get(part.flight), part.command);
+        let awaited = move |place| round.filter(|round| round.commands[place] == command)?.reads.get(place);
+        part.places.iter().filter_map(awaited).map(Read::key)
+    }
+
     pub fn is_awaited(&self, part: Part) -> bool {
         part.places.iter().next().is_some_and(|place| self.all[part.flight].commands[place] == part.command)
     }

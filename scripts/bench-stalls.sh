@@ -7,19 +7,18 @@
 #   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm
 #                 The row `none` is a run of the usual length with no fault.
 #   RUNS          3, but the calm row has one
-#   LENGTH        seconds in each run                            30
+#   LENGTH        seconds in a run, but for the last three rows  30
 #   MINUTES       the length of the calm row                     30
 #   RATE          the highest rate of the three regions, if it is known already
 #   REPLAY_RATE   the same for the replay's region
 #   TRACE         a recording, as gzipped CSV                    scripts/data/stalls.csv.gz
 #   TRACE_FROM    the second of it at which the first run starts 220
 #   BAD_MACHINE   the machine in it that is starved too          follower-24
-#   RUN_FLAGS     more flags for `liana bench run`
+#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for the last three rows
 #   KEEP          a folder, to keep each run's report in
 #   PORT, DEV_FLAGS and PEAK_FLAGS are in measure/common.sh.
 . "$(dirname "$0")/measure/common.sh"
 
-regions=(virginia oregon frankfurt)
 usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
 replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
 length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} results=() usual_threads=$threads
@@ -41,17 +40,9 @@ third_of_need() {
     figure cores "$1" 0.3333
 }
 
-# A node is ready once all of its replicas, or of its streams, are current.
-await_ready() {
-    local address
-    for address in $(sed -n 's/^http = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml"); do
-        curl --silent --fail --output /dev/null --retry 120 --retry-delay 1 --retry-all-errors "http://$address/ready"
-    done
-}
-
-# measure FLAGS... is one run under the faults in force. It sets $score, and $outcome for people to read.
+# measure is one run under the faults in force. It sets $score, and $outcome for people to read.
 measure() {
-    offer 70 "$length" ${RUN_FLAGS:-} "$@" >"$scratch/run.txt"
+    offer 70 "$length" ${RUN_FLAGS:-} >"$scratch/run.txt"
     fault heal
     score=$(figure worst-region) outcome=$(figure on-time)
 }
@@ -87,19 +78,12 @@ run_once() {
         await_ready
         ;;
     cold)
-        for region in "${regions[@]}"; do fault kill "$region"; done
-        for region in "${regions[@]}"; do fault start "$region"; done
-        await_ready
-        measure --warm-up 0
-        outcome+="; $(figure recovery)"
+        outcome=$(restart_cold)
+        score=$(figure worst-region) outcome="$(figure on-time). $outcome"
         ;;
     overload)
-        # The usual generators could not offer twice as much.
-        threads=$((2 * threads)) offer 200 15 --warm-up 0 ${RUN_FLAGS:-} >/dev/null
-        local useful
-        useful=$(figure useful "$peak")
-        measure --warm-up 0
-        score=${useful%% *} outcome="$useful; afterwards $outcome, and $(figure recovery)"
+        outcome=$(flood 15)
+        score=$(figure flood "$peak" 15 | cut -d ' ' -f 1)
         ;;
     esac
 }

@@ -35,15 +35,21 @@ flood() {
     echo "Twice the highest rate for $seconds s: $(scripts/measure/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
 }
 
-# restart_cold kills every node, starts them all again, and offers the usual share of the highest rate once they are ready.
-restart_cold() {
-    local address region regions
-    regions=$(sed -n 's/^region = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml" | sort -u)
-    for region in $regions; do fault kill "$region"; done
-    for region in $regions; do fault start "$region"; done
+# await_ready returns once every node's replicas, or its streams, are current.
+await_ready() {
+    local address
     for address in $(sed -n 's/^http = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml"); do
         for _ in $(seq 1200); do curl --silent --fail --output /dev/null "http://$address/ready" && break; sleep 0.1; done
     done
+}
+
+# restart_cold kills every node, starts them all again, and offers the usual share of the highest rate once they are ready.
+restart_cold() {
+    local region regions
+    regions=$(sed -n 's/^region = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml" | sort -u)
+    for region in $regions; do fault kill "$region"; done
+    for region in $regions; do fault start "$region"; done
+    await_ready
     offer 70 20 --warm-up 0 >"$scratch/run.txt"
     echo "After a cold restart: $(scripts/measure/summary.py recovery "$scratch/run.json")"
 }

@@ -45,11 +45,6 @@ def cost(report):
     )
 
 
-def useful(report, peak):
-    per_second = sum(s["on_time"] for seconds in regions(report) for s in seconds) / report["seconds"]
-    return f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate"
-
-
 def recovery(report, least=0.99, start=0):
     late = [i for seconds in regions(report) for i, second in enumerate(seconds[start:]) if share([second]) < least]
     return f"every region has {least:.1%} on time in each second from second {max(late, default=-1) + 1} on"
@@ -74,7 +69,6 @@ with open(path) as file:
         "cores": cores,
         "on-time": on_time,
         "cost": cost,
-        "useful": useful,
         "recovery": recovery,
         "flood": flood,
     }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use liana_graph::command::{Command, InverseWrite, Outcome, Receipt};
+use liana_graph::recovery::Loss;
 use liana_graph::{Map, Millis, Now, ShardId, Version};
 use liana_store::disk::{DiskError, Result};
 use liana_store::{Replica, Store, Ticket, Waiting};
@@ -139,7 +140,9 @@ impl Delivery {
 
 impl Channel {
     fn send(&mut self, (from, to): Pair, router: &mut Router, now: Now) -> Result<()> {
-        let Some(replica) = router.store.replica(from) else { return Ok(()) };
+        // A replica that has diverged may have applied writes that the shard's true history does not have.
+        let is_sound = |replica: &&Replica| replica.loss(now) != Some(Loss::Divergence);
+        let Some(replica) = router.store.replica(from).filter(is_sound) else { return Ok(()) };
         let backlog = replica.backlog(to);
         self.confirmed = self.confirmed.max(backlog.settled);
         self.sent = self.sent.max(self.confirmed);

@@ -98,8 +98,11 @@ impl Cluster {
     /// A replica's own word is not enough: after a pause, it takes the old news in its sockets for new.
     fn is_caught_up(&self, node: NodeId, shard: ShardId) -> bool {
         let replica = self.world.store(node).and_then(|store| store.replica(shard));
+        // The witness does not follow a shard that has forked, and an idle fork may stay shorter than the log that it left.
+        let has_forked = self.model.losses.forked.contains_key(&shard);
+        let a_second_ago = self.world.now().saturating_sub(SECOND);
         self.health(node, shard) == Some(Health::Current)
-            && replica.is_some_and(|it| self.witness.has_reached(it, self.world.now().saturating_sub(SECOND)))
+            && replica.is_some_and(|it| has_forked || self.witness.has_reached(it, a_second_ago))
     }
 
     /// Whether every replica takes itself to be current, rightly or not.

@@ -2,7 +2,7 @@
 
 use liana_graph::change::Change;
 use liana_graph::scan::Pin;
-use liana_graph::{NodeId, ShardId};
+use liana_graph::{NodeId, ShardId, Watermark};
 
 use crate::machine::Verdict;
 use crate::scan::Pinned;
@@ -22,6 +22,11 @@ pub enum Event {
     Advanced {
         shard: ShardId,
         changes: Vec<Change>,
+    },
+    /// The shard is idle, and its watermark has a later wall time and the same version.
+    Confirmed {
+        shard: ShardId,
+        watermark: Watermark,
     },
     /// The replica's state was replaced by a snapshot, so there is no telling what changed.
     Replaced {

@@ -120,7 +120,7 @@ impl Follower {
             _ if source.peer() != Some(from) => {}
             StreamEvent::Advance { follows, watermark, applied, changes, health }
                 if follows == have.version
-                    && watermark.version > follows
+                    && watermark.version >= follows
                     && applied.version == watermark.version =>
             {
                 source.advanced(applied, health, now);

@@ -30,6 +30,7 @@ impl Leader {
         let Router { store, links, .. } = &mut self.router;
         match message {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
+            Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(from, heartbeat, links, now),
             Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
             Message::Remind { shard, reported } => store.remind(shard, reported),
             Message::Observe { shard, position } => store.observe(shard, position)?,

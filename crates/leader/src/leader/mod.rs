@@ -272,6 +272,12 @@ impl Leader {
                 self.streams.advance(replica, changes, out, now);
                 self.admit_subscribers(shard, now);
             }
+            Event::Confirmed { shard, watermark } => {
+                if let Some(replica) = self.router.store.replica(shard) {
+                    self.streams.confirm(shard, watermark, replica.health(now));
+                    self.admit_subscribers(shard, now);
+                }
+            }
             Event::Replaced { shard } => {
                 self.snapshots_installed += 1;
                 self.fills.distrust(shard);

@@ -17,6 +17,8 @@ use super::past::Past;
 pub struct Subscriber {
     /// Its watermark, once all that was sent has arrived.
     pub told: Version,
+    /// The shard has been confirmed to be idle since it was last told.
+    lacks_confirmation: bool,
     pub awaits: Version,
     /// Of the deepest fill since the stream became hot.
     pub depth: u64,
@@ -59,6 +61,7 @@ impl Audience {
         subscriptions.slots().for_each(|slot| self.holders.entry(slot).or_default().push(follower));
         let subscriber = Subscriber {
             told,
+            lacks_confirmation: false,
             awaits: 0,
             depth: 0,
             answers: Vec::new(),
@@ -139,6 +142,10 @@ impl Audience {
         self.subscribers.iter_mut().for_each(|(&follower, subscriber)| subscriber.tell(follower, past, out));
     }
 
+    pub fn note_confirmed(&mut self) {
+        self.subscribers.values_mut().for_each(|subscriber| subscriber.lacks_confirmation = true);
+    }
+
     /// The stream is no longer hot.
     pub fn cool(&mut self) {
         self.subscribers.values_mut().for_each(|subscriber| subscriber.depth = 0);
@@ -157,12 +164,12 @@ impl Subscriber {
     #[inline]
     pub fn tell(&mut self, follower: NodeId, past: &Past, out: &mut Outlet) {
         let Past { watermark, applied, health, .. } = *past;
-        if self.told < watermark.version {
+        if self.told < watermark.version || self.lacks_confirmation {
             let merged = |after| past.merged(after, &self.subscriptions, self.depth, out.cache);
             let changes = self.concerned_after.take().map(merged).unwrap_or_default();
             let advance = StreamEvent::Advance { follows: self.told, watermark, applied, changes, health };
             past.send(follower, advance, out.links);
-            self.told = watermark.version;
+            (self.told, self.lacks_confirmation) = (watermark.version, false);
         }
         self.answers.drain(..).for_each(|answer| past.send(follower, answer, out.links));
     }

@@ -15,9 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_cache::Cache;
 use liana_graph::change::Change;
 use liana_graph::subscriptions::Subscription;
-use liana_graph::{Key, NodeId, Now, ShardId, Version};
+use liana_graph::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_store::{Replica, Store};
-use liana_wire::peer::{Lead, Links, StreamEvent};
+use liana_wire::peer::{Health, Lead, Links, StreamEvent};
 
 use self::replays::Replays;
 pub use self::stream::Applicant;
@@ -91,6 +91,11 @@ impl Streams {
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
         self.with(replica.shard(), |stream| stream.advance(replica, changes, out, now));
+    }
+
+    /// The shard is idle. Its followers are told of the later wall time on the next beat.
+    pub fn confirm(&mut self, shard: ShardId, watermark: Watermark, health: Health) {
+        self.with(shard, |stream| stream.confirm(watermark, health));
     }
 
     /// The follower has something waiting for that version.

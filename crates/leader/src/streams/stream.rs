@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use liana_graph::change::Change;
 use liana_graph::history::{Position, Relation};
 use liana_graph::subscriptions::{Subscription, Subscriptions};
-use liana_graph::{Key, Map, Millis, NodeId, Now, Version};
+use liana_graph::{Key, Map, Millis, NodeId, Now, Version, Watermark};
 use liana_store::Replica;
-use liana_wire::peer::{Lead, Links, Message, StreamEvent};
+use liana_wire::peer::{Health, Lead, Links, Message, StreamEvent};
 
 use super::Outlet;
 use super::audience::Audience;
@@ -141,6 +141,13 @@ impl Stream {
         }
         if self.resume(out, now) && !self.is_patient() {
             self.audience.tell_waiting(&self.past, out);
+        }
+    }
+
+    pub fn confirm(&mut self, watermark: Watermark, health: Health) {
+        if watermark.version == self.past.watermark.version {
+            (self.past.watermark, self.past.health) = (watermark, health);
+            self.audience.note_confirmed();
         }
     }
 

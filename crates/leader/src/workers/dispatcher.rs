@@ -6,6 +6,7 @@ use std::sync::Arc;
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::{Millis, NodeId, ShardId};
 use liana_store::Assignment;
+use liana_wire::peer::raft::SharedHeartbeat;
 use liana_wire::peer::{LinkEvent, Message, Multiplexer};
 
 use super::{Input, Output};
@@ -29,6 +30,9 @@ impl Dispatcher {
             LinkEvent::Down => self.link_changed(peer, false),
             LinkEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
                 self.divide_heartbeat_request(peer, stamp, &shards)
+            }
+            LinkEvent::Message(Message::SharedHeartbeat(heartbeat)) => {
+                self.divide_shared_heartbeat(peer, heartbeat)
             }
             LinkEvent::Message(message) => match self.worker_for(&message) {
                 Some(worker) => self.mux.pass(worker, peer, message),
@@ -71,6 +75,16 @@ impl Dispatcher {
         }
     }
 
+    fn divide_shared_heartbeat(&mut self, peer: NodeId, SharedHeartbeat { step, shards }: SharedHeartbeat) {
+        let mut parts = vec![Vec::new(); self.assignment.workers()];
+        for entry in shards.into_iter().take(self.mux.topology().shards().len()) {
+            parts[self.assignment.worker_of(entry.0)].push(entry);
+        }
+        for (worker, shards) in parts.into_iter().enumerate().filter(|(_, shards)| !shards.is_empty()) {
+            self.mux.pass(worker, peer, Message::SharedHeartbeat(SharedHeartbeat { step, shards }));
+        }
+    }
+
     /// Returns `None` for a message that concerns no one worker.
     fn worker_for(&self, message: &Message) -> Option<usize> {
         let shard = match *message {
@@ -89,6 +103,7 @@ impl Dispatcher {
             | Message::Observe { shard, .. } => shard,
             Message::Ping
             | Message::HeartbeatRequest { .. }
+            | Message::SharedHeartbeat(_)
             | Message::Epoch(_)
             | Message::Shape(_)
             | Message::Followers(_)

@@ -162,6 +162,13 @@ impl World {
         }
     }
 
+    pub fn sever_every_connection(&mut self, node: NodeId) {
+        let (machine, outside) = self.strike(node, "has every connection broken");
+        for (peer, connection) in machine.mesh.connections() {
+            outside.sever(connection, node, peer);
+        }
+    }
+
     /// The node takes a link for congested when it holds more than this, or the usual amount.
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
         match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {

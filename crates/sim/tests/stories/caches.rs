@@ -175,7 +175,7 @@ fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_
     items.iter().try_for_each(|&(id, _)| cluster.read(FAR.follower, get(id)).map(drop))?;
 
     cluster.world.isolate(&[FAR.follower]);
-    cluster.world.sever_connections(FAR.follower);
+    cluster.world.sever_every_connection(FAR.follower);
     items.iter().try_for_each(|&(id, size)| save(&mut cluster, HOME.follower, put(id, "x".repeat(size))))?;
     cluster.run_for(SECOND)?;
     cluster.world.wiretap();

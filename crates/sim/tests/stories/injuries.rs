@@ -95,6 +95,9 @@ pub fn recover_all(cluster: &mut Cluster, node: NodeId, state: CopyState) -> Che
         cluster.recover(shard, (node, copy), &nodes)?;
     }
     cluster.await_well()?;
+    // A shard that lost only empty entries may have forked with no survivor to show it, and so was not recovered.
+    let forked = std::mem::take(&mut cluster.model.losses.forked);
     cluster.model.losses = Default::default();
+    cluster.model.losses.forked = forked;
     cluster.audit()
 }

@@ -8,6 +8,7 @@ mod disks;
 mod elections;
 mod fallback;
 mod hedging;
+mod idle;
 mod injuries;
 mod logs;
 mod moves;

@@ -232,6 +232,11 @@ pub fn store_damage(kind: u8) -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[kind]])
 }
 
+/// In the log space, after every shard. It is never set: an idle node deletes it, to learn whether its disk takes writes.
+pub fn disk_probe() -> RawKey {
+    join(&[&ShardId::MAX.to_be_bytes(), &[0xfe]])
+}
+
 /// In the log space, before the shard's areas: a range that holds only the key of its inventory.
 pub fn inventory(shard: ShardId) -> Range<RawKey> {
     join(&[&shard.to_be_bytes()])..Area { shard, copy: 0 }.log_header()

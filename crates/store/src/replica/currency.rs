@@ -5,7 +5,7 @@
 
 use liana_graph::{Millis, Now};
 
-/// A healthy group commits several times a second, even when idle.
+/// A healthy group commits, or confirms that it is idle, several times a second.
 const STALE_AFTER: Millis = 1900;
 
 #[derive(Default)]
@@ -24,6 +24,12 @@ impl Currency {
             self.latest = (commit, at);
             self.goal.get_or_insert(self.latest);
         }
+    }
+
+    /// Unlike a commit index that is merely repeated, this one is known to have been the latest at that time.
+    pub fn confirm(&mut self, commit: u64, at: Millis) {
+        self.latest = self.latest.max((commit, at));
+        self.goal.get_or_insert(self.latest);
     }
 
     pub fn applied(&mut self, index: u64) {

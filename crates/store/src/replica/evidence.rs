@@ -33,6 +33,10 @@ impl Evidence {
         evidence
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rebuilding.is_empty() && self.unjudged.is_empty()
+    }
+
     pub fn unjudged(&self) -> impl Iterator<Item = Position> {
         self.unjudged.values().map(|it| it.position)
     }

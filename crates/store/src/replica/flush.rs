@@ -150,6 +150,7 @@ impl Replica {
             office.regrouped_at = self.raft.raft.raft_log.last_index();
         }
         office.follows = office.nonce;
+        office.rounds.is_idle = false;
         office.first_entry_at.get_or_insert(now.steady);
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
         let index = self.raft.raft.raft_log.last_index();

@@ -171,6 +171,7 @@ impl Replica {
                     return;
                 };
                 office.hear(from, message.stamp);
+                office.rounds.heard_at.insert(from, now.steady);
                 office.tick_due |= office.recovering_peers.hear(from, &message);
                 if message.recovery_nonce.is_some() && message.kind == Kind::AppendResponse && granted {
                     self.send_on_from(from, std::mem::take(&mut message.index));

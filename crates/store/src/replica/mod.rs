@@ -10,6 +10,7 @@ mod evidence;
 mod flush;
 mod handover;
 mod hearing;
+pub(crate) mod idle;
 mod inbound;
 mod inspect;
 pub(crate) mod log;
@@ -31,6 +32,7 @@ mod transfer;
 
 pub use chunk_read::{ChunkRead, ChunksFound};
 pub(crate) use envelope::MAX_COUNTER;
+pub(crate) use idle::Confirmation;
 pub(crate) use retention::fair_share;
 pub use state::Replica;
 pub(crate) use state::{Context, Host};

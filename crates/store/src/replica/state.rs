@@ -16,6 +16,7 @@ use super::elections::Election;
 use super::envelope::{node_id, raft_id};
 use super::evidence::Evidence;
 use super::hearing::Hearing;
+use super::idle::{Confirmation, Rounds};
 use super::log::Log;
 use super::membership;
 use super::proposals::Proposals;
@@ -64,6 +65,7 @@ pub struct Office {
     pub follows: u32,
     pub recovering_peers: RecoveringPeers,
     pub hearing: Hearing,
+    pub rounds: Rounds,
     /// The last stamp from each peer, to be sent back to it.
     pub stamps: BTreeMap<NodeId, Millis>,
     pub first_entry_at: Option<Millis>,
@@ -122,6 +124,8 @@ pub struct Replica {
     /// The highest term that a sync has covered since the start.
     pub(super) synced_term: u64,
     pub(super) currency: Currency,
+    /// The last one that the primary has sent while the shard was [idle](super::idle).
+    pub(super) confirmation: Option<Confirmation>,
     /// Every member has acknowledged the log up to this index, as far as this replica knows.
     pub(super) replicated: u64,
     /// Since when it has been fit to lead.
@@ -183,6 +187,7 @@ impl Replica {
             withheld: VecDeque::new(),
             synced_term: 0,
             currency: Currency::default(),
+            confirmation: None,
             replicated: 0,
             fit_since: None,
             incoming: None,
@@ -198,7 +203,13 @@ impl Replica {
     }
 
     pub fn watermark(&self) -> Watermark {
-        self.machine.watermark()
+        let watermark = self.machine.watermark();
+        match self.confirmation {
+            Some(Confirmation { index, wall_us }) if index == self.machine.applied().0 => {
+                Watermark { wall_us, ..watermark }
+            }
+            _ => watermark,
+        }
     }
 
     /// The last entry applied.

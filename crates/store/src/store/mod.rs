@@ -1,6 +1,7 @@
 //! All of one worker's replicas.
 
 mod damage;
+mod heartbeats;
 mod operator;
 mod prefetch;
 mod proposal_budget;
@@ -21,7 +22,7 @@ pub use self::damage::DamageCount;
 pub use self::operator::OrderResult;
 use self::proposal_budget::ProposalBudget;
 use crate::assignment::ShardSet;
-use crate::disk::{DiskError, Draft, Engine, Result};
+use crate::disk::{DiskError, Draft, Engine, Result, Space, keys};
 use crate::event::{Event, Ticket};
 use crate::machine::PrefetchQueue;
 use crate::reader::Reader;
@@ -59,6 +60,8 @@ pub struct Store {
     chunks: VecDeque<(NodeId, ShardId, Chunk)>,
     /// The number of the last flush that needs a sync.
     sync: u64,
+    /// That number at the last beat.
+    sync_at_beat: u64,
     ticks: u64,
     /// The next flush asks the engine what it has found to be unreadable.
     checks_for_damage: bool,
@@ -95,6 +98,7 @@ impl Store {
             transferring: BTreeSet::new(),
             chunks: VecDeque::new(),
             sync: 0,
+            sync_at_beat: 0,
             ticks: 0,
             checks_for_damage: true,
             engine_is_behind: false,
@@ -235,7 +239,7 @@ impl Store {
     }
 
     /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
-    /// *beat*, on which idle shards commit an entry anyway.
+    /// *beat*, on which idle shards show that they are current.
     pub fn tick(&mut self, links: &mut Links, now: Now) -> bool {
         self.checks_for_damage = true;
         if !self.takes_part() {
@@ -250,8 +254,8 @@ impl Store {
         let mut context = Context { now, links, draft: &mut self.draft, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
             replica.tick(beat, &mut context);
-            // Between beats, a healthy replica that is idle has only counted the time.
-            if beat || replica.is_busy() || replica.health(now) != Health::Current {
+            // Between beats, a healthy replica has only counted the time.
+            if (beat && !replica.is_idle()) || replica.is_busy() || replica.health(now) != Health::Current {
                 self.touched.insert(shard);
             }
         }
@@ -260,8 +264,17 @@ impl Store {
             let budget = self.host.settings.log_bytes / self.shards.workers() / 5 * 4;
             let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
             self.replicas.values_mut().for_each(|replica| replica.limit_log(share, &mut context));
+            self.begin_round(links, now);
+            self.probe_disk();
         }
         beat
+    }
+
+    /// Idle shards write nothing, but a disk that is full or has failed must be noticed before a client's write meets it.
+    fn probe_disk(&mut self) {
+        if std::mem::replace(&mut self.sync_at_beat, self.sync) == self.sync && !self.engine_is_behind {
+            self.draft.delete(Space::Log, keys::disk_probe());
+        }
     }
 
     /// A number that rises whenever the engine needs a sync. Pass it to [`Store::synced`] once a sync that

@@ -10,7 +10,7 @@ use liana_graph::subscriptions::{Subscription, Subscriptions};
 use liana_graph::{Key, Millis, NodeId, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
 
-use super::raft::GroupMessage;
+use super::raft::{GroupMessage, SharedHeartbeat};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -116,6 +116,9 @@ pub enum Message {
         position: Position,
     },
 
+    /// Between two leaders, for the idle shards that they share.
+    SharedHeartbeat(SharedHeartbeat),
+
     /// Asks a replica that is not the follower's source about one item. It needs no stream.
     Hedge(Hedge),
     HedgeAnswer(HedgeAnswer),
@@ -165,7 +168,8 @@ pub enum StreamEvent {
         missed: Option<Vec<Change>>,
         health: Health,
     },
-    /// Every change after the version `follows`, up to `watermark`, to the items that the follower holds.
+    /// Every change after the version `follows`, up to `watermark`, to the items that the follower holds. While the
+    /// shard is idle, only the watermark's wall time advances.
     Advance {
         follows: Version,
         watermark: Watermark,

@@ -4,8 +4,8 @@
 //! so that the kinds we never use (read-index above all) cannot be sent at all.
 
 use bytes::Bytes;
-use liana_graph::NodeId;
 use liana_graph::history::{HistoryId, Position};
+use liana_graph::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +44,38 @@ impl GroupMessage {
             | GroupMessage::SnapshotProgress(..) => None,
         }
     }
+}
+
+/// One step by which many idle shards show that they are current, with no entry in their logs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SharedHeartbeat {
+    pub step: HeartbeatStep,
+    /// Each shard comes with its primary's term or, in a confirmation, with the index of its last entry.
+    pub shards: Vec<(ShardId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HeartbeatStep {
+    Request(Round),
+    /// The sender follows the receiver in those terms. `stamp` is the sender's steady time.
+    Response {
+        round: Round,
+        stamp: Millis,
+    },
+    /// The sender needs an entry instead.
+    Declined,
+    /// Nothing more had been committed at that wall time. `stamp` is the last that the sender had from the receiver.
+    Confirmation {
+        wall_us: u64,
+        stamp: Option<Millis>,
+    },
+}
+
+/// The primary's two clocks when it sent a request.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    pub began: Millis,
+    pub wall_us: u64,
 }
 
 /// What a replica knows that may show a loss. It is sent on each new connection, and on each beat while the

@@ -5,7 +5,9 @@ use liana_graph::list::List;
 use liana_graph::query::{LONG_WALK, Query};
 use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_store::disk::{Area, DiskError, Result};
-use liana_store::{ChunkRead, ChunksFound, Item, PrefetchRead, PrefetchResults, Reader};
+use liana_store::{
+    ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Item, PrefetchRead, PrefetchResults, Reader,
+};
 use smallvec::{SmallVec, smallvec};
 
 use crate::list_filters::Stretch;
@@ -22,6 +24,8 @@ pub enum ReadBatch {
     Page(PageRead),
     Prefetch(PrefetchRead),
     Chunks(ChunkRead),
+    /// It writes a file, but one that is not yet part of the store.
+    Table(ChunkWrite),
 }
 
 pub enum ReadResults {
@@ -29,6 +33,7 @@ pub enum ReadResults {
     Page(PageFound),
     Prefetch(PrefetchResults),
     Chunks(ChunksFound),
+    Table(ChunksWritten),
 }
 
 pub(crate) struct Job {
@@ -88,7 +93,7 @@ impl ReadBatch {
     pub fn is_slow(&self) -> bool {
         match self {
             ReadBatch::Items(reads) => reads.jobs.first().is_some_and(|(_, job)| job.is_slow()),
-            ReadBatch::Page(_) | ReadBatch::Chunks(_) => true,
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
             ReadBatch::Prefetch(_) => false,
         }
     }
@@ -98,8 +103,12 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.jobs.len() <= FEW_READS && !self.is_slow(),
             ReadBatch::Prefetch(read) => read.lookups() <= FEW_READS,
-            ReadBatch::Page(_) | ReadBatch::Chunks(_) => false,
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
         }
+    }
+
+    pub fn is_for_snapshot(&self) -> bool {
+        matches!(self, ReadBatch::Chunks(_) | ReadBatch::Table(_))
     }
 
     pub fn run(self) -> Result<ReadResults> {
@@ -108,6 +117,7 @@ impl ReadBatch {
             ReadBatch::Page(read) => read.run().map(ReadResults::Page),
             ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),
             ReadBatch::Chunks(read) => read.run().map(ReadResults::Chunks),
+            ReadBatch::Table(write) => write.run().map(ReadResults::Table),
         }
     }
 }

@@ -26,7 +26,7 @@ pub use event::{Event, Ticket};
 pub use machine::prefetch::{PrefetchRead, PrefetchResults};
 pub use machine::{Backlog, Cursor, Entry, Members, Verdict, Waiting};
 pub use reader::{Item, Reader};
-pub use replica::{ChunkRead, ChunksFound, Replica, TICK};
+pub use replica::{ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Replica, TICK};
 pub use scan::Pinned;
 pub use settings::{Settings, Start};
 pub use store::{DamageCount, OrderResult, Store};

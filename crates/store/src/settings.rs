@@ -15,6 +15,8 @@ pub struct Settings {
     /// How much of the log goes in one message. It has room for two full entries.
     pub append_bytes: usize,
     pub snapshot_chunk_bytes: usize,
+    /// The receiver of a snapshot gives its engine tables of this many bytes of rows.
+    pub snapshot_table_bytes: usize,
     /// For all the snapshots that a node sends.
     pub snapshot_bytes_per_second: usize,
     /// For all of a node's entries that are about to be applied, and the rows that have been read for them.
@@ -44,6 +46,7 @@ impl Default for Settings {
             log_summary_entries: 1024,
             append_bytes: 288 << 10,
             snapshot_chunk_bytes: 128 << 10,
+            snapshot_table_bytes: 64 << 20,
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
             proposal_bytes: 64 << 20,

@@ -9,7 +9,7 @@ use liana_graph::command::Outcome;
 use liana_graph::{NodeId, Now, ShardId};
 use liana_health::ReplicaReport;
 use liana_store::disk::{Engine, Result};
-use liana_store::{ChunksFound, Event, ShardSet, Store, Verdict};
+use liana_store::{ChunksFound, ChunksWritten, Event, ShardSet, Store, Verdict};
 use liana_wire::peer::{Health, LinkEvent, Links, Message};
 
 use crate::delivery::Delivery;
@@ -29,8 +29,9 @@ pub struct Leader {
     /// A shape that the catalog has committed here, and that the dispatcher may not have.
     committed_shape: Option<Arc<Topology>>,
     snapshots_installed: u64,
-    /// They are sent by the next flush, which knows the time.
+    /// The next flush handles these two, since it knows the time.
     chunks_found: Option<ChunksFound>,
+    chunks_written: Vec<ChunksWritten>,
     /// Whether the next flush must delete a replica that the shape has let go.
     deletion_due: bool,
     router: Router,
@@ -57,6 +58,7 @@ impl Leader {
             committed_shape: None,
             snapshots_installed: 0,
             chunks_found: None,
+            chunks_written: Vec::new(),
             deletion_due: false,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
@@ -177,6 +179,7 @@ impl Leader {
             ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
             ReadResults::Prefetch(results) => self.router.store.finish_prefetch(results),
             ReadResults::Chunks(found) => self.chunks_found = Some(found),
+            ReadResults::Table(written) => self.chunks_written.push(written),
         }
     }
 
@@ -185,6 +188,9 @@ impl Leader {
     pub fn flush(&mut self, now: Now) -> Result<Vec<ReadBatch>> {
         if let Some(found) = self.chunks_found.take() {
             self.router.store.finish_chunk_read(found, &mut self.router.links, now);
+        }
+        for written in std::mem::take(&mut self.chunks_written) {
+            self.router.store.finish_chunk_write(written, &mut self.router.links, now)?;
         }
         for event in self.router.store.flush(&mut self.router.links, now)? {
             self.publish(event, now);
@@ -205,6 +211,7 @@ impl Leader {
         Ok(items
             .chain(prefetches)
             .chain(chunks)
+            .chain(self.router.store.start_chunk_writes().into_iter().map(ReadBatch::Table))
             .chain(self.scans.queued.drain(..).map(ReadBatch::Page))
             .collect())
     }

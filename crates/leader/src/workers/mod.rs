@@ -74,9 +74,7 @@ impl Input {
             Message::Group { message: GroupMessage::Raft(raft), .. } => {
                 raft.entries.iter().map(|(_, data)| data.len()).sum()
             }
-            Message::Group { message: GroupMessage::Snapshot(chunk), .. } => {
-                chunk.rows.iter().map(|(key, value)| key.len() + value.len()).sum()
-            }
+            Message::Group { message: GroupMessage::Snapshot(chunk), .. } => chunk.rows.0.len(),
             _ => 0,
         };
         size_of::<Input>() + payload

@@ -18,6 +18,8 @@ use crate::spacing::Spacing;
 use crate::stall::Watch;
 
 const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
+/// One of them reads or writes over 100 MB of a snapshot in a second.
+const MOST_SNAPSHOT_THREADS: usize = 4;
 
 pub enum Upkeep {
     /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
@@ -38,6 +40,7 @@ pub struct DiskThreads {
     syncs: Sender<SyncRequest>,
     quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     slow_reads: Sender<(usize, ReadBatch)>,
+    snapshots: Sender<(usize, ReadBatch)>,
     upkeep: Sender<Upkeep>,
 }
 
@@ -46,6 +49,7 @@ pub struct DiskQueues {
     syncs: Receiver<SyncRequest>,
     quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     slow_reads: Receiver<(usize, ReadBatch)>,
+    snapshots: Receiver<(usize, ReadBatch)>,
     upkeep: Receiver<Upkeep>,
 }
 
@@ -60,6 +64,10 @@ impl DiskQueues {
             });
         }
         node.spawn(scope, "slow-read", move || Ok(run_reads(scheduler, self.slow_reads.into_iter())?));
+        let snapshot_threads = node.write_queues.len().clamp(2, MOST_SNAPSHOT_THREADS);
+        for work in std::iter::repeat_n(self.snapshots, snapshot_threads) {
+            node.spawn(scope, "snapshot", move || Ok(run_reads(scheduler, work.into_iter())?));
+        }
         node.spawn(scope, "sync", move || Ok(run_syncs(scheduler, self.syncs)?));
         node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, self.upkeep)?));
     }
@@ -67,11 +75,23 @@ impl DiskQueues {
 
 impl DiskThreads {
     pub fn new() -> (DiskThreads, DiskQueues) {
-        let (syncs, slow, upkeep) = (unbounded(), unbounded(), unbounded());
+        let (syncs, slow, snapshots, upkeep) = (unbounded(), unbounded(), unbounded(), unbounded());
         let quick = Arc::new(ReaderPool::new());
         (
-            DiskThreads { syncs: syncs.0, quick_reads: quick.clone(), slow_reads: slow.0, upkeep: upkeep.0 },
-            DiskQueues { syncs: syncs.1, quick_reads: quick, slow_reads: slow.1, upkeep: upkeep.1 },
+            DiskThreads {
+                syncs: syncs.0,
+                quick_reads: quick.clone(),
+                slow_reads: slow.0,
+                snapshots: snapshots.0,
+                upkeep: upkeep.0,
+            },
+            DiskQueues {
+                syncs: syncs.1,
+                quick_reads: quick,
+                slow_reads: slow.1,
+                snapshots: snapshots.1,
+                upkeep: upkeep.1,
+            },
         )
     }
 
@@ -91,7 +111,9 @@ impl DiskThreads {
     }
 
     pub fn read(&self, worker: usize, batch: ReadBatch) {
-        if batch.is_slow() {
+        if batch.is_for_snapshot() {
+            _ = self.snapshots.send((worker, batch));
+        } else if batch.is_slow() {
             _ = self.slow_reads.send((worker, batch));
         } else {
             self.quick_reads.push((worker, batch));

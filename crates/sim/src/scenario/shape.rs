@@ -15,6 +15,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
     plan.leader.replay_bytes = size(&[0, 2 << 10, 32 << 10, 1 << 20]);
     plan.leader.store.log_entries = size(&[2, 8, 32, 20_000]);
     plan.leader.store.snapshot_chunk_bytes = size(&[1 << 10, 4 << 10, 256 << 10]);
+    plan.leader.store.snapshot_table_bytes = plan.leader.store.snapshot_chunk_bytes * 3 / 2;
     plan.leader.store.append_bytes = plan.leader.store.snapshot_chunk_bytes;
     plan.leader.store.snapshot_bytes_per_second = size(&[1 << 20, 32 << 20]);
     plan.pace = Pace {

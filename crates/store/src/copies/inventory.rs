@@ -97,6 +97,19 @@ impl Inventory {
         &self.set_aside
     }
 
+    /// Empties the spare area and takes the next one. The engine can then add tables there without ordering them against
+    /// the deletion of earlier rows.
+    pub fn renew_spare(&mut self, draft: &mut Draft) {
+        self.clear_spare(draft);
+        let is_free = |&number: &CopyNumber| {
+            number != self.live && self.set_aside.iter().all(|copy| copy.number != number)
+        };
+        let mut later = (1..=CopyNumber::MAX).map(|step| self.spare.wrapping_add(step));
+        self.spare = later.find(is_free).unwrap_or(self.spare);
+        draft.clear(Space::Log, self.spare().all());
+        self.save(draft);
+    }
+
     /// The spare area holds a whole snapshot, which becomes the live copy.
     pub fn switch_to_spare(&mut self) {
         std::mem::swap(&mut self.live, &mut self.spare);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use liana_graph::Map;
 
 use super::keys::{Area, RawKey};
+use super::table::{Table, TableWriter};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DiskError {
@@ -82,6 +83,19 @@ pub trait Engine: Read {
     /// Writes the batch only if that needs no waiting, and returns whether it did.
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
         self.write(batch.clone()).map(|()| true)
+    }
+
+    /// The writer may be used on any thread.
+    fn table_writer(&self) -> Box<dyn TableWriter> {
+        Box::new(Batch::default())
+    }
+
+    /// Has the same effect as a batch that sets the table's rows.
+    fn ingest(&self, table: Table) -> Result<()> {
+        match table {
+            Table::Rows(batch) => self.write(batch),
+            Table::File(file) => file.ingest(),
+        }
     }
 
     /// A view that later writes do not change.

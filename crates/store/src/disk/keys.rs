@@ -48,6 +48,7 @@ enum Table {
 
 impl Area {
     pub(crate) const PREFIX: usize = 3;
+    pub(crate) const LONGEST_KEY: usize = 32;
 
     /// `rest` is a key of any area, without its prefix.
     pub(crate) fn key(self, rest: &[u8]) -> RawKey {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use liana_graph::{NodeId, ShardId};
+use liana_wire::peer::raft::PackedRows;
 
 use crate::disk::keys::RawKey;
 use crate::disk::{Area, DiskError, Read, Result, Space};
@@ -35,7 +35,8 @@ pub struct ChunksFound {
 
 #[derive(Default)]
 pub(super) struct Rows {
-    pub rows: Vec<(Bytes, Bytes)>,
+    /// As [`PackedRows`] has them.
+    pub rows: Vec<u8>,
     pub bytes: usize,
     /// Where the next chunk starts, or `None` if this is the last.
     pub next: Option<RawKey>,
@@ -65,7 +66,7 @@ impl ChunkRead {
                 chunks.push(std::mem::take(&mut chunk));
             }
             chunk.bytes += Area::PREFIX + key.len() + value.len();
-            chunk.rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            PackedRows::append(&mut chunk.rows, key, value);
             true
         })?;
         chunks.push(chunk);

@@ -72,7 +72,7 @@ impl Replica {
             GroupMessage::Syncing { term, stamp } => self.hear_syncing(from, term, stamp),
             GroupMessage::Claim => self.consider_claim(from, context.now),
             GroupMessage::Snapshot(chunk) if (least..MAX_COUNTER).contains(&chunk.term) => {
-                self.receive_chunk(from, chunk, context)?
+                self.receive_chunk(from, chunk, context)
             }
             GroupMessage::Snapshot(_) => {}
             GroupMessage::Received { transfer, chunks } => {

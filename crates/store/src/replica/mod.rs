@@ -3,6 +3,7 @@
 mod apply;
 mod catch_up;
 mod chunk_read;
+mod chunk_write;
 mod currency;
 mod elections;
 mod envelope;
@@ -31,9 +32,11 @@ mod timers;
 mod transfer;
 
 pub use chunk_read::{ChunkRead, ChunksFound};
+pub use chunk_write::{ChunkWrite, ChunksWritten};
 pub(crate) use envelope::MAX_COUNTER;
 pub(crate) use idle::Confirmation;
 pub(crate) use retention::fair_share;
+pub(crate) use snapshot::WINDOW;
 pub use state::Replica;
 pub(crate) use state::{Context, Host};
 pub use timers::TICK;

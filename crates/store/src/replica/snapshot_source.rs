@@ -131,6 +131,7 @@ impl Replica {
 
     pub(super) fn tick_transfers(&mut self, links: &Links, now: Now) {
         self.transfers.retain(|&to, transfer| transfer.tick(links.is_up(to), now));
+        self.incoming.take_if(|incoming| incoming.is_abandoned(now));
     }
 
     fn abandon_transfer(&mut self, to: NodeId, why: SnapshotProgress, context: &mut Context) {

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use liana_graph::{Millis, NodeId, Now};
-use liana_wire::peer::raft::{Chunk, SnapshotOrder};
+use liana_wire::peer::raft::{Chunk, PackedRows, SnapshotOrder};
 
 use super::chunk_read::{ChunkRead, Purpose, Rows};
 use crate::disk::keys::RawKey;
@@ -18,7 +18,7 @@ const TIMEOUT: Millis = 10_000;
 /// The primary repeats its order on each beat. Without that, the transfer pauses after this long.
 const LEASE: Millis = 3000;
 /// A paused transfer keeps the engine from discarding old rows, so it is given up after this long.
-const RESUME_WITHIN: Millis = 600_000;
+pub const RESUME_WITHIN: Millis = 600_000;
 
 pub struct Outgoing {
     pub id: u64,
@@ -121,7 +121,15 @@ impl Outgoing {
         self.waiting_since.get_or_insert(now.steady);
         self.bytes_sent += bytes;
         let SnapshotOrder { history, term, .. } = self.order;
-        Chunk { transfer: self.id, history, primary: self.primary, term, number, rows, last }
+        Chunk {
+            transfer: self.id,
+            history,
+            primary: self.primary,
+            term,
+            number,
+            rows: PackedRows(rows.into()),
+            last,
+        }
     }
 
     pub fn acknowledge(&mut self, chunks: u64, now: Now) {

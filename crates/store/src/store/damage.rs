@@ -65,7 +65,7 @@ impl Store {
         }
         if self.takes_part() {
             self.clear_unused(&unreadable);
-            // A snapshot's chunks go straight to the engine, and must not be overtaken by these deletions.
+            // A snapshot's tables go straight to the engine, and must not be overtaken by these deletions.
             self.draft.write()?;
         }
         Ok(())

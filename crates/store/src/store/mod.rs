@@ -8,14 +8,14 @@ mod proposal_budget;
 mod replicas;
 mod snapshots;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_graph::cluster::{Role, Topology};
 use liana_graph::command::{Command, InverseWrite, Refusal};
 use liana_graph::history::Position;
 use liana_graph::{NodeId, Now, ShardId};
-use liana_wire::peer::raft::{Chunk, GroupMessage};
+use liana_wire::peer::raft::GroupMessage;
 use liana_wire::peer::{Health, Links};
 
 pub use self::damage::DamageCount;
@@ -56,8 +56,7 @@ pub struct Store {
     resume_at: ShardId,
     awaiting_sync: BTreeSet<ShardId>,
     transferring: BTreeSet<ShardId>,
-    /// Chunks of snapshots that wait to be written, after their senders.
-    chunks: VecDeque<(NodeId, ShardId, Chunk)>,
+    receiving: BTreeSet<ShardId>,
     /// The number of the last flush that needs a sync.
     sync: u64,
     /// That number at the last beat.
@@ -96,7 +95,7 @@ impl Store {
             resume_at: 0,
             awaiting_sync: BTreeSet::new(),
             transferring: BTreeSet::new(),
-            chunks: VecDeque::new(),
+            receiving: BTreeSet::new(),
             sync: 0,
             sync_at_beat: 0,
             ticks: 0,
@@ -163,13 +162,8 @@ impl Store {
         if let Some(history) = message.history() {
             self.follow_history(shard, history)?;
         }
-        match message {
-            GroupMessage::Snapshot(chunk) => self.queue_chunk(from, shard, chunk, links, now),
-            message => {
-                self.share_window(from, shard);
-                self.deliver(from, shard, message, links, now)
-            }
-        }
+        self.share_window(from, shard);
+        self.deliver(from, shard, message, links, now)
     }
 
     /// Raft sends a peer more of the log when it hears from it.
@@ -291,7 +285,7 @@ impl Store {
 
     /// Whether another flush would find work, with no further input.
     pub fn is_busy(&self) -> bool {
-        !self.touched.is_empty() || !self.chunks.is_empty()
+        !self.touched.is_empty()
     }
 
     /// Whether a flush has left work that followers may be waiting for. A recovering replica has
@@ -315,7 +309,6 @@ impl Store {
         if self.engine_is_behind {
             return self.draft.write().map(|()| std::mem::take(&mut self.events));
         }
-        self.write_chunk(links, now)?;
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is touched again, and comes last.
         for _ in 0..self.touched.len() {
@@ -342,6 +335,7 @@ impl Store {
         for (shards, belongs) in [
             (&mut self.awaiting_sync, replica.awaits_sync()),
             (&mut self.transferring, replica.is_transferring()),
+            (&mut self.receiving, replica.is_receiving()),
             (&mut self.touched, replica.is_busy()),
         ] {
             if belongs {

@@ -134,7 +134,9 @@ impl Store {
     }
 
     pub(super) fn remove(&mut self, shard: ShardId) -> Replica {
-        for shards in [&mut self.touched, &mut self.awaiting_sync, &mut self.transferring] {
+        for shards in
+            [&mut self.touched, &mut self.awaiting_sync, &mut self.transferring, &mut self.receiving]
+        {
             shards.remove(&shard);
         }
         self.prefetches.note_held(shard, Default::default());

@@ -1,39 +1,41 @@
-//! Paces snapshots. Misses are answered between turns, so chunks are read on another thread, and a turn hands
-//! the engine one chunk at most.
+//! Paces snapshots. Misses are answered between turns, so chunks are read, and written to tables, on other threads.
 
 use std::collections::BTreeMap;
 
-use liana_graph::{NodeId, Now, ShardId};
+use liana_graph::{NodeId, Now};
 use liana_wire::peer::Links;
-use liana_wire::peer::raft::{Chunk, GroupMessage};
 
 use super::Store;
 use crate::disk::Result;
-use crate::replica::{ChunkRead, ChunksFound, Context};
+use crate::replica::{ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Context, WINDOW};
 
-/// How many chunks a peer may have unacknowledged, over all shards. So a receiver sets its senders' pace.
-const WINDOW: u64 = 32;
+/// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. So a receiver sets its
+/// senders' pace, and its memory is bounded.
+const NODE_WINDOW: u64 = 128;
 /// A store has one read of chunks under way at a time, of up to this many.
-const CHUNKS_PER_READ: usize = 4;
-/// It takes very many senders, or a faulty one, to fill the queue.
-const MAX_QUEUED: usize = 512;
+const CHUNKS_PER_READ: usize = 8;
 
 impl Store {
-    pub(super) fn queue_chunk(
-        &mut self,
-        from: NodeId,
-        shard: ShardId,
-        chunk: Chunk,
-        links: &mut Links,
-        now: Now,
-    ) -> Result<()> {
-        self.chunks.push_back((from, shard, chunk));
-        if self.chunks.len() > MAX_QUEUED { self.write_chunk(links, now) } else { Ok(()) }
+    /// To be called after each flush. The work may run on any thread, and its results go to [`Store::finish_chunk_write`].
+    pub fn start_chunk_writes(&mut self) -> Vec<ChunkWrite> {
+        self.receiving.retain(|shard| self.replicas[shard].is_receiving());
+        if self.engine_is_behind {
+            return Vec::new();
+        }
+        let engine = self.draft.engine();
+        self.receiving
+            .iter()
+            .filter_map(|shard| self.replicas.get_mut(shard)?.start_chunk_write(engine))
+            .collect()
     }
 
-    pub(super) fn write_chunk(&mut self, links: &mut Links, now: Now) -> Result<()> {
-        let Some((from, shard, chunk)) = self.chunks.pop_front() else { return Ok(()) };
-        self.deliver(from, shard, GroupMessage::Snapshot(chunk), links, now)
+    pub fn finish_chunk_write(&mut self, written: ChunksWritten, links: &mut Links, now: Now) -> Result<()> {
+        let shard = written.shard;
+        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+        self.touched.insert(shard);
+        let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
+        let result = replica.finish_chunk_write(written, context);
+        self.confine(shard, result)
     }
 
     /// To be called after each flush. The read may run on any thread, and its results go to [`Store::finish_chunk_read`].
@@ -52,8 +54,9 @@ impl Store {
         }
         let most =
             (self.allowance as usize).div_ceil(self.host.settings.snapshot_chunk_bytes).min(CHUNKS_PER_READ);
+        let window = NODE_WINDOW.div_ceil(self.shards.workers() as u64).min(WINDOW);
         let room = |peer| match links.is_up(peer) && !links.is_congested(peer) {
-            true => most.min(WINDOW.saturating_sub(in_flight[&peer]) as usize),
+            true => most.min(window.saturating_sub(in_flight[&peer]) as usize),
             false => 0,
         };
         let engine = &**self.draft.engine();

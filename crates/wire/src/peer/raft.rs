@@ -3,7 +3,7 @@
 //! Raft's messages are restated here, so that no byte from the network meets a protobuf parser, and
 //! so that the kinds we never use (read-index above all) cannot be sent at all.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use liana_graph::history::{HistoryId, Position};
 use liana_graph::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,40 @@ pub struct Chunk {
     pub primary: NodeId,
     pub term: u64,
     pub number: u64,
-    pub rows: Vec<(Bytes, Bytes)>,
+    pub rows: PackedRows,
     pub last: bool,
+}
+
+/// Keys and values in one buffer, so that the threads that only pass a chunk on do no work for each row. A row is the
+/// length of its key in one byte, the length of its value in four, the key and the value.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PackedRows(pub Bytes);
+
+impl PackedRows {
+    pub fn append(buffer: &mut Vec<u8>, key: &[u8], value: &[u8]) {
+        buffer.push(key.len().try_into().expect("keys are short"));
+        buffer.extend(u32::try_from(value.len()).expect("a value is a few MiB at most").to_le_bytes());
+        buffer.extend_from_slice(key);
+        buffer.extend_from_slice(value);
+    }
+
+    /// Ends with `None` if the buffer is malformed.
+    pub fn iter(&self) -> impl Iterator<Item = Option<(Bytes, Bytes)>> {
+        let mut rest = self.0.clone();
+        std::iter::from_fn(move || {
+            if rest.is_empty() {
+                return None;
+            }
+            let row = take_row(&mut rest);
+            if row.is_none() {
+                rest.clear();
+            }
+            Some(row)
+        })
+    }
+}
+
+fn take_row(rest: &mut Bytes) -> Option<(Bytes, Bytes)> {
+    let (key, value) = (usize::from(rest.try_get_u8().ok()?), rest.try_get_u32_le().ok()? as usize);
+    (key + value <= rest.len()).then(|| (rest.split_to(key), rest.split_to(value)))
 }

@@ -4,7 +4,8 @@
 //! inspection takes the intact start of each file, and asks whether that is enough: whether every table that
 //! the MANIFEST lists is there, and whether the write-ahead log reaches the position recorded as synced.
 //! RocksDB deletes a file only after syncing the edit that makes it obsolete. A MANIFEST that has lost a synced
-//! edit therefore either lists a file that is gone, or still describes all of the data.
+//! edit therefore either lists a file that is gone, or still describes all of the data. The one exception is an edit
+//! that [ingests](super::ingest) a table, and its loss shows as a break in the write-ahead log.
 
 use std::fs;
 use std::path::Path;
@@ -115,5 +116,7 @@ fn find_loss(
         Synced::Unknown => "both records of how far it was synced are lost, so it may lack writes".into(),
         _ => return None,
     };
-    Some((StoreDamage::RolledBack, evidence))
+    // An ingested table stays when the batches before it are lost, and that is not the state after any batch.
+    let is_mixed = manifest.ingested.contains(&manifest.last_sequence) && !wal.reaches_tables(manifest);
+    Some((if is_mixed { StoreDamage::Salvaged } else { StoreDamage::RolledBack }, evidence))
 }

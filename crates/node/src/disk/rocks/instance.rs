@@ -18,7 +18,7 @@ use rocksdb::properties::{
     ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
 };
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, WriteBatch,
+    ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, Options, WriteBatch,
     WriteOptions,
 };
 
@@ -159,10 +159,27 @@ impl Instance {
         self.db.compact_range_cf_opt(self.family(space), Some(&range.start), Some(&range.end), &options);
     }
 
+    pub fn tables_at_level_0(&self) -> u64 {
+        self.db
+            .property_int_value_cf(self.family(Space::Graph), num_files_at_level(0))
+            .ok()
+            .flatten()
+            .unwrap_or(0)
+    }
+
+    /// For a table of the graph that is written outside the database, and should be like those within it.
+    pub fn options_for_new_table(&self, memory: &Memory) -> Result<Options> {
+        let (name, value) = self.indexes.lock().expect("a panic ends the process").option();
+        let mut options = tuning::family(Space::Graph, memory);
+        // Otherwise the whole file reaches the disk in one sync, and the log's syncs wait behind it.
+        options.set_bytes_per_sync(1 << 20);
+        options.get_options_from_string(format!("{name}={value}")).map_err(classify)
+    }
+
     /// Compacts in larger steps while the graph's tables change from each look to the next, as they do in a bulk load.
     pub fn pace_compaction(&self) {
         let graph = self.family(Space::Graph);
-        let tables = self.db.property_int_value_cf(graph, num_files_at_level(0)).ok().flatten().unwrap_or(0);
+        let tables = self.tables_at_level_0();
         let (before, allowed) = &mut *self.new_tables.lock().expect("a panic ends the process");
         let wanted = if std::mem::replace(before, tables) == tables {
             USUAL_NEW_TABLES

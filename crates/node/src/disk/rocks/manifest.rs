@@ -37,6 +37,8 @@ pub struct Table {
     pub size: u64,
     /// Covers its tombstones too.
     pub keys: Range<RawKey>,
+    /// Of its oldest and its newest write.
+    sequences: (u64, u64),
 }
 
 /// What the intact edits at the start of a MANIFEST add up to.
@@ -51,6 +53,8 @@ pub struct Manifest {
     pub ever_listed: BTreeSet<u64>,
     /// Of the newest write that is in a table.
     pub last_sequence: u64,
+    /// The sequence numbers that [ingested](super::ingest) tables have taken. No write-ahead log has them.
+    pub ingested: BTreeSet<u64>,
     /// For each space, the first write-ahead log whose writes are not yet in tables.
     log_numbers: [Option<u64>; 2],
     min_log_number: u64,
@@ -85,6 +89,14 @@ impl Manifest {
         graph.min(log)..graph.max(log)
     }
 
+    /// The last sequence number before the batch that follows this one. Only ingested tables can lie between them.
+    pub fn skip_ingested(&self, mut sequence: u64) -> u64 {
+        while self.ingested.contains(&(sequence + 1)) {
+            sequence += 1;
+        }
+        sequence
+    }
+
     /// The contents of a MANIFEST that has this one's intact edits, and then removes some tables.
     pub fn without(&self, tables: &[u64]) -> Vec<u8> {
         let mut file = Vec::new();
@@ -114,13 +126,17 @@ impl Manifest {
     fn apply(&mut self, mut fields: Fields) -> Option<()> {
         // The field that names the column family comes after those that depend on it.
         let (mut space, mut log_number, mut added) = (Space::Graph, None, Vec::new());
+        let mut deletes = false;
         while !fields.0.is_empty() {
             match fields.number()? {
                 LOG_NUMBER => log_number = Some(fields.number()?),
                 NEXT_FILE_NUMBER => self.has_next_file_number = fields.number().map(|_| true)?,
                 LAST_SEQUENCE => self.last_sequence = self.last_sequence.max(fields.number()?),
                 MIN_LOG_NUMBER_TO_KEEP => self.min_log_number = self.min_log_number.max(fields.number()?),
-                DELETED_FILE => _ = self.tables.remove(&fields.number().and_then(|_level| fields.number())?),
+                DELETED_FILE => {
+                    self.tables.remove(&fields.number().and_then(|_level| fields.number())?);
+                    deletes = true;
+                }
                 NEW_FILE => added.push(fields.new_file()?),
                 COLUMN_FAMILY => space = *[Space::Graph, Space::Log].get(fields.number()? as usize)?,
                 PREVIOUS_LOG_NUMBER | MAX_COLUMN_FAMILY => _ = fields.number()?,
@@ -130,6 +146,12 @@ impl Manifest {
             }
         }
         self.log_numbers[space as usize] = self.log_numbers[space as usize].max(log_number);
+        // A flush names a write-ahead log, and a compaction deletes tables.
+        if let ([(_, table)], None, false) = (&added[..], log_number, deletes)
+            && table.sequences.0 == table.sequences.1
+        {
+            self.ingested.insert(table.sequences.0);
+        }
         for (number, table) in added {
             self.ever_listed.insert(number);
             self.tables.insert(number, Table { space, ..table });
@@ -160,11 +182,11 @@ impl<'a> Fields<'a> {
     fn new_file(&mut self) -> Option<(u64, Table)> {
         let (level, number, size) = (self.number()?, self.number()?, self.number()?);
         let keys = self.key()?.into()..just_after(self.key()?);
-        let _sequences = (self.number()?, self.number()?);
+        let sequences = (self.number()?, self.number()?);
         while self.number()? != END_OF_NEW_FILE {
             self.string()?;
         }
-        Some((number, Table { space: Space::Graph, level, size, keys }))
+        Some((number, Table { space: Space::Graph, level, size, keys, sequences }))
     }
 }
 

@@ -10,6 +10,7 @@
 mod damage_rows;
 mod errors;
 mod files;
+mod ingest;
 mod inspect;
 mod instance;
 mod manifest;
@@ -35,10 +36,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, Visit};
+use liana_store::disk::{
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, TableWriter, Visit,
+};
 use rocksdb::ReadOptions;
 
 use self::errors::failed;
+use self::ingest::{RocksTableWriter, SMALLEST_FILE};
 use self::instance::{Instance, SPACES, Stall};
 use self::online::{MAX_REPAIRS, too_much_damage};
 use self::snapshot::RocksSnapshot;
@@ -227,6 +231,10 @@ impl Engine for Rocks {
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
         self.writer.try_read().map_or(Ok(false), |writer| self.write_shared(&writer, batch, Stall::GiveUp))
+    }
+
+    fn table_writer(&self) -> Box<dyn TableWriter> {
+        Box::new(RocksTableWriter::new(self.this.clone(), SMALLEST_FILE))
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {

@@ -1,8 +1,9 @@
 //! Finds how much of the write-ahead log can be replayed without skipping a batch.
 //!
-//! The log is a chain of files. Each batch has the sequence number that follows the batch before it, and each
-//! file names its predecessor, unless it was the first after a start. The chain ends at the first break. A file
-//! that was open at a crash may end in padding, which is no break: the next file says how long this one should be.
+//! The log is a chain of files. Each batch has the sequence number that follows the batch before it, or the tables that
+//! were [ingested](super::ingest) after that batch. Each file names its predecessor, unless it was the first after a
+//! start. The chain ends at the first break. A file that was open at a crash may end in padding, which is no break: the
+//! next file says how long this one should be.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -55,8 +56,13 @@ impl WalChain {
     pub fn aligns_spaces(&self, manifest: &Manifest) -> bool {
         let needed = manifest.partly_flushed_logs();
         let starts_in_time = self.files.first().is_some_and(|(number, _)| needed.contains(number));
-        let ends_in_time = self.last_sequence >= Some(manifest.last_sequence);
+        let ends_in_time = self.reaches_tables(manifest);
         needed.is_empty() || manifest.last_sequence == 0 || (starts_in_time && ends_in_time)
+    }
+
+    /// Whether no write is missing between the end of the chain and the newest table.
+    pub fn reaches_tables(&self, manifest: &Manifest) -> bool {
+        manifest.skip_ingested(self.last_sequence.unwrap_or(0)) >= manifest.last_sequence
     }
 
     /// Returns whether the record continues the chain.
@@ -69,7 +75,7 @@ impl WalChain {
             Record::Data(batch) => {
                 let Some((first, count)) = header(batch) else { return false };
                 let follows = match self.last_sequence {
-                    Some(last) => first == last + 1,
+                    Some(last) => first == manifest.skip_ingested(last) + 1,
                     None => first <= manifest.last_sequence + 1,
                 };
                 if follows {

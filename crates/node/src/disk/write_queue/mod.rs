@@ -14,7 +14,9 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, Engine, RawKey, Read, Result, Space, Visit};
+use liana_store::disk::{
+    Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit,
+};
 
 /// A batch of no more keys than this is small.
 const FEW_KEYS: usize = 128;
@@ -45,6 +47,7 @@ struct State {
 #[derive(Clone)]
 enum Task {
     Write(Arc<Batch>),
+    Ingest(Arc<dyn TableFile>),
     Snapshot(Arc<Promised>),
 }
 
@@ -52,9 +55,11 @@ enum Task {
 #[derive(Default)]
 struct Promised(OnceLock<Result<Arc<dyn Read>>>);
 
-/// A snapshot that was asked for while batches were waiting. Only its scans wait for them.
+/// A snapshot that was asked for while batches were waiting. Only its scans wait for them, and its gets
+/// of rows that a waiting table may have.
 struct Overlay {
     waiting: Vec<Arc<Batch>>,
+    ingesting: Vec<Range<RawKey>>,
     /// Has every earlier batch, and perhaps some of the waiting ones.
     base: Arc<dyn Read>,
     whole: Arc<Promised>,
@@ -111,6 +116,9 @@ impl Shared {
         while let Some(task) = self.next_task() {
             match &task {
                 Task::Write(batch) => health = health.and_then(|()| self.engine.write(batch.clone())),
+                Task::Ingest(file) => {
+                    health = health.and_then(|()| self.engine.ingest(Table::File(file.clone())))
+                }
                 Task::Snapshot(promised) => {
                     _ = promised.0.set(health.clone().map(|()| self.engine.snapshot()))
                 }
@@ -131,9 +139,20 @@ impl State {
     fn batches(&self) -> impl DoubleEndedIterator<Item = &Arc<Batch>> {
         self.tasks.iter().filter_map(|task| match task {
             Task::Write(batch) => Some(batch),
-            Task::Snapshot(_) => None,
+            Task::Ingest(_) | Task::Snapshot(_) => None,
         })
     }
+
+    /// The keys of each waiting table.
+    fn ingesting(&self) -> impl Iterator<Item = Range<RawKey>> {
+        self.tasks
+            .iter()
+            .filter_map(|task| if let Task::Ingest(file) = task { Some(file.keys()) } else { None })
+    }
+}
+
+fn covers(table: &Range<RawKey>, space: Space, key: &[u8]) -> bool {
+    space == Space::Graph && (&table.start[..]..&table.end[..]).contains(&key)
 }
 
 /// What the newest of the batches that touches the key makes of it.
@@ -151,6 +170,10 @@ fn find<'a>(
 impl Read for WriteQueue {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
         let state = self.shared.state();
+        if state.ingesting().any(|table| covers(&table, space, key)) {
+            drop(state);
+            return self.catch_up().and_then(|()| self.shared.engine.get(space, key));
+        }
         let waiting = state.check().map(|()| find(state.batches(), space, key))?;
         drop(state);
         waiting.map_or_else(|| self.shared.engine.get(space, key), Ok)
@@ -178,15 +201,31 @@ impl Engine for WriteQueue {
         Ok(())
     }
 
+    fn table_writer(&self) -> Box<dyn TableWriter> {
+        self.shared.engine.table_writer()
+    }
+
+    fn ingest(&self, table: Table) -> Result<()> {
+        let file = match table {
+            Table::Rows(batch) => return self.write(batch),
+            Table::File(file) => file,
+        };
+        let mut state = self.shared.state_once(|state| state.tasks.len() < MAX_TASKS);
+        state.check()?;
+        state.tasks.push_back(Task::Ingest(file));
+        self.shared.changed.notify_all();
+        Ok(())
+    }
+
     fn snapshot(&self) -> Arc<dyn Read> {
         let Some(whole) = self.promise() else { return self.shared.engine.snapshot() };
         let state = self.shared.state();
         if state.failure.is_some() {
             return whole;
         }
-        let waiting = state.batches().cloned().collect();
+        let (waiting, ingesting) = (state.batches().cloned().collect(), state.ingesting().collect());
         drop(state);
-        Arc::new(Overlay { waiting, base: self.shared.engine.snapshot(), whole })
+        Arc::new(Overlay { waiting, ingesting, base: self.shared.engine.snapshot(), whole })
     }
 
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
@@ -236,12 +275,24 @@ impl Read for Promised {
     }
 }
 
+impl Overlay {
+    fn must_wait_for(&self, space: Space, key: &[u8]) -> bool {
+        self.ingesting.iter().any(|table| covers(table, space, key))
+    }
+}
+
 impl Read for Overlay {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        if self.must_wait_for(space, key) {
+            return self.whole.get(space, key);
+        }
         find(self.waiting.iter(), space, key).map_or_else(|| self.base.get(space, key), Ok)
     }
 
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
+        if keys.iter().any(|key| self.must_wait_for(space, key)) {
+            return self.whole.get_many(space, keys);
+        }
         let found: Vec<_> = keys.iter().map(|key| find(self.waiting.iter(), space, key)).collect();
         let others = keys.iter().zip(&found).filter(|(_, found)| found.is_none());
         let others: Vec<_> = others.map(|(key, _)| key.clone()).collect();

@@ -1,5 +1,6 @@
 //! Damage to real files, under real RocksDB.
 
+mod ingestion;
 mod measurements;
 mod opening;
 mod random;
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use liana_store::disk::Table;
 use prometheus::Registry;
 use tempfile::TempDir;
 
@@ -40,6 +42,15 @@ fn keys_of(shard: u16) -> Range<RawKey> {
 fn value(space: Space, key: &[u8], version: u32) -> Bytes {
     let seed = u64::from(version) << 16 | (space as u64) << 8;
     (0..12).flat_map(|part| xxhash_rust::xxh3::xxh3_64_with_seed(key, seed + part).to_le_bytes()).collect()
+}
+
+/// A file, however few its rows.
+fn table(rocks: &Rocks, shard: u16, rows: Range<u32>, version: u32) -> Table {
+    let mut writer = Box::new(RocksTableWriter::new(rocks.this.clone(), 0));
+    for key in rows.map(|row| key(shard, row)) {
+        writer.put(key.clone(), value(Space::Graph, &key, version)).unwrap();
+    }
+    writer.finish().unwrap()
 }
 
 impl Disk {
@@ -88,6 +99,13 @@ impl Disk {
             };
         }
         rocks.write(batch.into()).unwrap();
+    }
+
+    fn ingest(&mut self, rocks: &Rocks, shard: u16, rows: Range<u32>, version: u32) {
+        for key in rows.clone().map(|row| key(shard, row)) {
+            self.expected.insert((Space::Graph, key.clone()), value(Space::Graph, &key, version));
+        }
+        rocks.ingest(table(rocks, shard, rows, version)).unwrap();
     }
 
     fn write_shard(&mut self, rocks: &Rocks, shard: u16, version: u32) {
@@ -215,7 +233,11 @@ fn length(path: &Path) -> u64 {
 }
 
 fn flip(path: &Path, offset: u64, bit: u8) {
-    let (file, mut byte) = (edit(path), [0]);
+    flip_in(&edit(path), offset, bit);
+}
+
+fn flip_in(file: &File, offset: u64, bit: u8) {
+    let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1 << bit], offset).unwrap();
 }

@@ -14,6 +14,7 @@ const ROUNDS: usize = 3;
 struct Trial {
     disk: Disk,
     random: StdRng,
+    ingests: bool,
     /// What the store held after each batch since the start of the round.
     history: Vec<Rows>,
 }
@@ -35,11 +36,20 @@ impl Trial {
         batch
     }
 
+    fn ingest(&mut self, rocks: &Rocks) {
+        let (shard, first) = (self.random.random_range(0..SHARDS), self.random.random_range(0..ROWS));
+        self.disk.ingest(rocks, shard, first..ROWS, self.random.random());
+    }
+
     fn write_and_sync(&mut self, rocks: &Rocks) {
         self.history = vec![self.disk.expected.clone()];
         for _ in 0..self.random.random_range(1..30) {
-            let batch = self.random_batch();
-            self.disk.write(rocks, batch);
+            if self.ingests && self.random.random_ratio(1, 3) {
+                self.ingest(rocks);
+            } else {
+                let batch = self.random_batch();
+                self.disk.write(rocks, batch);
+            }
             self.history.push(self.disk.expected.clone());
             let instance = &rocks.view().instance;
             match self.random.random_range(0..30) {
@@ -53,17 +63,19 @@ impl Trial {
     }
 
     fn harm(&mut self, files: &[PathBuf]) {
-        let Some(path) = files.choose(&mut self.random).filter(|path| path.exists()) else { return };
-        let (size, how) = (length(path), self.random.random_range(0..8));
+        // A compaction may delete a table at any moment, so the file is opened once and for all.
+        let Some(path) = files.choose(&mut self.random) else { return };
+        let Ok(file) = File::options().read(true).write(true).open(path) else { return };
+        let (size, how) = (file.metadata().unwrap().len(), self.random.random_range(0..8));
         // The end of a file is where its metadata and its last records are.
         let window = if self.random.random() { size } else { size.min(2000) };
         let offset = size - self.random.random_range(window.min(1)..=window);
         println!("harm {how} to {} at {offset} of {size}", path.display());
         match how {
-            0 => fs::remove_file(path).unwrap(),
-            1 => edit(path).set_len(offset).unwrap(),
-            2 => edit(path).write_all_at(&[0; 4096], offset).unwrap(),
-            _ if size > 0 => flip(path, offset, self.random.random_range(0..8)),
+            0 => _ = fs::remove_file(path),
+            1 => file.set_len(offset).unwrap(),
+            2 => file.write_all_at(&[0; 4096], offset).unwrap(),
+            _ if size > 0 => flip_in(&file, offset, self.random.random_range(0..8)),
             _ => {}
         }
     }
@@ -116,10 +128,19 @@ fn holds(rocks: &Rocks, rows: &Rows) -> bool {
 
 #[test]
 fn whatever_is_damaged_every_row_is_right_or_refused_or_the_loss_is_reported() {
+    run_trials(false);
+}
+
+#[test]
+fn whatever_is_damaged_after_tables_were_ingested_the_same_holds() {
+    run_trials(true);
+}
+
+fn run_trials(ingests: bool) {
     let seeds = std::env::var("LIANA_DAMAGE_SEEDS").unwrap_or("0..40".into());
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        Trial { disk: Disk::new(), random: StdRng::seed_from_u64(seed), history: Vec::new() }.run();
+        Trial { disk: Disk::new(), random: StdRng::seed_from_u64(seed), ingests, history: Vec::new() }.run();
     }
 }

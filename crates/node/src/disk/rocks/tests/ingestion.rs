@@ -1,0 +1,110 @@
+//! Tables that bypass the write-ahead log, through restarts, power cuts and damage.
+
+use super::*;
+use crate::disk::synced::FILES;
+
+/// A store with version 1 of shard 0 in its write-ahead log, and then version 1 of shard 1 in an ingested table.
+fn with_ingested_table() -> (Disk, Arc<Rocks>) {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 0, 1);
+    disk.ingest(&rocks, 1, 0..ROWS, 1);
+    (disk, rocks)
+}
+
+#[test]
+fn a_gap_that_a_table_leaves_in_the_write_ahead_log_is_no_loss() {
+    for flushed in [None, Some(Space::Graph), Some(Space::Log)] {
+        let (mut disk, rocks) = with_ingested_table();
+        if let Some(space) = flushed {
+            let instance = &rocks.view().instance;
+            instance.db.flush_cf(instance.family(space)).unwrap();
+        }
+        disk.ingest(&rocks, 2, 0..ROWS, 1);
+        disk.write_shard(&rocks, 3, 1);
+        disk.ingest(&rocks, 0, 0..ROWS / 2, 2);
+        drop(rocks);
+        disk.assert_intact(&disk.try_open(true).unwrap());
+        disk.assert_intact(&disk.open());
+        disk.assert_intact(&disk.open());
+    }
+}
+
+#[test]
+fn a_power_cut_straight_after_an_ingestion_loses_nothing() {
+    let mut disk = Disk::new();
+    let rocks = disk.open();
+    disk.write_shard(&rocks, 0, 1);
+    let (wal, records) = (disk.newest(".log"), FILES.map(|name| fs::read(disk.path(name)).unwrap()));
+    let length_before = length(&wal);
+    disk.ingest(&rocks, 1, 0..ROWS, 1);
+    drop(rocks);
+
+    // The table has reached the MANIFEST, and the batch after it has not reached the disk.
+    edit(&wal).set_len(length_before).unwrap();
+    FILES.iter().zip(records).for_each(|(name, record)| fs::write(disk.path(name), record).unwrap());
+    disk.assert_intact(&disk.open());
+}
+
+#[test]
+fn a_manifest_that_has_lost_the_ingestion_is_noticed_and_the_table_is_salvaged() {
+    let (mut disk, rocks) = with_ingested_table();
+    disk.write(&rocks, Batch { cleared: vec![(Space::Graph, key(1, 5)..key(1, 9))], ..Batch::default() });
+    drop(rocks);
+    let manifest = disk.newest("MANIFEST");
+    edit(&manifest).set_len(length(&manifest) - 1).unwrap();
+
+    let rocks = disk.open();
+    assert_eq!(reported(&rocks), Some(StoreDamage::Salvaged));
+    disk.assert_right_or_refused(&rocks);
+}
+
+#[test]
+fn a_write_ahead_log_that_has_lost_the_batches_before_a_table_is_noticed() {
+    let (disk, rocks) = with_ingested_table();
+    drop(rocks);
+    edit(&disk.newest(".log")).set_len(100).unwrap();
+    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+}
+
+#[test]
+fn a_bad_block_in_an_ingested_table_costs_only_its_rows() {
+    let (disk, rocks) = with_ingested_table();
+    drop(rocks);
+    let (table, offset) = disk.find(".sst", Space::Graph, &key(1, ROWS / 2), 1);
+    flip(&table, offset, 0);
+
+    let rocks = disk.open();
+    scrub(&rocks);
+    assert_eq!((reported(&rocks), affected(&rocks)), (None, vec![(Space::Graph, 1)]));
+    assert!(rocks.get(Space::Graph, &key(1, 0)).unwrap().is_some());
+    compact(&rocks);
+    disk.assert_right_or_refused(&rocks);
+}
+
+#[test]
+fn a_table_that_waits_in_a_write_queue_already_shows() {
+    let disk = Disk::new();
+    let rocks = disk.open();
+    let (queue, row) = (crate::disk::WriteQueue::start(rocks.clone()), key(1, 7));
+    let stall = rocks.lock_writer().unwrap();
+    queue.ingest(table(&rocks, 1, 0..ROWS, 1)).unwrap();
+    let snapshot = queue.snapshot();
+    assert_eq!(snapshot.get(Space::Graph, &key(2, 0)).unwrap(), None, "other rows need not wait");
+
+    drop(stall);
+    for view in [&*snapshot, &queue as &dyn Read] {
+        assert_eq!(view.get(Space::Graph, &row).unwrap(), Some(value(Space::Graph, &row, 1)));
+    }
+}
+
+#[test]
+fn a_table_that_is_dropped_leaves_no_file() {
+    let disk = Disk::new();
+    let rocks = disk.open();
+    let entries = || fs::read_dir(disk.folder.path()).unwrap().count();
+    let (before, table) = (entries(), table(&rocks, 1, 0..ROWS, 1));
+    assert_eq!(entries(), before + 1);
+    drop(table);
+    assert_eq!(entries(), before);
+}

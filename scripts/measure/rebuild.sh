@@ -4,6 +4,9 @@
 #
 #   RATE            renders a second during the rebuild    5000
 #   SNAPSHOT_RATE   each leader's --snapshot-rate          its default
+#   AWAY            seconds of renders and writes that the leader also misses    0
+#   CUT             if set, the rebuild is cut off after that many seconds, for 15 more
+#   LENGTH          seconds of renders during the rebuild   25
 export DEV_FLAGS="--regions local --survive node ${DEV_FLAGS:-}"
 . "$(dirname "$0")/common.sh"
 [ -z "${SNAPSHOT_RATE:-}" ] || export LIANA_SNAPSHOT_RATE=$SNAPSHOT_RATE
@@ -29,12 +32,15 @@ snapshots() {
 start_cluster
 fault kill $node
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+[ "${AWAY:-0}" = 0 ] || offer 100 "$AWAY" --warm-up 0 | grep '^renders'
 echo "It caught up with $((bytes >> 20)) MiB of writes in $(seconds_to_return) s, with $(snapshots) snapshots."
 
 fault kill $node
 rm -rf "$folder/data"
-offer 100 25 --warm-up 0 | tail -n 12 &
+offer 100 "${LENGTH:-25}" --warm-up 0 | tail -n 12 &
 renders=$!
+[ -z "${CUT:-}" ] || { sleep "$CUT" && fault isolate $node && sleep 15 && fault heal; } &
 seconds=$(seconds_to_return)
 wait $renders
+echo "The others began $(cat "$scratch"/dev/*/log | grep -c 'sending a snapshot') transfers."
 echo "It was rebuilt from $(snapshots) snapshots in $seconds s: $(python3 -c "print(round($bytes / 1e6 / $seconds))") MB/s."

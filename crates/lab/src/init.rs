@@ -113,7 +113,7 @@ impl Args {
         for index in 0..nodes.len() {
             nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
         }
-        self.shape.cluster(regions, nodes)
+        self.shape.cluster(regions, nodes, ClusterSpec::shards_for_growth)
     }
 }
 

@@ -27,7 +27,7 @@ use clap::{Parser, ValueEnum};
 #[derive(Parser)]
 struct Arguments {
     kind: Kind,
-    /// How many trials to run. A trial of power cuts has three cuts
+    /// How many trials to run. A trial of power cuts has three cuts, and three more if it has three voters
     #[arg(long, default_value_t = 10)]
     trials: u64,
     /// The first trial's seed

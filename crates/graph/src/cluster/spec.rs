@@ -100,6 +100,13 @@ impl ClusterSpec {
         (4 * leaders).next_multiple_of(regions.max(1)).min(4096) as u16
     }
 
+    /// Enough shards for a real cluster to grow to over a hundred leaders in each region. Up to this many, every follower keeps every
+    /// stream open, and `journal/idle-shards.md` shows that they cost little.
+    pub fn shards_for_growth(regions: usize, leaders: usize) -> u16 {
+        let regions = regions.max(1);
+        Self::default_shards(regions, leaders).max((256 / regions * regions) as u16)
+    }
+
     /// Like regions in a row, 40 ms apart, with made-up addresses: a cluster for tests.
     pub fn uniform(regions: usize, leaders: usize, followers: usize, survive: Survive) -> ClusterSpec {
         let names: Vec<_> = (0..regions).map(|region| format!("r{region}")).collect();

@@ -58,7 +58,8 @@ impl Layout {
                 let node = shape::node(region, role, number, service.to_string(), http.to_string());
                 behind(relay, NodeSpec { cluster_client: cluster_ports.next(), ..node })
             });
-        let cluster = self.shape.cluster(self.regions.clone(), nodes.collect())?;
+        let cluster =
+            self.shape.cluster(self.regions.clone(), nodes.collect(), ClusterSpec::default_shards)?;
         Ok(Plan { cluster, relay, control, addresses })
     }
 

@@ -18,7 +18,7 @@ pub struct Shape {
     /// Copies of each shard in each region
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     copies: u8,
-    /// Shards, fixed for the cluster's life [default: four for each leader]
+    /// Shards, fixed for the cluster's life [default: about 256 for `init`, and four for each leader for `dev`]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
     /// JSON: a square array of round trips in ms, in the order of the regions [default: realistic figures]
@@ -45,13 +45,18 @@ impl Shape {
         self.survive.unwrap_or(if regions >= 3 { Survive::Region } else { Survive::Node })
     }
 
-    /// A valid cluster of these nodes, with a new id.
-    pub fn cluster(&self, regions: Vec<String>, nodes: Vec<NodeSpec>) -> Result<ClusterSpec> {
+    /// A valid cluster of these nodes, with a new id. `default_shards` is given the numbers of regions and of leaders.
+    pub fn cluster(
+        &self,
+        regions: Vec<String>,
+        nodes: Vec<NodeSpec>,
+        default_shards: fn(usize, usize) -> u16,
+    ) -> Result<ClusterSpec> {
         let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
         let cluster = ClusterSpec {
             id: format!("{:016x}", rand::random::<u64>()),
             survive: self.survive(regions.len()),
-            shards: self.shards.unwrap_or_else(|| ClusterSpec::default_shards(regions.len(), leaders)),
+            shards: self.shards.unwrap_or_else(|| default_shards(regions.len(), leaders)),
             copies: self.copies.into(),
             rtt_ms: match &self.rtt {
                 Some(file) => round_trips::read(file)?,

@@ -65,7 +65,7 @@ fn a_follower_that_remembers_a_history_stops_a_second_bootstrap() {
     let _leader = serve(&site, LEADER, "");
     assert!(site.fail("bootstrap").contains("a-follower-1 already has a history"));
     eventually("status names the loss", || {
-        site.fail(&format!("status --connect {}", site.address())).contains("shards 0-4: lost")
+        site.fail(&format!("status --connect {}", site.address())).contains("shards 0-256: lost")
     });
 }
 

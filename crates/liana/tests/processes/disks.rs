@@ -277,6 +277,36 @@ fn an_empty_disk_is_rebuilt() {
     a_voter_is_rebuilt_by_snapshot("", |_, data| fs::remove_dir_all(data).unwrap());
 }
 
+/// Leaves the voter stopped, soon after it has ingested a snapshot.
+fn rebuild_and_kill(dev: &Dev, data: &Path) {
+    fs::remove_dir_all(data).unwrap();
+    dev.fault("start a-leader-1");
+    dev.await_ready("a-leader-1");
+    dev.fault("kill a-leader-1");
+}
+
+#[test]
+fn a_voter_that_is_killed_after_a_rebuild_finds_no_damage() {
+    a_voter_is_rebuilt_by_snapshot("", |dev, data| {
+        rebuild_and_kill(dev, data);
+        dev.fault("start a-leader-1");
+        dev.await_ready("a-leader-1");
+        assert!(!dev.log("a-leader-1").contains("damaged"));
+        dev.fault("kill a-leader-1");
+    });
+}
+
+#[test]
+fn a_voter_that_loses_its_manifest_after_a_rebuild_is_salvaged_and_rebuilt_again() {
+    a_voter_is_rebuilt_by_snapshot("has been salvaged", |dev, data| {
+        rebuild_and_kill(dev, data);
+        let files = fs::read_dir(data.join("store")).unwrap().map(|entry| entry.unwrap().path());
+        files
+            .filter(|path| path.to_string_lossy().contains("MANIFEST"))
+            .for_each(|path| fs::remove_file(path).unwrap());
+    });
+}
+
 #[test]
 fn damage_in_the_middle_of_the_write_ahead_log_is_noticed_and_rebuilt() {
     a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| rot(data, "log"));

@@ -113,7 +113,7 @@ impl Witness {
         let has_left = match index == position.entry.index {
             true => !truth.is_at(&position),
             false => {
-                replica.applied_entry(index).is_some_and(|(term, _)| term != truth.term)
+                replica.term_at(index).is_some_and(|term| term != truth.term)
                     || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
             }
         };

@@ -26,6 +26,11 @@ impl Replica {
         Some((entry.term, (!entry.data.is_empty()).then(|| decode(&entry.data)).transpose().ok()?))
     }
 
+    /// It is also known for the last entry that the log has dropped.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.raft.store().term(index).ok()
+    }
+
     /// The last id that `OBJ.ADD` handed out.
     pub fn last_id(&self) -> Id {
         self.machine.last_id()

@@ -35,6 +35,8 @@ enum Moment {
     SmallWrites,
     LargeWrites,
     Shutdown,
+    /// One voter has started with an empty disk, and is ingesting snapshots.
+    Rebuild,
 }
 
 /// The cluster is dropped before its volume.
@@ -57,8 +59,12 @@ pub fn run(trial: &Trial) -> Verdict<Outcomes> {
     let cluster = Cluster::new(trial, shape, &volume.root)?;
     let mut rig = Rig { cluster, volume, rng, ledger: Ledger::default(), has_served: false };
     let mut outcomes = Vec::new();
-    for _ in 0..CUTS {
-        let moment = rig.choose_moment();
+    let rebuilds: &[_] = match shape {
+        Shape::Lone => &[],
+        Shape::ThreeVoters => &[Moment::LargeWrites, Moment::Rebuild, Moment::Rebuild],
+    };
+    for fixed in [None; CUTS].into_iter().chain(rebuilds.iter().copied().map(Some)) {
+        let moment = fixed.unwrap_or_else(|| rig.choose_moment());
         rig.cut_at(moment)?;
         outcomes.push(format!(
             "{}: nothing lost or refused after a cut {}",
@@ -82,6 +88,7 @@ impl Moment {
             Moment::SmallWrites => "under small writes",
             Moment::LargeWrites => "under large writes and flushes",
             Moment::Shutdown => "during a shutdown",
+            Moment::Rebuild => "during a rebuild",
         }
     }
 }
@@ -99,6 +106,11 @@ impl Rig<'_> {
         let is_starting = matches!(moment, Moment::FirstStart | Moment::Restart);
         if !is_starting {
             self.await_service()?;
+        }
+        if moment == Moment::Rebuild {
+            self.cluster.stop(&[0], Signal::KILL)?;
+            std::fs::remove_dir_all(&self.cluster.nodes[0].data).map_err(anyhow::Error::from)?;
+            self.cluster.start()?;
         }
         let (large_bytes, delay) = self.draw_load(moment);
         let draw =
@@ -137,6 +149,7 @@ impl Rig<'_> {
             Moment::Restart => (0, 2_f64.powf(self.rng.random_range(3.0..10.0))),
             Moment::SmallWrites => (0, self.rng.random_range(20.0..600.0)),
             Moment::LargeWrites => (200_000, self.rng.random_range(100.0..1200.0)),
+            Moment::Rebuild => (0, self.rng.random_range(100.0..2500.0)),
             Moment::Shutdown => (20_000, self.rng.random_range(0.0..1000.0)),
         };
         (large_bytes, Duration::from_secs_f64(milliseconds / 1000.0))

@@ -52,7 +52,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_parser = cache_size)]
     raft_log_size: Option<ByteSize>,
     /// How much a leader may send each second in snapshots
-    #[arg(long, value_name = "SIZE", default_value = "32MiB", value_parser = rate, env = "LIANA_SNAPSHOT_RATE")]
+    #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = rate, env = "LIANA_SNAPSHOT_RATE")]
     snapshot_rate: ByteSize,
     /// How to write the log, on standard error. LIANA_LOG sets its level
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]

@@ -21,6 +21,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
 - [The log is kept for whoever lacks it](log-retention.md): an hour for a leader that is away, and almost nothing otherwise.
 - [A snapshot comes from the nearest copy](snapshot-sources.md): the primary orders it, and a cut does not restart it.
+- [A snapshot becomes table files](ingesting-snapshots.md): twice the rate, and a gap in the write-ahead log that is there on purpose.
 - [Changing shape](changing-shape.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
 
@@ -37,6 +38,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [How often a byte is written](write-volume.md): what saved a sixth, and why half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.
+- [Idle shards share their heartbeats](idle-shards.md): three steps with no entry, and how many shards a new cluster gets.
 - [Long runs of deleted links, and of taken ids](long-runs.md): tombstones after a purge, and `OBJ.ADD` after an import.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
 - [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.

@@ -527,3 +527,9 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** Seed 9236320 at the first version of [the second copy](second-copy.md): a read got `OVERLOADED` after 4.6 s, with no fault.
 - **Cause.** The miss was diverted to a replica that was moving away, and was deleted before it answered. The search that gives up on a diversion ran only while the region had a second copy, and the same shape had ended that.
 - **Fix.** Every tick ends the overdue diversions, whatever the shape. A read's progress must not depend on a condition that exists only to save work.
+
+## A replica that had diverged still delivered inverse writes
+
+- **Symptom.** A damage seed, against the promise of inverses: a shard was sent an inverse write that its source's true history never had.
+- **Cause.** A primary on an old disk applied a forked entry and noticed the divergence in the same turn. It answered the client `UNKNOWN`, but its outbox was still delivered.
+- **Fix.** A replica that has diverged delivers nothing.

@@ -173,4 +173,4 @@ a replica in the sender's own region, so they add no link outside it.
 Clusters of 420 nodes and 4,096 shards had been leaderless for 30 s on an overloaded machine. Their leaders need two cores when idle,
 since every shard commits three times a second. With the whole cluster confined to one core, over eight shards in ten had lost their leader
 after 13 s. Given its cores back, it had them all again within 5 s, three times of three. So it was starvation, and it does not feed on
-itself. Shards that stop committing when idle would fix it, but watermarks rest on those commits, and that was not tried.
+itself. Shards that stop committing when idle would fix it, but watermarks rest on those commits, and that was [done only later](idle-shards.md).

@@ -64,4 +64,4 @@ RocksDB had one lock round all writes, and its concurrent inserts were off. Both
 - **Idle shards** still cost. Each commits an empty entry three times a second, which is how followers and replicas know that they are
   current. A flush used to walk every waiting replica although it had time for a hundred, and every tick flushed every replica. Fixing
   both took an idle leader with 4,096 shards from 1.4 times the CPU of 6fd6d29 to 0.85 times, in one side-by-side run each on an overloaded machine.
-  The profile is now flat. Doing much better means one heartbeat for each pair of nodes, which changes how currency is proved. That was not built.
+  The profile is now flat. Doing much better means one heartbeat for each pair of nodes, which changes how currency is proved. That was [built later](idle-shards.md).

@@ -18,11 +18,9 @@ that was not acknowledged. It starts again if either end restarts, or if the pri
 **A wrong first version** measured the receiver's silence from the oldest chunk in flight. With a one-way cut the link came up and went down for
 ever, each time with no chunk in flight, and the primary never took over. A story found it. Now only an acknowledgment ends the wait.
 
-## Table files were not built
+## At first, without table files
 
-Chunks are read on another thread, but they still go through the write-ahead log and the memtable. An ingested file takes a sequence number that
-no batch has, and it can reach the MANIFEST before earlier batches are synced. The [inspection](damaged-tables.md) at a start takes both for a
-lost write, and a salvage has no MANIFEST from which to learn the file's sequence number. Each of those needs a new rule, and its own damage tests.
+Chunks went through the write-ahead log and the memtable. [Table files](ingesting-snapshots.md) have replaced that since, and these are the figures from before.
 
 `SNAPSHOT_RATE=... make measure-rebuild` rebuilds a leader of 437 MiB from two others, beside 5,000 renders a second for 25 s. The time includes the node's
 start. Each row is one run, on a shared machine with a load average of 65 to 110, and there was no run without a rebuild to compare with.
@@ -32,4 +30,4 @@ start. Each row is one run, on a shared machine with a load average of 65 to 110
 | 32 MiB, the default | 11.6 s, or 40 MB/s | 99.8% | 96% |
 | 200 MB | 6.6 s, or 70 MB/s | 97.9% | 85% |
 
-So the aim of 200 MB/s was missed, and the default stays low.
+So the aim of 200 MB/s was missed, and the default stayed low.

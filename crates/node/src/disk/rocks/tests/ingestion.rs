@@ -36,12 +36,12 @@ fn a_power_cut_straight_after_an_ingestion_loses_nothing() {
     let rocks = disk.open();
     disk.write_shard(&rocks, 0, 1);
     let (wal, records) = (disk.newest(".log"), FILES.map(|name| fs::read(disk.path(name)).unwrap()));
-    let length_before = length(&wal);
+    let wal_before = fs::read(&wal).unwrap();
     disk.ingest(&rocks, 1, 0..ROWS, 1);
     drop(rocks);
 
     // The table has reached the MANIFEST, and the batch after it has not reached the disk.
-    edit(&wal).set_len(length_before).unwrap();
+    fs::write(&wal, wal_before).unwrap();
     FILES.iter().zip(records).for_each(|(name, record)| fs::write(disk.path(name), record).unwrap());
     disk.assert_intact(&disk.open());
 }

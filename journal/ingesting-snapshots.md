@@ -1,0 +1,46 @@
+# A snapshot becomes table files
+
+**Problem.** A snapshot's rows went through the receiver's write-ahead log, write buffer and compactions, like any client's write. We had
+measured 70 MB/s on an overloaded machine. On a quiet one, 437 MiB arrived at 230 MB/s, so at first there seemed to be nothing to fix.
+With 2.7 GiB the rate fell, and the slowest of the clients' writes took over a second, because they share the log and the write buffer with the snapshot.
+
+| Option | Verdict |
+|---|---|
+| Send the source's own files | Not built. One table holds many shards and several versions of a row, and its keys contain the source's number for the copy. The receiver would also have to parse a peer's file. |
+| The source builds a file for the receiver | Not built. It would cross the network compressed, but the source would have to keep the file to resume, and know the receiver's area. |
+| Batches, as before | Measured below. |
+| **The receiver builds tables from the chunks, and ingests them** | Chosen. The protocol and its resumption stay as they were. |
+
+REBUILD_TABLE
+
+## How it works
+
+Other threads turn chunks into tables of 64 MiB of rows ([chunk_write.rs](../crates/store/src/replica/chunk_write.rs)). That work changes nothing in the engine.
+The replica has each finished table ingested in order with its batches, and only if it still wants the snapshot. Our first plan let those threads ingest
+by themselves, but work that outlived its replica could then have written into an area that had become the live one.
+The simulator runs the same code, with an engine whose tables are batches. Under 1 MiB of rows, RocksDB's engine uses a batch too, since an ingestion
+holds up the node's writes for three syncs.
+
+## Keeping promise 9
+
+The [inspection](synced-position.md) at a start takes a gap in the sequence numbers for a lost write. We first meant to avoid the gap: RocksDB gives a table no number
+if nothing overlaps it. But a running compaction counts as an overlap, and without a number nothing would show that the MANIFEST had lost the table.
+So [every ingestion leaves a gap on purpose](../crates/node/src/disk/rocks/ingest.rs), and the MANIFEST must explain it.
+
+| What is lost | What shows it |
+|---|---|
+| Nothing but unsynced writes, in a power cut | Nothing should. The log is synced before the table is ingested, so the table is never ahead of it. |
+| The MANIFEST's record of the table | The gap has no explanation, and the table is not listed. The store is salvaged. |
+| The log before the table | A synced batch follows each table, so the recorded position is beyond the MANIFEST's. The store is salvaged, since it is not the state after any batch. |
+| The whole MANIFEST | The table's number is gone, and its rows count as the oldest. Each transfer takes the next unused area, so that no earlier deletion hides them. |
+
+**The random damage test found one thing that we had missed.** RocksDB's repair tool rejects an ingested table, because it names no column family. A node
+that lost its MANIFEST after a rebuild would never have started. The salvage now rewrites such tables first.
+
+## What was left
+
+- RocksDB rewrites a table at the last level once, at low priority, to remove its sequence number. So each byte is still written twice.
+- Chunks cross the network uncompressed.
+- `--snapshot-rate` is divided equally among a leader's workers, so a single shard moves at one worker's share.
+- A transfer starts again if either end restarts.
+- If RocksDB begins a new MANIFEST while it runs, which it does at 1 GiB, it forgets which tables were ingested. A crash before the next flush would then cause a needless salvage.

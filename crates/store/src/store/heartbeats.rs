@@ -11,9 +11,16 @@ use liana_wire::peer::{Links, Message};
 use super::Store;
 use crate::replica::{Confirmation, Replica};
 
-/// One round's confirmations for each peer, with the latest stamp from that peer.
+/// One round's confirmations for each peer.
 #[derive(Default)]
-struct Confirmations(BTreeMap<NodeId, (Option<Millis>, Vec<(ShardId, u64)>)>);
+struct Confirmations(BTreeMap<NodeId, ForPeer>);
+
+#[derive(Default)]
+struct ForPeer {
+    /// The latest from that peer.
+    stamp: Option<Millis>,
+    shards: Vec<(ShardId, u64)>,
+}
 
 impl Store {
     /// To be called on each beat, after the replicas have been ticked.
@@ -123,14 +130,14 @@ impl Store {
 impl Confirmations {
     fn add(&mut self, primary: &Replica, confirmation: Confirmation) {
         for peer in primary.peers() {
-            let (stamp, shards) = self.0.entry(peer).or_default();
+            let ForPeer { stamp, shards } = self.0.entry(peer).or_default();
             *stamp = primary.stamp_of(peer).max(*stamp);
             shards.push((primary.shard(), confirmation.index));
         }
     }
 
     fn send(self, round: Round, links: &mut Links) {
-        for (peer, (stamp, shards)) in self.0 {
+        for (peer, ForPeer { stamp, shards }) in self.0 {
             send(peer, HeartbeatStep::Confirmation { wall_us: round.wall_us, stamp }, shards, links);
         }
     }

@@ -11,7 +11,7 @@ With 2.7 GiB the rate fell, and the slowest of the clients' writes took over a s
 | Batches, as before | Measured below. |
 | **The receiver builds tables from the chunks, and ingests them** | Chosen. The protocol and its resumption stay as they were. |
 
-REBUILD_TABLE
+[The benchmarks](../docs/benchmarks.md#rebuilding-a-leader) compare the last two.
 
 ## How it works
 

@@ -37,6 +37,9 @@ So [every ingestion leaves a gap on purpose](../crates/node/src/disk/rocks/inges
 **The random damage test found one thing that we had missed.** RocksDB's repair tool rejects an ingested table, because it names no column family. A node
 that lost its MANIFEST after a rebuild would never have started. The salvage now rewrites such tables first.
 
+**The simulator found another.** A chunk is now acknowledged later than it arrives. A replica that was damaged in between owed an answer that never came, and its source
+waited ten seconds. The primary now orders the snapshot again as soon as it hears from the replica that has taken the place of the damaged one.
+
 ## What was left
 
 - RocksDB rewrites a table at the last level once, at low priority, to remove its sequence number. So each byte is still written twice.

@@ -202,12 +202,14 @@ impl Replica {
         }
     }
 
-    /// A peer that begins to recover while its connection lasts has deleted its replica, and begun another.
+    /// A peer that begins to recover while its connection lasts has deleted its replica, and begun another. That one
+    /// has neither the log that the first acknowledged, nor the part of a snapshot that it had yet to acknowledge.
     fn has_relapsed(&self, peer: NodeId, message: &RaftMessage) -> bool {
         let is_news =
             |nonce| self.office.as_ref().is_some_and(|office| office.recovering_peers.is_news(peer, nonce));
+        let had_progress = |peer: &Progress| peer.matched > 0 || peer.state == ProgressState::Snapshot;
         message.recovery_nonce.is_some_and(is_news)
-            && self.raft.raft.prs().get(raft_id(peer)).is_some_and(|peer| peer.matched > 0)
+            && self.raft.raft.prs().get(raft_id(peer)).is_some_and(had_progress)
     }
 
     fn refuse_pre_vote(&mut self, candidate: NodeId) {

@@ -136,7 +136,7 @@ impl Misses {
     #[inline]
     pub fn hedge(&mut self, uplink: &mut Uplink) {
         let is_due = uplink.has_second_copies && uplink.now.steady >= self.hedges.search_at;
-        if is_due && (1..OVERLOADED).contains(&self.len()) {
+        if is_due && (1..OVERLOADED).contains(&(self.len() + uplink.admission.queued())) {
             self.hedges.search_at = uplink.now.steady + SEARCH_EVERY;
             self.visit_waiting(|hedges, read, place, wait| hedges.consider(read, place, wait, uplink));
         }

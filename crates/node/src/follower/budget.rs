@@ -1,7 +1,7 @@
 //! Bounds what the clients of all workers hold between them. Each session limits itself, but a thousand at their limits would
 //! still exhaust the machine.
 //!
-//! The first defence is back-pressure. The connections that hold much divide half of the worker's share equally. One that has
+//! The first defence is back-pressure. The connections that hold much divide part of the worker's share equally. One that has
 //! its part is no longer read from, and takes no more commands until some are answered.
 //!
 //! That cannot shrink replies which a client does not read, or a command which it does not finish. So there is a hard limit
@@ -45,7 +45,7 @@ impl<'a> Budget<'a> {
         Budget { limit, share: limit / workers, total, held: 0, reported: 0, spare: 0, large_clients: 0 }
     }
 
-    /// How much a connection may hold in input that is not yet taken, and again in commands that are not yet answered.
+    /// How much a connection may hold in commands that are not yet answered. It may hold half as much again in input.
     #[inline]
     pub fn allowance(&self) -> usize {
         if self.held - self.spare > self.share / 4 * 3 && self.large_clients > 1 {

@@ -36,7 +36,7 @@ impl Intake {
         self.bytes
     }
 
-    /// Reads what has come, until `allowance` bytes wait here. Returns it instead, if it is no more than a turn's share.
+    /// Reads what has come, until half of the `allowance` waits here. Returns it instead, if it is no more than a turn's share.
     pub fn read<'a>(
         &mut self,
         socket: &mut Socket,
@@ -44,7 +44,7 @@ impl Intake {
         (session, allowance): (&Session, usize),
         now: Now,
     ) -> &'a [u8] {
-        let room = if session.is_stranger() { SHARE } else { MAX_BYTES.min(allowance) };
+        let room = if session.is_stranger() { SHARE } else { MAX_BYTES.min(allowance / 2) };
         let read_at = self.full_since.take().unwrap_or(now.steady);
         while !self.ended && self.bytes < room {
             match socket.read(scratch).map(<[u8]>::len) {

@@ -108,9 +108,13 @@ A fill does not overwrite a newer entry, so new connections miss on those few it
 
 `make measure-fallback` is the trial above, on three regions with caches of a quarter of the graph. On a shared machine, with `USERS=10000`:
 
-| | Before (2d1aa9d) | After |
+| Three runs, taking turns | Before | After |
 |---|---|---|
-| Renders that failed, of 176,000 | 18,988 | 3,476 |
+| Renders that failed, of 176,000 | 18,988; 19,216; 18,073 | 3,476; 8,594; 5,210 |
+| Renders on time | 76.3%, 80.3%, 81.0% | 74.3%, 85.0%, 83.1% |
+
+So two thirds of the refusals are gone, and we had hoped for more. The first "after" is 1fe49c7 with hedging added, and the others are 403e90d. We did not trace the rest.
+The mechanism cannot help a deleted object, an evicted entry, or a question about links that lie deeper than the entry holds.
 
 ## What the simulator found
 

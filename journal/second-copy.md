@@ -27,3 +27,39 @@ the last. One question for each read needs no such care, and it covers links tha
 
 **An answer that is newer than the stream is dropped.** Using it would need a record for the connection and a check on every hit, as after a fallback.
 
+## Results
+
+`ROWS="leader-stall leader-disk leader-kill" LENGTH=20 RATE=72000 make bench-stalls`, alone on a virtual machine of 8 cores: three regions of two leaders and four followers,
+at 50,400 renders a second, which is 70% of the highest rate. The figures are the share on time in the worst region, and in brackets in its worst 5 s.
+
+| Fault | Aim | Before (db90fe0), one run | After (7b82fe4), the worst of three |
+|---|---|---|---|
+| One leader at a time stops for 200 ms, every 2 s | 99.9% | 99.26% (99.03%) | 99.998% (99.993%) |
+| One leader's disk takes 50 ms | 99.9% | 97.86% (91.5%) | 100% |
+| A leader is killed, and returns | 99.9% (99%) | 100% | 100% |
+
+The last row shows only that nothing became worse: this small trial did not reproduce the earlier 96.5%. Writes are not helped. With the slow disk their median was 1.7 s, and 38 of 20,000 failed.
+
+In a run with stalls, a follower sent about 150 hedges and diverted about 1,100 misses in twenty seconds, and nothing went over the budget. Under the slow disk each follower
+that was paired with that leader moved its streams once. Most hedges came while caches were cold, and the source won five of six of those races.
+
+## What a second copy costs
+
+The aim was at most 15% of the renders for each core, and **we missed it at the highest rate**. `make measure-second-copy`, with `PEAK_FLAGS="--budget 50 --warm-up 10 --seconds 4"`,
+on the same machine, with three regions of two followers:
+
+| Renders a second for each core | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| One leader | 77,550 | 62,789 | 74,094 |
+| Two leaders that divide one copy | 72,650 | 58,403 | 52,096 |
+| Two leaders with a copy each | 48,162 | 44,962 | 40,203 |
+| The cost, against the row above | 34% | 23% | 23% |
+
+At the same rate of 180,000 renders a second, in one run each, the servers used 3.38 cores with one copy and 3.85 with two, which is 12% fewer renders for each core.
+The followers used the same CPU in both, so pairing has removed their part of the cost. All of the rest was on the leaders: 0.43 cores in the workers and 0.17 in the readers, because each replica
+logs, prefetches and applies every write. The searches show more than 12% because these 8 cores also run the generators, so the extra work lowers the highest rate, and every render costs more at a lower rate.
+To cut the cost further, a replica would have to apply a write without evaluating it, which [we have compared before](applying-writes.md).
+
+## What the simulator found
+
+Seeds catch both planted defects: an answer that is ahead of the stream, and a copy that is behind the follower. They also found [a diverted miss that was never sent](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source).

@@ -80,6 +80,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     // The inspection has removed any torn end, so whatever RocksDB still objects to must not be skipped.
     options.set_wal_recovery_mode(DBRecoveryMode::AbsoluteConsistency);
     options.set_max_total_wal_size(256 << 20);
+    // Otherwise a whole new table would reach the disk at once, in front of the misses' reads and the log's syncs.
+    options.set_bytes_per_sync(1 << 20);
     // A quarter of these are for flushes. With only one, the log's would wait behind the graph's, and stop all writes.
     options.set_max_background_jobs(8);
     // Compaction can wait for an idle core, and a miss cannot.

@@ -3,15 +3,16 @@
 # graph, finds the highest rate, offers 70% of that for half an hour, and reports each minute. It needs root, for a control
 # group, and 45 GB of free disk under TMPDIR. It takes about an hour.
 #
-#   USERS     3,400,000, which make 32.6 GB
-#   MINUTES   30
+#   USERS          3,400,000, which make 32.6 GB
+#   MEMORY_SHARE   the nodes may use 1/MEMORY_SHARE of the graph's size, which must be about 2 GB or more    10
+#   MINUTES        30
 export USERS=${USERS:-3400000} DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:---threads 1 --leader-threads 4}"
 PEAK_FLAGS=${PEAK_FLAGS:---warm-up 60 --budget 200}
 . "$(dirname "$0")/common.sh"
 . scripts/measure/confine.sh
 
-limit_kib=$((bytes / 10 / 1024))
-leader_kib=$((limit_kib * 30 / 100)) follower_kib=$((limit_kib * 25 / 100))
+limit_kib=$((bytes / ${MEMORY_SHARE:-10} / 1024))
+leader_kib=$((limit_kib * 32 / 100)) follower_kib=$((limit_kib * 24 / 100))
 echo "The nodes are held to $((limit_kib / 1024)) MiB. The leader is set to $((leader_kib / 1024)), and each follower to $((follower_kib / 1024))."
 limit_memory $((limit_kib / 1024))
 liana=$(confined "$liana") start_cluster

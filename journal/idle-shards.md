@@ -32,3 +32,8 @@ The [model](model-checking.md) does not cover these rounds, which change no log,
 The number is fixed for a cluster's life, and `liana init` gave four for each leader, so a cluster that grew fourfold had no shard left to move.
 
 It now gives 256, rounded down so that each region is home to as many. Up to there, every follower keeps every stream open.
+
+We had expected idle shards to decide this, and had thousands in mind. The cost under load decides it: with more shards, fewer writes share an entry, and each follower is sent more watermarks.
+Against 20 shards, a render cost 7% more CPU with 255, 20% more with 1,024 and 43% more with 4,096, and loading was 13%, 47% and 83% slower
+(`RATE=25000 make measure-shards-job`, medians of three runs on a virtual machine of 8 cores, where each leader holds every shard).
+256 shards give four each to 64 leaders in a region, and a shard of an 8 TB graph has 32 GB. `liana dev` keeps four for each leader, since it never grows far.

@@ -19,13 +19,17 @@ const BUSY_HITS_PER_MS: u64 = 100;
 #[derive(Clone, Copy, Default)]
 pub struct JobCounts {
     /// Those for which a client's later replies must wait.
-    blocking: usize,
-    all: usize,
+    pub blocking: usize,
+    pub all: usize,
 }
 
 impl JobCounts {
     pub fn of(jobs: &[Job]) -> JobCounts {
         JobCounts { blocking: jobs.iter().filter(|job| job.blocks_its_client()).count(), all: jobs.len() }
+    }
+
+    pub fn mostly_have_tickets(self) -> bool {
+        2 * self.blocking < self.all
     }
 
     pub fn has_blocking(self) -> bool {
@@ -57,7 +61,7 @@ impl Coalescer {
         self.jobs += jobs;
         if now >= self.began + INTERVAL {
             let is_busy = hits - self.hits >= BUSY_HITS_PER_MS * (now - self.began);
-            let is_holding = is_busy && 2 * self.jobs.blocking < self.jobs.all;
+            let is_holding = is_busy && self.jobs.mostly_have_tickets();
             *self = Coalescer { began: now, hits, jobs: JobCounts::default(), is_holding };
             return now;
         }

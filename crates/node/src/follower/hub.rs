@@ -15,6 +15,7 @@ use super::coalescer::{Coalescer, JobCounts};
 use super::mail::{MAIL, NewClient, Origin, TurnOutput};
 use super::partitions::Runnable;
 use super::scheduler::Turns;
+use super::turn_spacing::LoadMeter;
 use super::worker::Worker;
 use super::{HUB, Node};
 use crate::clock::Ticker;
@@ -34,6 +35,7 @@ pub struct Hub<'a> {
     accepted: usize,
     mesh: Mesh,
     coalescer: Coalescer,
+    load: LoadMeter,
     dispatcher: Dispatcher,
     posting: Ticker,
     /// An empty buffer.
@@ -102,6 +104,7 @@ impl<'a> Hub<'a> {
             listeners,
             accepted: 0,
             coalescer: Coalescer::default(),
+            load: LoadMeter::default(),
             dispatcher: Dispatcher::new(&node.shared),
             posting: Ticker::new(POST_EVERY),
             outputs: Vec::new(),
@@ -146,6 +149,9 @@ impl<'a> Hub<'a> {
             all_jobs += jobs;
         }
         let hits = self.plan.metrics.hits.get();
+        if let Some(is_on) = self.load.note(hits / self.node.serving.len() as u64, all_jobs, now.steady) {
+            self.node.turn_spacing.set(is_on);
+        }
         self.mesh.hold_until(self.coalescer.hold_until(hits, all_jobs, now.steady));
         self.mesh.send(self.dispatcher.mux.links(), now);
         self.dispatcher.mux.note_sent();

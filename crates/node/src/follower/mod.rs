@@ -11,6 +11,7 @@ mod mail;
 mod partitions;
 mod quota;
 mod scheduler;
+mod turn_spacing;
 mod worker;
 
 use std::io;
@@ -26,6 +27,7 @@ use self::hub::Hub;
 use self::mail::Mailbox;
 use self::partitions::Runnable;
 use self::scheduler::{Scheduler, Turns};
+use self::turn_spacing::TurnSpacing;
 use self::worker::Worker;
 use crate::net::Ports;
 use crate::plan::Plan;
@@ -46,6 +48,7 @@ struct Node<'a> {
     mailboxes: Vec<Arc<Mailbox>>,
     /// What the clients of all workers hold.
     client_bytes: AtomicUsize,
+    turn_spacing: TurnSpacing,
 }
 
 impl<'a> Node<'a> {
@@ -63,7 +66,8 @@ impl<'a> Node<'a> {
         let owners = (0..shared.partitions()).zip(serving.clone());
         let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();
         let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-        Ok(Node { plan, shared, serving, partitions, mailboxes, client_bytes: AtomicUsize::new(0) })
+        let (client_bytes, turn_spacing) = Default::default();
+        Ok(Node { plan, shared, serving, partitions, mailboxes, client_bytes, turn_spacing })
     }
 
     fn count(&self, Tally { hits, misses }: Tally) {

@@ -5,7 +5,7 @@
 //! not wake a sleeping worker for which it has left a little mail. It takes that worker's turn itself, after its own.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use liana_graph::Millis;
 use mio::{Events, Poll, Registry};
@@ -61,19 +61,34 @@ impl<'a> Scheduler<'a> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
                 other => other?,
             }
-            let (mut slot, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
-            let own = &mut slot.turns;
-            let ticking = own.take_events(&events, poll.registry());
-            let is_short = sleeps && !ticking && events.iter().count() <= FEW_EVENTS;
-            own.worker().runner.may_take_a_turn = is_short;
-            own.finish_turn(ticking);
-            if let Some(sleeper) = own.worker().runner.take_sleeper() {
-                self.run_or_wake(sleeper);
+            let began = Instant::now();
+            timeout = self.take_own_turn(number, &events, poll.registry(), sleeps);
+            if !timeout.is_zero() {
+                self.node.turn_spacing.sleep_after_turn(began);
             }
-            timeout = own.patience().min(own.worker().until_tick());
-            slot.wakes_at = clock::after(timeout);
         }
         Ok(())
+    }
+
+    /// Returns how long the next turn may wait.
+    fn take_own_turn(
+        &self,
+        number: usize,
+        events: &Events,
+        registry: &Registry,
+        has_slept: bool,
+    ) -> Duration {
+        let (mut slot, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
+        let own = &mut slot.turns;
+        let ticking = own.take_events(events, registry);
+        own.worker().runner.may_take_a_turn = has_slept && !ticking && events.iter().count() <= FEW_EVENTS;
+        own.finish_turn(ticking);
+        if let Some(sleeper) = own.worker().runner.take_sleeper() {
+            self.run_or_wake(sleeper);
+        }
+        let timeout = own.patience().min(own.worker().until_tick());
+        slot.wakes_at = clock::after(timeout);
+        timeout
     }
 
     fn run_or_wake(&self, number: usize) {

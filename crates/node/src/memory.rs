@@ -24,6 +24,16 @@ pub fn client_memory(setting: usize) -> usize {
     (setting / 4).clamp(128 * MIB, 512 * MIB).min(available() / 8)
 }
 
+/// A hit is mostly waiting for page tables and memory, so a follower's cache gains from huge pages. But they keep freed
+/// memory resident: a tenth more for a follower, and a third more for a small leader, which gains little. So a node has
+/// them only if it has a sizeable cache of a follower and plenty of room.
+pub fn choose_page_size(is_follower: bool, setting: usize) {
+    let is_wanted = is_follower && setting >= 64 * MIB && available() >= setting / 4 * 5 + 1024 * MIB;
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!is_wanted);
+    tracing::debug!(huge_pages = is_wanted, "chose the size of pages");
+}
+
 /// `sysinfo` looks only at the root group, and so misses a limit that systemd or an operator has set on a service.
 fn control_group_limit(groups: &str, root: &Path) -> Option<usize> {
     let limit_of = |line: &str| {

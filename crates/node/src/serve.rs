@@ -134,6 +134,7 @@ fn run(
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|(id, _)| topology.node(*id).role).collect();
     descriptors::raise_file_limit();
+    crate::memory::choose_page_size(roles == [Role::Follower], options.memory);
     let options = Options { threads: options.threads.min(descriptors::most_threads()), ..options };
     let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
     descriptors::reserve_file_table(&http, connections);

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What the main job costs the servers when a stock Redis Cluster client drives it, against our own client at the same
-# rate. The two take turns on one cluster.
+# rate. They take turns on one cluster. The stock client sends each command alone, and then each round as a pipeline.
 #
 #   RATES    renders/s over all regions   1,000 for each core
 #   RUNS     of each client at each rate  3
@@ -9,13 +9,15 @@
 
 own=("${load[@]}")
 # A short turn, since the renders that one turn starts arrive together, and real users' would not.
-stock=(--address "127.0.0.1:$port" "${graph[@]}" --stock-cluster --turn-us 50)
+stock=(--address "127.0.0.1:$port" "${graph[@]}" --turn-us 50 --stock-cluster)
+commands=("${stock[@]}" commands)
+pipelines=("${stock[@]}" pipelines)
 
 # run CLIENT RATE prints one run's figures.
 run() {
     local -n flags=$1
     "$liana" bench run "${flags[@]}" --threads "$threads" --rate "$2" --seconds "${LENGTH:-10}" --json "$scratch/run.json" >/dev/null
-    echo "$1 client, $2 renders/s: $(scripts/measure/summary.py cost "$scratch/run.json")"
+    echo "$1, $2 renders/s: $(scripts/measure/summary.py cost "$scratch/run.json")"
 }
 
 start_and_load
@@ -23,6 +25,7 @@ start_and_load
 for rate in ${RATES:-$((1000 * cores))}; do
     for _ in $(seq "${RUNS:-3}"); do
         run own "$rate"
-        run stock "$rate"
+        run commands "$rate"
+        run pipelines "$rate"
     done
 done

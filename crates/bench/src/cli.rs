@@ -10,6 +10,7 @@ use clap::{Args, Subcommand, value_parser};
 use crate::celebrity::Celebrity;
 use crate::hits::{Fill, Hits, Objects};
 use crate::net::resolve;
+use crate::targets::Requests;
 use crate::workload::{Mix, Named, Workload};
 
 #[derive(Args)]
@@ -133,10 +134,10 @@ pub(crate) struct Setup {
     /// Never ask a second follower, and never avoid a slow one
     #[arg(long, requires = "route")]
     pub no_hedging: bool,
-    /// Do as a stock Redis Cluster client does: send each id to its owner in a command of its own, one at a time on each
-    /// connection of a pool
-    #[arg(long, conflicts_with_all = ["route", "redis"])]
-    pub stock_cluster: bool,
+    /// Do as a stock Redis Cluster client does: send each id to its owner in a command of its own, with one request at a
+    /// time on each connection of a pool
+    #[arg(long, value_enum, value_name = "REQUESTS", conflicts_with_all = ["route", "redis"])]
+    pub stock_cluster: Option<Requests>,
     /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
     #[arg(long)]
     pub no_metrics: bool,

@@ -63,8 +63,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                 (liana.in_order, liana.hedges) = (setup.in_order, !setup.no_hedging);
                 liana.is_loading = matches!(action, Action::Load { .. });
                 match setup.stock_cluster {
-                    true => drive(&StockCluster(liana), setup, action),
-                    false => drive(&liana, setup, action),
+                    Some(requests) => drive(&StockCluster { liana, requests }, setup, action),
+                    None => drive(&liana, setup, action),
                 }
             }
         },

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use liana::{Liana, StockCluster};
+pub use liana::{Liana, Requests, StockCluster};
 pub use lookaside::LookAside;
 pub use process::{Process, family_usage};
 

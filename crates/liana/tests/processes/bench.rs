@@ -40,6 +40,9 @@ fn a_stock_cluster_client_is_never_redirected_and_gets_right_answers() {
     let _dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 2");
     let graph = format!("--address {} --users 200", site.address());
     site.run(&format!("bench load {graph}"));
-    let report = site.run(&format!("bench run {graph} --stock-cluster --rate 300 --warm-up 0 --seconds 3"));
-    assert!(report.contains(" in 3 s, 0 failed") && report.contains("answers:   0 wrong"), "{report}");
+    for requests in ["commands", "pipelines"] {
+        let report = site
+            .run(&format!("bench run {graph} --stock-cluster {requests} --rate 300 --warm-up 0 --seconds 3"));
+        assert!(report.contains(" in 3 s, 0 failed") && report.contains("answers:   0 wrong"), "{report}");
+    }
 }

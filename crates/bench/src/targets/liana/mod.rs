@@ -23,7 +23,7 @@ use crate::graph::{LinkType, Payloads};
 use crate::net::resolve;
 use crate::net::resp::{self, Parsed, Reader};
 use client::{LianaClient, Manner};
-pub use stock::StockCluster;
+pub use stock::{Requests, StockCluster};
 
 struct Node {
     name: String,

@@ -1,6 +1,6 @@
 //! Liana as a stock Redis Cluster client drives it.
 //!
-//! Such a client has a pool of connections to each follower's cluster port, and each connection carries one command at a
+//! Such a client has a pool of connections to each follower's cluster port, and each connection carries one request at a
 //! time. A `READ` must stay within one slot, so a round becomes one command for each of its ids. There are no tickets,
 //! priorities or hedges, a hot id is not spread, and no two users' reads share a packet. The table of slots is fetched
 //! once, so this is for a cluster without faults: `MOVED` counts as a failure.
@@ -24,20 +24,39 @@ use crate::targets::{Client, Failure, Flight, Process, ReadReply, Replies, Targe
 /// The connections of one thread to one follower. A write holds one for as long as it takes to cross the world.
 const POOL: usize = 128;
 
-pub struct StockCluster(pub Liana);
+/// What the client sends as one request.
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Requests {
+    /// Each id's command goes by itself
+    Commands,
+    /// The commands of one round that have the same owner go together, as in a cluster client's pipeline
+    Pipelines,
+}
+
+pub struct StockCluster {
+    pub liana: Liana,
+    pub requests: Requests,
+}
 
 pub struct StockClient<'a> {
     /// Each follower's pool is a run of [`POOL`] of them.
-    pipes: Pipes<Request>,
+    pipes: Pipes<Command>,
     routes: Routes,
-    /// For each follower, the commands that wait for a connection. The lane's limit on flights bounds them.
-    waiting: Vec<VecDeque<(Request, Vec<u8>)>>,
+    /// For each follower, the requests that wait for a connection. The lane's limit on flights bounds them.
+    waiting: Vec<VecDeque<Request>>,
+    requests: Requests,
     rounds: Rounds,
     answers: Answers,
     payloads: &'a Payloads,
 }
 
-enum Request {
+#[derive(Default)]
+struct Request {
+    commands: ArrayVec<Command, MOST_READS>,
+    bytes: Vec<u8>,
+}
+
+enum Command {
     Read(Part),
     Write(Flight),
 }
@@ -47,19 +66,19 @@ impl Target for StockCluster {
     const CONSISTENT: bool = true;
 
     fn regions(&self) -> Vec<String> {
-        self.0.regions()
+        self.liana.regions()
     }
 
     fn prepare(&self) -> anyhow::Result<()> {
-        self.0.prepare()
+        self.liana.prepare()
     }
 
     fn settle(&self) -> anyhow::Result<()> {
-        self.0.settle()
+        self.liana.settle()
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<StockClient<'a>> {
-        let slots = resp::call(self.0.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?;
+        let slots = resp::call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?;
         let mut followers: Vec<_> = slots.iter().map(|(address, _)| address.as_str()).collect();
         followers.sort_unstable();
         followers.dedup();
@@ -68,6 +87,7 @@ impl Target for StockCluster {
             pipes: Pipes::open(addresses.iter().flat_map(|&address| [address; POOL]))?,
             routes: Routes::new(&followers, &slots),
             waiting: followers.iter().map(|_| VecDeque::new()).collect(),
+            requests: self.requests,
             rounds: Rounds::default(),
             answers: Answers::default(),
             payloads,
@@ -75,7 +95,7 @@ impl Target for StockCluster {
     }
 
     fn sample(&self) -> BTreeMap<String, Option<Process>> {
-        self.0.sample()
+        self.liana.sample()
     }
 }
 
@@ -92,20 +112,29 @@ fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
 }
 
 impl StockClient<'_> {
-    fn queue(&mut self, id: Id, request: Request, encode: impl FnOnce(&mut Vec<u8>)) {
-        let mut command = Vec::with_capacity(256);
-        encode(&mut command);
-        self.waiting[self.routes.owner(id.0)].push_back((request, command));
+    /// Returns the buffer to write the command to.
+    fn queue(&mut self, id: Id, command: Command) -> &mut Vec<u8> {
+        let waiting = &mut self.waiting[self.routes.owner(id.0)];
+        let is_of_same_round = |last: &Request| match (&last.commands[0], &command) {
+            (Command::Read(earlier), Command::Read(part)) => earlier.flight == part.flight,
+            _ => false,
+        };
+        if self.requests == Requests::Commands || !waiting.back().is_some_and(is_of_same_round) {
+            waiting.push_back(Request::default());
+        }
+        let request = waiting.back_mut().expect("there is one now");
+        request.commands.push(command);
+        &mut request.bytes
     }
 
-    /// Takes the reply to the pipe's command, if all of it has come.
+    /// Takes the reply to the pipe's first command, if all of it has come.
     fn take(&mut self, index: usize, replies: &mut impl Replies) -> Parsed<()> {
         let pipe = &mut self.pipes.all[index];
-        let (request, bytes) = pipe.reply().ok_or(Unreadable::Incomplete)?;
+        let (command, bytes) = pipe.reply().ok_or(Unreadable::Incomplete)?;
         let mut reader = Reader::new(bytes);
-        match request {
-            Request::Write(flight) => replies.written(*flight, protocol::parse_write(&mut reader)?),
-            Request::Read(part) => {
+        match command {
+            Command::Write(flight) => replies.written(*flight, protocol::parse_write(&mut reader)?),
+            Command::Read(part) => {
                 let outcome = protocol::parse_reads(&mut reader, &mut self.answers)?;
                 let connections = [u64::from(pipe.openings) << 32 | index as u64; MOST_READS];
                 let reply = ReadReply { answers: &self.answers, bytes: &bytes[..reader.at], connections };
@@ -125,8 +154,8 @@ impl Client for StockClient<'_> {
             (0..reads.len()).filter(|&at| reads[at].subject() == id).for_each(|at| places.add(at));
             if places.iter().next() == Some(first) {
                 let part: ArrayVec<_, MOST_READS> = places.iter().map(|at| reads[at]).collect();
-                let request = Request::Read(self.rounds.assign(flight, places));
-                self.queue(id, request, |out| protocol::encode_reads(out, &part, token, None));
+                let command = Command::Read(self.rounds.assign(flight, places));
+                protocol::encode_reads(self.queue(id, command), &part, token, None);
             }
         }
         true
@@ -134,17 +163,18 @@ impl Client for StockClient<'_> {
 
     fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool {
         let payloads = self.payloads;
-        let encode = |out: &mut Vec<u8>| protocol::encode_write(out, write, session, None, payloads);
-        self.queue(write.witness().subject(), Request::Write(flight), encode);
+        let out = self.queue(write.witness().subject(), Command::Write(flight));
+        protocol::encode_write(out, write, session, None, payloads);
         true
     }
 
     fn send(&mut self) {
         for (pool, waiting) in self.pipes.all.chunks_mut(POOL).zip(&mut self.waiting) {
-            let is_free = |pipe: &&mut Pipe<Request>| pipe.is_up() && pipe.in_flight() == 0;
+            let is_free = |pipe: &&mut Pipe<Command>| pipe.is_up() && pipe.in_flight() == 0;
             for pipe in pool.iter_mut().filter(is_free) {
-                let Some((request, command)) = waiting.pop_front() else { break };
-                pipe.request(request).extend(command);
+                let Some(Request { commands, mut bytes }) = waiting.pop_front() else { break };
+                // The first command takes all of the bytes along.
+                commands.into_iter().for_each(|command| pipe.request(command).append(&mut bytes));
             }
         }
         self.pipes.send();
@@ -153,13 +183,18 @@ impl Client for StockClient<'_> {
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {
         self.pipes.wait(timeout)?;
         for index in 0..self.pipes.all.len() {
-            if self.take(index, replies) == Err(Unreadable::Malformed) {
-                bail!(Unreadable::describe(self.pipes.all[index].unread()));
+            loop {
+                match self.take(index, replies) {
+                    Ok(()) => {}
+                    Err(Unreadable::Incomplete) => break,
+                    Err(Unreadable::Malformed) => bail!(Unreadable::describe(self.pipes.all[index].unread())),
+                }
             }
-            match self.pipes.all[index].lost() {
-                Some(Request::Read(part)) => self.rounds.add(part, Err(Failure::Lost), replies),
-                Some(Request::Write(flight)) => replies.written(flight, Err(Failure::Lost)),
-                None => {}
+            while let Some(command) = self.pipes.all[index].lost() {
+                match command {
+                    Command::Read(part) => self.rounds.add(part, Err(Failure::Lost), replies),
+                    Command::Write(flight) => replies.written(flight, Err(Failure::Lost)),
+                }
             }
         }
         Ok(())

@@ -207,6 +207,10 @@ impl Follower {
         self.uplink.admission.is_stirred() || self.large_hits.len() > 0
     }
 
+    pub fn has_misses(&self) -> bool {
+        self.misses.len() > 0
+    }
+
     /// Ends a turn. The answers must reach each session in this order.
     pub fn flush(&mut self, view: &View, now: Now) -> std::vec::Drain<'_, Answer> {
         self.uplink.now = now;

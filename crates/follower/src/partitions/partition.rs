@@ -6,7 +6,7 @@ use std::sync::Arc;
 use liana_graph::Now;
 
 use super::cache_share::CacheShare;
-use super::shared::{Schema, Shared};
+use super::shared::Shared;
 use super::{Input, Output};
 use crate::activity::Activity;
 use crate::follower::Follower;
@@ -20,6 +20,8 @@ pub struct Partition {
     follower: Follower,
     view: Arc<View>,
     is_published: bool,
+    /// It has been given inputs, jobs or a tick since the last flush.
+    is_unflushed: bool,
     cache_share: CacheShare,
 }
 
@@ -35,6 +37,7 @@ impl Partition {
             follower: Follower::new(&view, shared.clone(), number, nonce, now),
             view: Arc::new(view),
             is_published: false,
+            is_unflushed: true,
             cache_share: CacheShare::default(),
         };
         partition.publish();
@@ -45,6 +48,7 @@ impl Partition {
     pub fn handle(&mut self, inputs: impl IntoIterator<Item = Input>, now: Now) {
         let mut inputs = inputs.into_iter().peekable();
         if inputs.peek().is_some() {
+            self.is_unflushed = true;
             let (follower, view) = self.withdraw();
             inputs.for_each(|input| follower.handle(input, view, now));
         }
@@ -57,7 +61,7 @@ impl Partition {
         let view = Arc::get_mut(&mut self.view).expect("the view is withdrawn");
         let has_catalog = self.shared.layout.partition_of(view.topology.catalog_shard()) == self.number;
         if std::mem::take(&mut view.has_new_schema) && has_catalog {
-            self.shared.set_schema(Schema::new(view.topology.clone(), view.catalog.clone()));
+            self.shared.set_schema(self.shared.schema().updated(view.topology.clone(), view.catalog.clone()));
         }
         self.shared.views.publish(self.number, &self.view);
         self.is_published = true;
@@ -66,11 +70,13 @@ impl Partition {
 
     #[inline]
     pub fn submit(&mut self, job: Job, now: Now) {
+        self.is_unflushed = true;
         self.follower.submit(job, &self.view, now);
     }
 
     /// To be called every [`TICK`](crate::TICK).
     pub fn tick(&mut self, now: Now) {
+        self.is_unflushed = true;
         self.follower.tick(&self.view, now);
         let shared = self.shared.clone();
         if let Some(limit) = self.cache_share.next_limit(&self.view.cache, self.follower.usage(), &shared) {
@@ -83,7 +89,14 @@ impl Partition {
     /// Ends a turn. The answers must reach each session in this order.
     pub fn flush(&mut self, now: Now) -> std::vec::Drain<'_, Answer> {
         assert!(self.is_published, "an answer may tell of what only the new view or catalog has");
+        self.is_unflushed = false;
         self.follower.flush(&self.view, now)
+    }
+
+    /// Whether a flush could do anything. After a turn of nothing but hits it cannot, unless a miss is waiting, since
+    /// that may have become due for a hedge.
+    pub fn needs_flush(&self) -> bool {
+        self.is_unflushed || self.follower.is_busy() || self.follower.has_misses()
     }
 
     /// Whether it should be given another turn at once.

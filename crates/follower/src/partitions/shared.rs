@@ -71,7 +71,7 @@ pub struct Schema {
     pub topology: Arc<Topology>,
     pub catalog: Catalog,
     /// For each region, once a client has asked.
-    owners: Box<[OnceLock<Owners>]>,
+    owners: Arc<[OnceLock<Owners>]>,
 }
 
 /// What other threads may know of a shard's source. It is at most one tick old.
@@ -88,6 +88,14 @@ impl Schema {
     pub(super) fn new(topology: Arc<Topology>, catalog: Catalog) -> Arc<Schema> {
         let owners = topology.regions().iter().map(|_| OnceLock::new()).collect();
         Arc::new(Schema { topology, catalog, owners })
+    }
+
+    /// The owners take a millisecond to work out, so they are kept for as long as the shape stays.
+    pub(super) fn updated(&self, topology: Arc<Topology>, catalog: Catalog) -> Arc<Schema> {
+        match Arc::ptr_eq(&topology, &self.topology) {
+            true => Arc::new(Schema { topology, catalog, owners: self.owners.clone() }),
+            false => Schema::new(topology, catalog),
+        }
     }
 
     pub(super) fn owners(&self, region: RegionId) -> &Owners {

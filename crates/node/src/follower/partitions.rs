@@ -167,6 +167,9 @@ impl<'a> Runner<'a> {
             partition.tick(now);
             metrics.requests.add(&partition.take_activity());
         }
+        if !partition.needs_flush() {
+            return;
+        }
         for answer in partition.flush(now) {
             self.outgoing_answers[worker_of(answer.client)].push(answer);
         }

@@ -125,4 +125,17 @@ mod tests {
         subscriptions.remove(Subscription::Whole(slot_of(7)));
         assert_eq!(subscriptions, Subscriptions::new(2));
     }
+
+    #[test]
+    fn however_many_items_are_filled_only_a_few_for_each_slot_are_ever_named() {
+        let (mut subscriptions, mut most_bytes) = (Subscriptions::new(8), 0);
+        for id in 0..1_000_000 {
+            subscriptions.insert(Key::object((1 << 50) + id));
+            if id % 10_000 == 0 {
+                most_bytes = most_bytes.max(postcard::to_stdvec(&subscriptions).unwrap().len());
+            }
+        }
+        assert!(most_bytes < 2 << 20, "they took {most_bytes} bytes");
+        assert!(subscriptions.slots.values().all(|held| matches!(held, Held::Whole { .. })));
+    }
 }

@@ -53,17 +53,23 @@ impl Seating {
         for &node in seating.seats.iter().flatten() {
             *seating.loads.entry(node).or_default() += 1;
         }
-        (0..).zip(copies).for_each(|(shard, copies)| seating.fill(shard, copies));
+        let share = copies.iter().sum::<usize>() / seating.loads.len().max(1);
+        (0..).zip(copies).for_each(|(shard, copies)| seating.fill(shard, copies, share));
         while seating.even_out().is_some() {}
         seating
     }
 
-    /// A drained region may have too few leaders for all its copies.
-    fn fill(&mut self, shard: usize, copies: usize) {
+    /// Leaders are brought up to their `share` one after another, so that each gets a run of adjacent shards. A drained
+    /// region may have too few leaders for all its copies.
+    fn fill(&mut self, shard: usize, copies: usize, share: usize) {
         let seats = &mut self.seats[shard];
         while seats.len() < copies {
             let free = self.loads.iter_mut().filter(|(node, _)| !seats.contains(node));
-            let Some((&node, load)) = free.min_by_key(|(_, load)| **load) else { return };
+            let Some((&node, load)) =
+                free.min_by_key(|(_, load)| load.saturating_sub(share.saturating_sub(1)))
+            else {
+                return;
+            };
             *load += 1;
             seats.push(node);
         }

@@ -156,3 +156,13 @@ fn ids_in_a_row_or_at_even_steps_spread_evenly_over_the_shards() {
         );
     }
 }
+
+#[test]
+fn a_removed_leaders_shards_go_to_the_rest_in_runs() {
+    let topology = with_shards(120);
+    let removed = topology.find_node("r1-leader-2").unwrap();
+    let (shrunk, moves) = carry_out(&topology, &[Edit::Remove(removed)]);
+    let holder = |shard| shrunk.group(shard).replicas().find(|&node| shrunk.region_of(node) == 1);
+    let runs = Vec::from_iter((0..120).map(holder)).chunk_by(|one, next| one == next).count();
+    assert!(moves == 30 && runs <= 7, "{moves} moves left {runs} runs");
+}

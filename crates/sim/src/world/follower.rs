@@ -205,6 +205,9 @@ impl Owner {
             self.partition.tick(now);
             assert_eq!(self.partition.take_activity().mismatches, 0, "the auditor found a wrong entry");
         }
+        if !self.partition.needs_flush() {
+            return;
+        }
         self.answers.extend(self.partition.flush(now));
         let output = self.partition.take_output();
         if !output.is_empty() {

@@ -46,6 +46,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [A leader on many cores](leader-workers.md): workers that share only the engine, and what happens when it stalls.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [Which changes a follower hears](fan-out.md): routing, filters, subscriptions, who owns a slot, and why many followers cost packets.
+- [Speaking Redis Cluster](redis-cluster.md): slots from tables, who is working, five stock clients, and what they cost.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.

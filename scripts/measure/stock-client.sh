@@ -7,21 +7,22 @@
 #   LENGTH   seconds for each run         10
 . "$(dirname "$0")/common.sh"
 
-own=("${load[@]}")
-# A short turn, since the renders that one turn starts arrive together, and real users' would not.
-stock=(--address "127.0.0.1:$port" "${graph[@]}" --turn-us 50 --stock-cluster)
+own=("${load[@]}" --threads "$threads")
+# A short turn, since the renders that one turn starts arrive together, and real users' would not. Its many small
+# packets cost the generator too, so it has more threads.
+stock=(--address "127.0.0.1:$port" "${graph[@]}" --threads $((2 * threads)) --turn-us 50 --stock-cluster)
 commands=("${stock[@]}" commands)
 pipelines=("${stock[@]}" pipelines)
 
 # run CLIENT RATE prints one run's figures.
 run() {
     local -n flags=$1
-    "$liana" bench run "${flags[@]}" --threads "$threads" --rate "$2" --seconds "${LENGTH:-10}" --json "$scratch/run.json" >/dev/null
+    "$liana" bench run "${flags[@]}" --rate "$2" --seconds "${LENGTH:-10}" --json "$scratch/run.json" >/dev/null
     echo "$1, $2 renders/s: $(scripts/measure/summary.py cost "$scratch/run.json")"
 }
 
 start_and_load
-"$liana" bench run "${own[@]}" --threads "$threads" --rate $((3000 * cores)) --seconds 20 >/dev/null
+"$liana" bench run "${own[@]}" --rate $((3000 * cores)) --seconds 20 >/dev/null
 for rate in ${RATES:-$((1000 * cores))}; do
     for _ in $(seq "${RUNS:-3}"); do
         run own "$rate"

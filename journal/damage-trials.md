@@ -39,7 +39,7 @@ All runs had 10 cores of a shared machine, whose load was often above 100. Seeds
 | Refused, and then recovered with only the announced loss | | 237 |
 | Refused, and no copy of some shard was left, as announced | | 34 |
 
-No trial of the new code failed, nor did any of 1,500 at dd9f56f and 1,000 at e332d73. Of the 34 that left no copy of a shard, 29 were lone servers.
+No trial of the new code failed, nor did any of 1,500 at dd9f56f, 1,000 at e332d73, and 1,000 at 3085487, which took 16 minutes on eight busy cores. Of the 34 that left no copy of a shard, 29 were lone servers.
 
 | Power cuts: `liana-trials power --trials N`, with three cuts each | Cuts | Failed trials |
 |---|---|---|
@@ -47,6 +47,8 @@ No trial of the new code failed, nor did any of 1,500 at dd9f56f and 1,000 at e3
 | dd9f56f with `fsync` replaced by a function that does nothing | 20 trials | 20 |
 | dd9f56f | 1,200 | 0 |
 | 0d3308f | 300 | 0 |
+| 3085487 | 300 | 0 |
+| 439e131 | 300 | 0 |
 | 31d1326, beside 56 damage trials, at a load of about 300 | 100 trials | **9**, which did not become healthy in 90 s |
 
 Those nine (seeds 1, 2, 4, 11, 19, 21, 24, 28 and 29) all had three voters. None gave a wrong answer or reported damage, and two had not

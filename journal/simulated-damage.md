@@ -63,6 +63,10 @@ anyone saw a fork, 158 forked until the evidence arrived, and 1,035 left no evid
   its shards. The fault was in the simulated engine. The real one reads its reports when it starts, and salvages the store again if one is
   unreadable. The simulated one now does the same.
 
+Later, on eight cores, the 30,000 seeds from 100000 had four failures, with [two causes](bugs-found.md#a-token-from-a-lost-history-was-ahead-of-the-recovered-shard).
+At db90fe0, after the fixes, all of them passed. The next 15,000 passed with [the new elections](slow-syncs.md). Seed 170133 then failed at 3085487, because
+[a replica that had diverged delivered an inverse write](bugs-found.md#a-replica-that-had-diverged-still-delivered-inverse-writes). So a long clean run does not show that no rare flaw is left.
+
 Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One, *unheard-copy*, was
 missed at first, because the damaged replica in its story reported its position just before it was set aside.
 

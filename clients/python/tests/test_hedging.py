@@ -71,6 +71,12 @@ def test_an_answer_that_may_be_older_names_the_follower_that_was_ahead():
     assert [versions.admit(1, 5, B), versions.admit(1, 6, B)] == [A, A]
 
 
+def test_one_followers_answers_may_overtake_each_other_but_not_fall_below_another_followers():
+    versions = Versions()
+    assert [versions.admit(1, version, A) for version in (5, 7, 4)] == [None] * 3
+    assert [versions.admit(1, version, B) for version in (9, 8, 7, 6)] == [None, None, None, B]
+
+
 def test_many_old_items_do_not_push_out_a_recent_one():
     versions = Versions()
     versions.admit("recent", 10**9, A)

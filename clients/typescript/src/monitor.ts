@@ -9,6 +9,8 @@ const SHORTEST_PENALTY = 10;
 const LONGEST_PENALTY = 2000;
 const PENALTY_HALF_LIFE = 200;
 const OVERLOAD_LASTS = 200;
+// A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
+const [STRAIN_STEP, BUSY_STRAIN, MOST_STRAIN] = [8, 16, 200];
 
 /** Running totals of the reads and pings at one follower. A ticket counts as a reply. */
 export class Progress {
@@ -29,6 +31,7 @@ class Follower {
   #lateUntil?: number;
   #lastPenalty = 0;
   #promptFor = 0;
+  #strain = 0;
   readonly #history = Array.from({ length: LATE_AFTER }, () => new Progress());
 
   get isLate(): boolean {
@@ -39,7 +42,13 @@ class Follower {
     return !isAwaited(this.progress) && this.avoidedFor === 0 && this.overloadedFor === 0;
   }
 
+  get isBusy(): boolean {
+    return this.#strain > BUSY_STRAIN;
+  }
+
   observe(): void {
+    const isSlow = this.progress.replied < this.#history[LATE_AFTER / 2]!.sent;
+    this.#strain = isSlow ? Math.min(this.#strain + STRAIN_STEP, MOST_STRAIN) : Math.max(0, this.#strain - 1);
     const [now, latest, oldest] = [this.progress, this.#history.at(-1)!, this.#history.shift()!];
     this.#history.push({ ...now });
     this.overloadedFor =
@@ -89,10 +98,13 @@ export class Monitor {
   tick(): void {
     const all = [...this.followers.values()];
     all.forEach((follower) => follower.observe());
-    const fewAreLate = all.filter((follower) => follower.isLate).length <= all.length >> 1;
+    const busy = all.filter((follower) => follower.isBusy).length;
     const overloaded = all.filter((follower) => follower.overloadedFor > 0);
-    // If most are late, or another sheds load, the trouble is not this follower's.
-    all.forEach((follower) => follower.advise(fewAreLate && overloaded.every((it) => it === follower)));
+    for (const follower of all) {
+      // If most of the others are busy, or one sheds load, they cannot take this follower's reads.
+      const othersAreBusy = busy - Number(follower.isBusy) > (all.length - 1) >> 1;
+      follower.advise(!othersAreBusy && overloaded.every((it) => it === follower));
+    }
     keepEnoughFollowers(all);
     this.avoided = new Set(
       [...this.followers].filter(([, it]) => it.avoidedFor > 0).map(([address]) => address),

@@ -12,7 +12,13 @@ export const RETRIES_BEFORE_FRESH = 2;
 
 type Version = number | bigint;
 /** The newest version, whether the object was absent after that, and where that was first seen. */
-export type Known = { readonly version: Version; readonly isAbsent: boolean; readonly source: Source };
+export type Known = {
+  readonly version: Version;
+  readonly isAbsent: boolean;
+  readonly source: Source;
+  /** What was known before that source took over, which is all that an overtaken answer from it must reach. */
+  readonly inherited: Version;
+};
 
 export class Versions {
   #known = new Map<string, Known>();
@@ -27,7 +33,8 @@ export class Versions {
   admit(item: string, version: Version | undefined, source: Source): Source | undefined {
     const known = this.#known.get(item);
     if (known && version === (known.isAbsent ? undefined : known.version)) return undefined;
-    if (known && version !== undefined && version <= known.version) return known.source;
+    if (known && version !== undefined && version <= known.version)
+      return source === known.source && version >= known.inherited ? undefined : known.source;
     if (known && known.isAbsent !== (version === undefined) && source !== known.source) return known.source;
     return this.#record(item, version, source);
   }
@@ -44,7 +51,12 @@ export class Versions {
     const known = this.#known.get(item);
     const version = answered ?? known?.version ?? 0;
     if (!known && version <= this.#forgotten) return;
-    this.#known.set(item, { version, isAbsent: answered === undefined, source });
+    const inherited = !known
+      ? 0
+      : source === known.source
+        ? known.inherited
+        : BigInt(known.version) + BigInt(known.isAbsent);
+    this.#known.set(item, { version, isAbsent: answered === undefined, source, inherited });
     if (this.#known.size <= 2 * KEPT) return;
     const versions = [...this.#known.values()].map((it) => it.version);
     this.#forgotten = versions.sort((one, other) => (one < other ? -1 : Number(one > other)))[KEPT]!;

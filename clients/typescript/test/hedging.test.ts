@@ -63,6 +63,18 @@ test("an answer that may be older names the follower that was ahead", () => {
   deepEqual([admit(5, B), admit(6, B), admit(9, A)], [A, A, undefined]);
 });
 
+test("one follower's answers may overtake each other, but not fall below another follower's", () => {
+  const versions = new Versions();
+  deepEqual(
+    [5, 7, 4].map((version) => versions.admit("1", version, A)),
+    Array(3).fill(undefined),
+  );
+  deepEqual(
+    [9, 8, 7, 6].map((version) => versions.admit("1", version, B)),
+    [undefined, undefined, undefined, B],
+  );
+});
+
 test("many old items do not push out a recent one", () => {
   const versions = new Versions();
   versions.admit("recent", 2n ** 60n, A);

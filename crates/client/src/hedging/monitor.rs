@@ -13,6 +13,11 @@ const SHORTEST_PENALTY: u32 = 10;
 const LONGEST_PENALTY: u32 = 2000;
 /// The next penalty halves after this many ticks of prompt service.
 const PENALTY_HALF_LIFE: u32 = 200;
+/// Each tick in which a follower has owed a reply for half that long adds this to its strain, and each other tick takes one off.
+const STRAIN_STEP: u32 = 8;
+/// A follower is busy beyond this strain. It stays so while one tick in nine is slow, and for at most a second after the last.
+const BUSY_STRAIN: u32 = 2 * STRAIN_STEP;
+const MOST_STRAIN: u32 = 200;
 /// An `OVERLOADED` reply stops hedging for this long.
 const OVERLOAD_LASTS: u32 = 200;
 
@@ -51,6 +56,7 @@ struct Health {
     /// The ticks left of its last refusal, and of its penalty.
     overloaded_for: u32,
     avoided_for: u32,
+    strain: u32,
     last_penalty: u32,
     prompt_for: u32,
     advice: Advice,
@@ -80,14 +86,14 @@ impl Monitor {
         for (follower, health) in self.followers.iter_mut().enumerate() {
             health.observe(progress(follower));
         }
-        let half = self.followers.len() / 2;
-        let (late, overloaded) =
-            (self.count(Health::is_late), self.count(|health| health.overloaded_for > 0));
+        let others = self.followers.len().saturating_sub(1);
+        let (busy, overloaded) =
+            (self.count(Health::is_busy), self.count(|health| health.overloaded_for > 0));
         for health in &mut self.followers {
-            // If most are late, or another sheds load, the trouble is not this follower's. A read that moved would be a miss,
-            // and add to the load.
+            // If most of the others are busy, or one sheds load, they cannot take this follower's reads. Each would be a miss.
+            let others_are_busy = busy - usize::from(health.is_busy()) > others / 2;
             let others_shed = overloaded > usize::from(health.overloaded_for > 0);
-            health.advise(late <= half && !others_shed);
+            health.advise(!others_are_busy && !others_shed);
         }
         self.keep_enough_followers();
     }
@@ -116,7 +122,14 @@ impl Health {
         self.late_until.is_some()
     }
 
+    fn is_busy(&self) -> bool {
+        self.strain > BUSY_STRAIN
+    }
+
     fn observe(&mut self, now: Progress) {
+        let is_slow = now.replied < self.history[LATE_AFTER / 2].sent;
+        self.strain =
+            if is_slow { MOST_STRAIN.min(self.strain + STRAIN_STEP) } else { self.strain.saturating_sub(1) };
         let (oldest, latest) = (self.history[0], self.history[LATE_AFTER - 1]);
         self.history.rotate_left(1);
         self.history[LATE_AFTER - 1] = now;
@@ -224,6 +237,13 @@ mod tests {
     }
 
     #[test]
+    fn nothing_moves_to_a_follower_that_is_often_slow_though_never_late() {
+        let mut region = Region::new(2);
+        (0..20).for_each(|_| _ = (region.run(4, &[1]), region.run(4, &[])));
+        assert_eq!(avoided(&region.run(40, &[0])), 0);
+    }
+
+    #[test]
     fn nothing_moves_for_a_second_after_another_follower_sheds_load() {
         let mut region = Region::new(4);
         region.progress[1].overloaded += 1;
@@ -240,7 +260,8 @@ mod tests {
     #[test]
     fn a_penalty_ends_when_the_only_other_follower_stalls() {
         let mut region = Region::new(2);
-        region.run(40, &[0]);
+        (0..600).for_each(|_| _ = (region.run(14, &[0]), region.run(6, &[])));
+        assert!(region.run(200, &[])[199].avoid);
         assert!(!region.run(5, &[1])[4].avoid && region.monitor.advice(1).hedge);
     }
 

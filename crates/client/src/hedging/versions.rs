@@ -3,6 +3,9 @@
 //! Followers differ only in items that were written a moment ago, and those have the highest versions. So the table has a
 //! fixed size, and forgets its lowest versions first.
 //!
+//! An older answer from the follower that gave the newest one is of a read that was sent earlier, since a connection never goes
+//! back. It only has to be as new as what other followers gave before. Discarding such answers made an overload worse.
+//!
 //! An absent object has no version. If the client has returned the object before, then "absent" may be a later delete, or
 //! may come from before the object was made. Only the follower that gave the object can be believed, since a connection never
 //! goes back. In the same way, only the follower that said "absent" can say that the object is back.
@@ -13,9 +16,11 @@ const WAYS: usize = 4;
 /// `FRESH`, which settles the matter but may cross regions.
 pub const RETRIES_BEFORE_FRESH: u8 = 2;
 
-/// It takes 256 KiB, for 16,384 items.
+/// It takes 384 KiB, for 16,384 items.
 pub struct Versions {
     buckets: Box<[Bucket; BUCKETS]>,
+    /// For each entry, its state before its present follower took over. Few answers need this, so it is kept apart.
+    inherited: Vec<[u64; WAYS]>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,7 +52,10 @@ pub struct Known {
 impl Default for Versions {
     fn default() -> Versions {
         let buckets = vec![Bucket::default(); BUCKETS].try_into();
-        Versions { buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")) }
+        Versions {
+            buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")),
+            inherited: vec![[0; WAYS]; BUCKETS],
+        }
     }
 }
 
@@ -59,7 +67,12 @@ impl Versions {
         let known = self.known(item);
         let state = known.after(version);
         let changes_existence = known.state > 0 && state % 2 != known.state % 2;
-        if state < known.state || (changes_existence && known.follower != follower) {
+        let least = if known.follower == follower && state < known.state {
+            self.inherited(item)
+        } else {
+            known.state
+        };
+        if state < least || (changes_existence && known.follower != follower) {
             return Err(Older { follower: known.follower });
         }
         if state > known.state {
@@ -105,14 +118,25 @@ impl Versions {
         std::hint::black_box(items.fold(0, |sum, item| sum ^ self.buckets[locate(item).0].0[0].state));
     }
 
+    fn inherited(&self, item: u64) -> u64 {
+        let (bucket, hash) = locate(item);
+        let way = self.buckets[bucket].0.iter().position(|entry| entry.is_of(hash));
+        way.map_or(0, |way| self.inherited[bucket][way])
+    }
+
     fn record(&mut self, item: u64, state: u64, follower: u16) {
         let (bucket, hash) = locate(item);
-        let entries = self.buckets[bucket].0.iter_mut();
-        let entry =
-            entries.min_by_key(|entry| (!entry.is_of(hash), entry.state)).expect("a bucket has entries");
-        if entry.is_of(hash) || entry.state < state {
-            *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
+        let entries = self.buckets[bucket].0.iter_mut().enumerate();
+        let (way, entry) =
+            entries.min_by_key(|(_, entry)| (!entry.is_of(hash), entry.state)).expect("a bucket has entries");
+        if !entry.is_of(hash) && entry.state >= state {
+            return;
         }
+        let item_and_follower = hash << 16 | u64::from(follower);
+        if entry.item_and_follower != item_and_follower {
+            self.inherited[bucket][way] = if entry.is_of(hash) { entry.state.min(state) } else { 0 };
+        }
+        *entry = Entry { item_and_follower, state };
     }
 }
 
@@ -154,12 +178,20 @@ mod tests {
     }
 
     #[test]
+    fn one_followers_answers_may_overtake_each_other_but_not_fall_below_another_followers() {
+        let mut versions = Versions::default();
+        assert!([5, 7, 4].into_iter().all(|version| versions.admit(1, Some(version), 0).is_ok()));
+        assert!([9, 8, 7].into_iter().all(|version| versions.admit(1, Some(version), 1).is_ok()));
+        assert!(versions.admit(1, Some(6), 1).is_err());
+    }
+
+    #[test]
     fn only_the_follower_that_gave_an_object_can_say_that_it_is_gone_and_then_it_stays_gone() {
         let mut versions = Versions::default();
         versions.admit(1, Some(5), 0).unwrap();
         assert!(versions.admit(1, None, 1).is_err());
         assert!(versions.admit(1, None, 0).is_ok() && versions.admit(1, None, 1).is_ok());
-        assert!(versions.admit(1, Some(5), 0).is_err() && versions.admit(1, Some(6), 1).is_err());
+        assert!(versions.admit(1, Some(5), 1).is_err() && versions.admit(1, Some(6), 1).is_err());
         assert!(versions.admit(1, Some(9), 0).is_ok());
     }
 

@@ -15,6 +15,8 @@ SHORTEST_PENALTY = 10
 LONGEST_PENALTY = 2000
 PENALTY_HALF_LIFE = 200
 OVERLOAD_LASTS = 200
+# A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
+STRAIN_STEP, BUSY_STRAIN, MOST_STRAIN = 8, 16, 200
 
 
 @dataclass(slots=True)
@@ -42,13 +44,18 @@ class Follower:
         # While it is late: the count of replies that shows that it has caught up.
         self.late_until: int | None = None
         self.overloaded_for = self.avoided_for = 0
-        self._last_penalty = self._prompt_for = 0
+        self._last_penalty = self._prompt_for = self._strain = 0
         self._history = deque([_Sample()] * LATE_AFTER, LATE_AFTER)
 
     def is_idle(self) -> bool:
         return not (self.progress.finished < self.progress.sent or self.avoided_for or self.overloaded_for)
 
+    def is_busy(self) -> bool:
+        return self._strain > BUSY_STRAIN
+
     def observe(self) -> None:
+        is_slow = self.progress.replied < self._history[LATE_AFTER // 2].sent
+        self._strain = min(self._strain + STRAIN_STEP, MOST_STRAIN) if is_slow else max(0, self._strain - 1)
         oldest, latest, now = self._history[0], self._history[-1], self.progress
         is_awaited = now.finished < now.sent
         self._history.append(_Sample(now.sent, now.replied, now.overloaded, is_awaited))
@@ -105,11 +112,12 @@ class Monitor:
         followers = self.followers.values()
         for follower in followers:
             follower.observe()
-        few_are_late = sum(follower.late_until is not None for follower in followers) <= len(followers) // 2
+        busy = sum(follower.is_busy() for follower in followers)
         overloaded = sum(follower.overloaded_for > 0 for follower in followers)
         for follower in followers:
-            # If most are late, or another sheds load, the trouble is not this follower's.
-            follower.advise(few_are_late and overloaded == (follower.overloaded_for > 0))
+            # If most of the others are busy, or one sheds load, they cannot take this follower's reads.
+            others_are_busy = busy - follower.is_busy() > (len(followers) - 1) // 2
+            follower.advise(not others_are_busy and overloaded == (follower.overloaded_for > 0))
         self._keep_enough_followers()
         self.avoided = {address for address, follower in self.followers.items() if follower.avoided_for}
 

@@ -35,6 +35,19 @@ blames anyone. The hit path also needs no timer and no timestamp, only two count
 **Overload is judged by the other followers.** A starved follower answers `OVERLOADED` too, and must still lose its traffic. So only another follower's refusal stops hedging.
 Penalties that are already running are left to end, because ending them would return a quarter of the reads to a follower that cannot serve them.
 
+**Our first rule for overload was too weak.** It waited until most followers were late, or one had refused a read. `make bench` showed the fault: after one trial above the highest rate, trials just
+below it failed too. Near saturation, one of two followers is often late alone. Its reads then miss at the other, which is as busy. So reads now move only if most of the other followers have lately been answering within 10 ms.
+
+The same runs showed a second fault, in the record of versions. With answers a second late, reads of a changing item overtook each other at one follower, and each such answer was discarded and sent again.
+Those reads overlapped, so neither answer goes back. The client now keeps them.
+
+| `liana bench run` at about 1.5 times the highest rate, five regions on 8 cores, one run each | Hedged | Repeated as too old | Kept off a follower |
+|---|---|---|---|
+| Before (0b1c8db) | 1.9% | 12.1% | 14.7% |
+| After | 0.37% | 0.27% | 1.1% |
+
+So "no hedges under overload" is not exact: a few are sent before the signs of overload arrive.
+
 ## Never going back
 
 The dangerous answer is often not the hedge. It is the next answer from the owner, which has just woken and is 200 ms behind. So every answer is checked, and not only hedges.
@@ -50,6 +63,9 @@ case: after "absent", a stale follower can show a version from before the delete
 
 In calm runs 0.001% of reads are repeated. With the comparison of versions removed, `liana verify --hedging --scenarios pause-beside-stale` reported 155 violations of promise 8 in 20 s,
 and the simulator's story failed too. The story has its own small driver around the shared policy, so that no existing seed changed. Only `liana verify` runs the real client.
+
+Each answer costs a cache miss in that table, which was 7.6% of the generator's CPU by `perf`. Removing the lookup's branches changed nothing. Fetching the buckets for a whole batch
+of replies first, so that the misses overlap, brought it to under 5%.
 
 ## What the generator did that the client did not
 

@@ -533,3 +533,7 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** A damage seed, against the promise of inverses: a shard was sent an inverse write that its source's true history never had.
 - **Cause.** A primary on an old disk applied a forked entry and noticed the divergence in the same turn. It answered the client `UNKNOWN`, but its outbox was still delivered.
 - **Fix.** A replica that has diverged delivers nothing.
+
+## A replica stayed behind after a storm (not fixed)
+
+At 439e131, damage seed 178300 left one replica of a shard not current 15 s after the last fault. No answer was wrong. We have not traced it.

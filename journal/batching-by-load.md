@@ -59,6 +59,7 @@ Throughput no longer falls as clients are added. But with four clients or fewer 
 too. We guessed that RocksDB's appends make a dearer fsync than PostgreSQL's overwrites, and on this disk they do not: 2.6 ms for both. A trace
 shows one fsync for each write. What differs is that a write wakes about ten threads in Liana and two in PostgreSQL, and on so busy a machine each
 wake-up waits for a core. A write of an item that its follower does not hold also makes a second round trip, to ask for the watermark.
+[A later entry](lone-write.md) removes most of that, and shows that the first guess was right after all.
 
 ## The first rule did nothing in the main job
 

@@ -73,3 +73,14 @@ and 1.5 to 4.7 of its sixteen. Its cache was still filling, so 8 to 12% of the i
 At first the replies to misses were written while the view was withdrawn. In a profile of one thread, the view was withdrawn for 9.4% of the
 time at 8.4% misses. With the replies written afterwards, it was 8.1% at 12% misses, which is two fifths less for each miss. Reading and decoding
 the links took 3% in the first profile, so at 5% misses one thread should keep the links for several dozen others.
+
+### On an idle machine
+
+`RUNS=1 make measure-follower-cores` ran three times on an idle machine of 32 cores, at 891dd78 with the changes up to 18d4f88, with real nodes and no relay. **It gave 6.5 times, in the one run
+that finished**: 171,000 renders a second on one core, and 1,120,000 on sixteen, both at 4.4% misses. The other two runs gave 174,800 and 166,600 on one core, and
+stopped while the follower of sixteen threads was warming up. COLD
+
+Nothing serial held that run back. The follower used 13.9 of its cores, and the leader's busiest thread was 56% busy. But a render took 12.4 µs of CPU on
+sixteen threads, against 5.8 on one. So the estimate of 10 times above was wrong. We do not know how much of that is the machine's: its cores are virtual, most of
+them were busy, and they waited 11 s for their host in that run, against a second at most in the others. On a machine of 8 cores, four threads took 11.4 µs where one took 12.5.
+A profile on sixteen real cores, beside a run with hits alone, is the next step.

@@ -56,6 +56,20 @@ answered 355,000 misses a second, and took 261,000 writes with RocksDB's `unorde
 RocksDB had one lock round all writes, and its concurrent inserts were off. Both are gone. We also tried `unordered_write` and
 `enable_pipelined_write`, but the noise was larger than any difference, so we kept the default, which gives up no guarantee.
 
+### On an idle machine
+
+The script had sent all traffic through the relay of `liana dev`, and now starts real nodes. `RUNS=1 make measure-leader-cores` then ran three times on an idle
+machine of 32 cores, at 891dd78 with the changes of 903803d and 938aa0b:
+
+| | One core | Eight | Ratios | Cores used, of eight |
+|---|---|---|---|---|
+| Misses a second | 162,600; 158,000; 143,800 | 860,900; 875,500; 755,500 | 5.29, 5.54, 5.25 | 7.1 |
+| Writes a second | 61,200; 62,600; 53,000 | 287,600; 305,300; 270,900 | **4.70, 4.88**, 5.11 | 5.9 to 6.1 |
+
+We had expected the one network thread to be the limit. It was 34% to 45% busy, and no thread was over 60%. A miss takes 1.3 times the CPU on eight
+cores that it takes on one, and a write 1.3 times. With writes, two cores stay idle while 8,192 writes are in flight and each takes 28 ms. Whether they wait
+for the shared sync or for RocksDB's write groups was not found out.
+
 ## What is left
 
 - The assignment is fixed until a restart, and each worker has an equal share of the cache. One hot shard still has one core.

@@ -80,5 +80,8 @@ The leader never had its 8 cores to itself. So **the aim of 60,000 a second with
 kernel's scheduler statistics had the leader running on 2.8 cores, and its threads waiting for a core four times as long as they ran. The workers used 0.65 of a core and made no
 blocking read, and the readers used 1.6.
 
+On an idle virtual machine of 8 cores, at 296be8f, three runs then met the aim at every rate up to the 100,000 a second that the script offers. At 60,000, an update's
+median was 5.9 to 9.6 ms, every miss came within 100 ms, and an update took 55 to 60 µs of the leader's CPU.
+
 Prefetches and misses share one queue to the readers, first come, first served. Giving misses priority would let a flood of them
 [starve the log again](changes-under-a-flood.md), so a limit of 2,048 prefetches in flight bounds their wait instead. That limit has not been tuned on a quiet machine.

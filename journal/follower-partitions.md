@@ -78,9 +78,21 @@ the links took 3% in the first profile, so at 5% misses one thread should keep t
 
 `RUNS=1 make measure-follower-cores` ran three times on an idle machine of 32 cores, at 891dd78 with the changes up to 18d4f88, with real nodes and no relay. **It gave 6.5 times, in the one run
 that finished**: 171,000 renders a second on one core, and 1,120,000 on sixteen, both at 4.4% misses. The other two runs gave 174,800 and 166,600 on one core, and
-stopped while the follower of sixteen threads was warming up. COLD
+stopped while the follower of sixteen threads was warming up. One got `OVERLOADED`, and the other's message was cut off before the item at fault. The script sent
+a cold follower 81,920 reads at once, and it holds 65,536 misses at most. We saw that refusal again on a smaller machine, and the script now warms up with a
+quarter as many. It has not run on 32 cores since.
 
 Nothing serial held that run back. The follower used 13.9 of its cores, and the leader's busiest thread was 56% busy. But a render took 12.4 µs of CPU on
 sixteen threads, against 5.8 on one. So the estimate of 10 times above was wrong. We do not know how much of that is the machine's: its cores are virtual, most of
-them were busy, and they waited 11 s for their host in that run, against a second at most in the others. On a machine of 8 cores, four threads took 11.4 µs where one took 12.5.
-A profile on sixteen real cores, beside a run with hits alone, is the next step.
+them were busy, and they waited 11 s for their host in that run, against a second at most in the others.
+
+On a virtual machine of 8 cores, `CORES=4 make measure-follower-cores` gave only 1.9 times in three runs. There the generators share four cores with the leader, and the
+follower used 3.3 of its own. A render took 9.4 to 9.9 µs on four threads, against 5.4 to 7.2 on one. A control showed much the same growth with hits alone:
+
+| µs of the follower's CPU for a render, twice each | One thread | Four |
+|---|---|---|
+| Hits alone | 3.5, 3.7 | 4.6, 4.6 |
+| With misses and writes | 6.4, 7.6 | 9.3, 9.2 |
+
+The profiles of one thread and of four have the same shape, and no lock is among their sixteen largest symbols. So we suspect memory and shared processor caches
+more than the partitions, but have not shown it. A profile on sixteen real cores is the next step.

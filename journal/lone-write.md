@@ -85,3 +85,10 @@ backend receives a write, syncs it and answers, all on one thread. Liana's three
 
 - **A sync on the network thread** would save one. But every miss and heartbeat would then wait for the disk.
 - **Polling before sleeping** could hide all three. But a thread that polls through gaps of 300 µs never sleeps in the main job, which is judged by its CPU.
+
+## Two tests that changed
+
+- The power cut in the process tests shortens each file to its length at its last sync. For a padded log that would have kept unsynced records, so
+  it now uses the position that the writer had reached.
+- A story needs a power cut that takes a replica back to before its last report. It had relied on no sync ending in that millisecond, and the early watermark
+  moved its timing. It now cuts again until the replica has gone back, and fails after five cuts. What it then checks is the same.

@@ -6,7 +6,7 @@
 //! A connection that asks for little never fills its part, so its reads go out at once and wait for one window at most.
 //!
 //! Work is counted in bytes, but the size of an answer is unknown until it comes. So a read is taken to cost what its
-//! connection's recent reads did. A new connection's reads are taken to be large, and its part opens within two round trips
+//! connection's recent reads did. A new connection's reads are taken to be large, and its part opens within a round trip
 //! if they prove small.
 //!
 //! Each leader has a window of its own, so that a leader which has stalled holds up no read of another's shards.
@@ -21,12 +21,14 @@ use crate::job::{ClientId, Read};
 const WINDOW_TIME: Millis = 5;
 /// A leader takes about as long over the smallest read as over this many bytes of a large one.
 const LEAST_COST: usize = 4 << 10;
-const FIRST_COST: usize = 256 << 10;
+const FIRST_COST: usize = 1 << 20;
 const MOST_COST: usize = 4 << 20;
 /// However many connections have a queue, each may have this much at the leader, and always one read.
 const LEAST_PART: usize = 8 * LEAST_COST;
 /// Each answer moves the estimate of a connection's cost by this fraction of the difference.
 const COST_WEIGHT: usize = 16;
+/// Until an answer bears the first estimate out, each divides it by this.
+const OPENING: usize = 4;
 /// A connection with a shorter queue than this goes before the others.
 const SHORT_QUEUE: usize = 32;
 /// A connection's estimate is forgotten when it has had no read for this long.
@@ -39,6 +41,7 @@ struct Flow {
     queue: VecDeque<Read>,
     in_flight: usize,
     cost: usize,
+    is_opening: bool,
     window: usize,
     used_at: Millis,
 }
@@ -66,7 +69,12 @@ pub struct Admission {
 impl Flow {
     #[inline]
     fn note_cost(&mut self, cost: usize) {
-        self.cost = (self.cost * (COST_WEIGHT - 1) + cost.clamp(LEAST_COST, MOST_COST)) / COST_WEIGHT;
+        let cost = cost.clamp(LEAST_COST, MOST_COST);
+        self.is_opening &= cost <= self.cost / OPENING;
+        self.cost = match self.is_opening {
+            true => self.cost / OPENING,
+            false => (self.cost * (COST_WEIGHT - 1) + cost) / COST_WEIGHT,
+        };
     }
 
     fn has_room(&self, sharers: usize) -> bool {
@@ -210,7 +218,14 @@ impl Admission {
     fn flow(&mut self, id: FlowId, round_trip: impl Fn() -> Millis) -> &mut Flow {
         self.flows.entry(id).or_insert_with(|| {
             let window = self.window * (1 + round_trip() / WINDOW_TIME) as usize;
-            Flow { queue: VecDeque::new(), in_flight: 0, cost: FIRST_COST, window, used_at: 0 }
+            Flow {
+                queue: VecDeque::new(),
+                in_flight: 0,
+                cost: FIRST_COST,
+                is_opening: true,
+                window,
+                used_at: 0,
+            }
         })
     }
 
@@ -275,7 +290,7 @@ mod tests {
     #[test]
     fn few_large_reads_are_in_flight_at_once() {
         let mut follower = Follower::new();
-        assert_eq!(follower.ask(1, LEADER, 200), 16);
+        assert_eq!(follower.ask(1, LEADER, 200), 4);
         follower.answer(100, 1 << 20);
         assert_eq!(follower.sent.len(), 4);
     }
@@ -284,15 +299,15 @@ mod tests {
     fn a_stalled_leader_holds_up_no_read_of_another() {
         let mut follower = Follower::new();
         follower.ask(1, LEADER, 5000);
-        assert_eq!(follower.ask(1, LEADER + 1, 10), 10);
+        assert_eq!(follower.ask(1, LEADER + 1, 4), 4);
     }
 
     #[test]
     fn an_idle_connection_is_forgotten_once_its_reads_have_ended() {
         let mut follower = Follower::new();
         follower.ask(1, LEADER, 100);
-        assert_eq!(follower.admission.tick(|_, _| true, FORGET_AFTER).len(), 84);
-        follower.answer(16, 100);
+        assert_eq!(follower.admission.tick(|_, _| true, FORGET_AFTER).len(), 96);
+        follower.answer(4, 100);
         follower.admission.tick(|_, _| true, FORGET_AFTER);
         assert!(follower.admission.flows.is_empty() && follower.admission.queued() == 0);
     }

@@ -14,6 +14,9 @@ use super::pending::{Pending, Subject};
 use crate::job::Hole;
 use crate::source::Route;
 
+/// A merge can cost a thousand times its size, so no more are in flight for one object than a log entry holds.
+const MOST_MERGES: usize = 1024;
+
 #[derive(Default)]
 pub struct Order {
     /// The route of each subject that has writes in flight, and how many.
@@ -36,8 +39,9 @@ impl Order {
             return false;
         }
         let (taken, count) = self.in_flight.entry(write.subject()).or_insert((route, 0));
-        *count += usize::from(*taken == route);
-        *taken == route
+        let may_go = *taken == route && (*count < MOST_MERGES || !write.is_merge());
+        *count += usize::from(may_go);
+        may_go
     }
 
     pub fn arrive(&mut self, write: &Pending) {

@@ -1,7 +1,7 @@
 //! One write, and the ways in which it can end.
 
 use liana_graph::cluster::Topology;
-use liana_graph::command::{self, Command, LinkEdit, Operation, Receipt};
+use liana_graph::command::{self, Command, LinkEdit, ObjectEdit, Operation, Receipt};
 use liana_graph::{Id, Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
@@ -52,6 +52,10 @@ impl Pending {
 
     pub fn footprint(&self) -> usize {
         self.write.request.operation.footprint()
+    }
+
+    pub fn is_merge(&self) -> bool {
+        matches!(self.write.request.operation, Operation::Object { edit: ObjectEdit::Merge(_), .. })
     }
 
     pub fn subject(&self) -> Subject {

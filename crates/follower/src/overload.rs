@@ -24,9 +24,6 @@ use liana_wire::client::{PRIORITIES, Priority};
 
 use crate::job::ClientId;
 
-/// While shedding, commands should wait this long. It is more than they do at the highest load that can be
-/// carried, or shedding would never end there.
-const SHORT_WAIT: f32 = 18.0;
 /// The thread is short of time if commands wait this long for it.
 const SHORT_OF_TIME: Millis = 5;
 /// Backlogged connections fill every turn and every window, and can so add this much to the common wait. Only they are shed for it.
@@ -45,16 +42,21 @@ const CALM: Millis = 500;
 /// A connection's priority is drawn again this often, so that none is refused throughout.
 const REDRAW: Millis = 8000;
 
-/// Shedding starts once waits have been `long` for as long as `sustained`, with no dip longer than `dip`.
+/// Shedding starts once waits have been `long` for as long as `sustained`, with no dip longer than `dip`. It then keeps
+/// them `short`.
 struct Patience {
     long: Millis,
     sustained: Millis,
     dip: Millis,
+    short: Millis,
 }
 
 /// To name a priority is to say that an early refusal is better than a late answer.
-const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100 };
-const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700 };
+const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100, short: 18 };
+const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700, short: 18 };
+/// Those two must allow more than the common wait at the highest load that can be carried, or shedding would never end there. A
+/// connection's own bar falls whenever its backlog is gone, so it can aim lower, and leave a page time for its other rounds.
+const OWN: Patience = Patience { short: 10, ..WITH_PRIORITY };
 
 /// One thread's bars.
 #[derive(Default)]
@@ -115,7 +117,7 @@ impl ClientLoad {
         }
         self.bar.note(wait);
         if elapsed >= STEP {
-            self.bar.step(&WITH_PRIORITY, elapsed.min(5 * STEP), now);
+            self.bar.step(&OWN, elapsed.min(5 * STEP), now);
             self.stepped_at = now.steady;
         }
     }
@@ -139,7 +141,7 @@ impl Overload {
         if own_wait >= WITH_PRIORITY.long {
             load.backlogged_until = now.steady + REDRAW;
         }
-        load.step(own_wait + self.common_wait, now);
+        load.step(if own_wait > 0 { own_wait + self.common_wait } else { 0 }, now);
     }
 
     /// To be called after each turn, with its length.
@@ -218,7 +220,7 @@ impl Bar {
             self.is_on |= now.since(since) >= patience.sustained;
         }
         if self.is_on {
-            self.follow(wait as f32 - SHORT_WAIT, elapsed);
+            self.follow(wait as f32 - patience.short as f32, elapsed);
         }
         if !self.is_on || self.resting > DOWN || self.height == 1.0 {
             self.raised_at = now.steady;

@@ -74,6 +74,9 @@ impl Session {
     }
 
     pub fn deliver(&mut self, answer: Answer, desk: &mut Desk) {
+        if matches!(answer.content, Content::Read(..) | Content::Write(..)) {
+            self.note_reply_size(answer.read_bytes());
+        }
         match answer.content {
             Content::Read(hole, bytes) if self.output.bytes() + bytes.len() > self.sizes.replies => {
                 self.output.fill(hole, error_reply(&not_reading()))
@@ -169,7 +172,7 @@ impl Session {
             self.has_yielded = true;
             return false;
         }
-        if self.output.holes() > desk.allowance.holes
+        if self.output.holes() > desk.allowance.holes.min(self.most_holes)
             || self.output.unanswered_writes() > desk.allowance.write_bytes
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {

@@ -46,9 +46,20 @@ impl Session {
             }
         }
         if items > 0 {
-            self.batch_items =
-                if self.output.bytes() - before < items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
+            let bytes = self.output.bytes() - before;
+            self.batch_items = if bytes < items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
+            if self.batch_items == 1 {
+                self.note_reply_size(bytes / items);
+            }
         }
+    }
+
+    #[inline]
+    pub(super) fn note_reply_size(&mut self, bytes: usize) {
+        self.most_holes = match bytes < LARGE_ITEM {
+            true => self.most_holes.saturating_mul(2),
+            false => (self.sizes.replies / 3 / bytes).max(1),
+        };
     }
 
     /// Returns whether the items that it has deferred must wait for the connection's own writes.

@@ -103,6 +103,8 @@ pub struct Session {
     pub(super) turn_ends_at: usize,
     /// Once its output's text is longer than this, it passes further items on as if they had missed.
     pub(super) hits_end_at: usize,
+    /// How many unanswered items it may have, so that their replies fit even if they are as large as its recent ones.
+    pub(super) most_holes: usize,
     /// It is paused only so that other sessions have their turn.
     pub(super) has_yielded: bool,
     pub(super) load: ClientLoad,
@@ -144,6 +146,7 @@ impl Session {
             batch_items: 1,
             turn_ends_at: 0,
             hits_end_at: 0,
+            most_holes: usize::MAX,
             has_yielded: false,
             load: ClientLoad::new(client),
             output: Output::default(),

@@ -50,6 +50,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Speaking Redis Cluster](redis-cluster.md): slots from tables, who is working, five stock clients, and what they cost.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
+- [Fair shares for connections](fair-shares.md): a short window at each leader, and shedding for whoever causes the wait.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
 - [Hedged reads in the clients](hedging.md): stalls on one machine, asking a second follower, and never going back.
 - [A second copy for slow misses](second-copy.md): hedging, diverting, and leaving a leader that stays slow.

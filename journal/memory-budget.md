@@ -29,7 +29,19 @@ followers' caches in `make bench-disk`.
 with jemalloc, and 210,000 to 310,000 with mimalloc, so the difference was within the noise. jemalloc with `MALLOC_CONF=thp:always` gave 343,000 to 402,000, but took
 more memory and gained nothing on the disk job. Huge pages for the cache's segments alone are the next thing to try.
 
-**What is left.** A bulk load still takes a leader about 280 MiB over its setting, and a follower up to 170 MiB, for writes in flight. Those queues are bounded,
-but their bounds do not follow the setting. That killed the leader in one of seven loads of `make bench-disk`. The benchmark's loader had kept two seconds of writes
-unanswered, and now keeps at most 32,768 for each region. Four loads then needed no retries, where there had been about 100,000, and were as fast. The leader's peak fell only from
-360 to 385 MiB to about 340. Any other client can still fill those queues, so this is not the fix.
+**The queues.** A bulk load still took a leader about 280 MiB over its setting, and a follower up to 170 MiB, for writes in flight. Those queues were bounded,
+but their bounds did not follow the setting. That killed the leader in one of seven loads of `make bench-disk`. We first capped the benchmark's loader, which helped no other client.
+Now [every queue](../docs/memory.md) has a bound, and those for clients' commands, writes and proposals follow the setting. Listing them found three that had no bound at all:
+
+- A connection kept up to 2 MiB of empty buffers after one large reply, and the budget counted only what was in them.
+- An HTTP answer was counted only after it had been copied twice.
+- An answer of 64 MiB was in memory several times over, on the leader and on the follower, for each connection that asked. It now comes [in pages](fair-shares.md).
+
+Busy connections are slowed before any is closed: they divide a part of `--client-memory`, and TCP holds them back.
+
+**A disappointment.** A budget for proposals hardly changed the leader's peak in a bulk load: 341 MiB before, and 343 and 322 after, with a setting of 96 MiB. With a capped loader, that
+peak is therefore not in our queues. We suspect RocksDB's write buffers and compactions, and memory that is freed but not yet returned, but did not profile it. It does not limit the caches
+of `make bench-disk`, which are empty during the load. While it serves, that leader holds about 185 MiB.
+
+**What the followers got.** With 236 MiB each, and 768 MiB for the three nodes, five minutes at twice the highest rate killed nothing, but one follower reached 329 MiB. That left about 30 MiB.
+So they now have 228 MiB, where they had 200, and a busy connection is read half as far ahead.

@@ -88,6 +88,18 @@ The last suggests that the generators are much of the trouble: on twelve shared 
 proof. An independent check found that trial to be easier, because on few cores the search for the highest rate stops far below what the servers can carry. So the aim
 of 80% stands as missed. **Not tried:** telling clients where the bar is, so that they refuse pages themselves.
 
+## Twice the rate, measured again
+
+Runs on disk had kept only 1% of the highest rate on time. That was the generator, whose one thread could not offer the load. With four threads, the same servers kept 131%,
+and with [fair shares](fair-shares.md) 136%. A figure above 100% is possible because a trial passes only at 99.9% on time, which is well below the most that the servers can do, and because
+the pages that survive are more often the cheap ones. The flood and the calm after it are now one run on the same connections, since a connection's own bar would otherwise be forgotten between them.
+
+In memory, the generators remain the trouble. With a core for each node, a search with two generator threads stopped at 164,000 renders/s, while four threads got 256,000 through on time.
+At 320,000 those threads were over 90% busy, and the useful share swung from 21% to 131% between runs. So `make measure-overload` now holds the servers to two cores.
+
+A connection's own bar aims at 10 ms. It can aim below the common wait, because it falls whenever the connection has no backlog. At 320,000 renders/s, on a virtual machine whose host was shared, two runs
+of 7 s each kept 23% and 32% of the offered renders on time at 18 ms, 47% and 20% at 10 ms, and 40% and 32% at 6 ms. That is mostly noise. We took 10 because the pages that were served at 18 took close to 100 ms.
+
 ## Writes
 
 They had a fixed limit in flight for each shard. Offered 450,000 at once, five regions on eight cores took them all, and

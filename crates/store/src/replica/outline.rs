@@ -123,8 +123,17 @@ impl Outline {
         self.spans.partition_point(|span| span.merged_at.is_some())
     }
 
+    /// Nearly every index that is asked for lies before the log, or among the newest spans, which have one entry each. With
+    /// thousands of logs, a binary search would miss the processor's cache at each step.
     fn place_of(&self, index: u64) -> usize {
-        self.spans.partition_point(|span| span.last < index)
+        if index <= self.base.last {
+            return 0;
+        }
+        let Some(later_entries) = self.last().checked_sub(index) else { return self.spans.len() };
+        let guess = self.spans.len().checked_sub(later_entries as usize + 1);
+        guess
+            .filter(|&place| self.spans[place].last == index)
+            .unwrap_or_else(|| self.spans.partition_point(|span| span.last < index))
     }
 
     fn before(&self, place: usize) -> &Span {

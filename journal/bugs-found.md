@@ -534,6 +534,9 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Cause.** A primary on an old disk applied a forked entry and noticed the divergence in the same turn. It answered the client `UNKNOWN`, but its outbox was still delivered.
 - **Fix.** A replica that has diverged delivers nothing.
 
-## A replica stayed behind after a storm (not fixed)
+## A repaired replica of an idle shard never heard of the last commit
 
-At 439e131, damage seed 178300 left one replica of a shard not current 15 s after the last fault. No answer was wrong. We have not traced it.
+- **Symptom.** At 439e131, damage seed 178300 left one replica not current 15 s after the last fault. No answer was wrong.
+- **Cause.** The replica had the last entry, but the message that carried its commit index was a repeat, which Raft answers without reading.
+  Raft's next heartbeat would have repeated the index. But an idle shard dropped its heartbeats to any member that had acknowledged the whole log.
+- **Fix.** The heartbeats go on until the member has also reported that commit index.

@@ -1,4 +1,4 @@
-use liana_sim::{Checked, simulate};
+use liana_sim::{Checked, simulate, simulate_damage};
 
 /// The tally holds a fingerprint of every packet's bytes and time.
 #[test]
@@ -23,4 +23,9 @@ fn seeds_that_once_failed_pass() -> Checked {
     [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_131_148, 3_238_447]
         .into_iter()
         .try_for_each(|seed| simulate(seed, false).map(drop))
+}
+
+#[test]
+fn damage_seeds_that_once_failed_pass() -> Checked {
+    [170_133, 178_300].into_iter().try_for_each(|seed| simulate_damage(seed, false).map(drop))
 }

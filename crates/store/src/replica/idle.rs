@@ -169,14 +169,17 @@ impl Replica {
             && self.office.as_ref().is_none_or(|office| !office.tick_due)
     }
 
-    /// Rounds do the work of Raft's own heartbeats, except for a member that has yet to acknowledge an entry.
+    /// Rounds do the work of Raft's own heartbeats, except for a member that has yet to acknowledge an entry or its
+    /// commit. A round carries no commit index, and Raft's heartbeat is the only message that repeats one.
     pub(super) fn drop_raft_heartbeats_if_idle(&mut self) {
         if self.heartbeat_request().is_none() || self.raft.raft.msgs.is_empty() {
             return;
         }
         let raft = &mut self.raft.raft;
         let mut messages = std::mem::take(&mut raft.msgs);
-        let has_all = |peer| raft.prs().get(peer).is_some_and(|it| it.matched == raft.raft_log.last_index());
+        let last = raft.raft_log.last_index();
+        let has_all =
+            |peer| raft.prs().get(peer).is_some_and(|it| it.matched.min(it.committed_index) == last);
         messages.retain(|message| message.msg_type != MessageType::MsgHeartbeat || !has_all(message.to));
         raft.msgs = messages;
     }

@@ -33,8 +33,10 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [What a read of the store costs](store-reads.md): most of a get was finding its index.
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
 - [One memory budget for each node](memory-budget.md): most of the excess was the allocator's.
+- [A graph ten times the memory](big-graph.md): 30 GB for half an hour, and indexes that outgrew their share.
 - [What to evict](eviction.md): why an entry's size matters more than its age.
 - [What a write costs](commit-path.md): three windows, one thread and one disk.
+- [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that gathered on the slowest shard.
 - [How often a byte is written](write-volume.md): what saved a sixth, and why half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.

@@ -1,0 +1,52 @@
+# A graph ten times the memory
+
+**Problem.** Our largest run had been 3 GB. The aim was 30 GB with a tenth of that in memory: 99.9% on time for 30 minutes at 70% of the highest rate, with flat memory and no write stall.
+**Memory was flat and no write stalled, but 99.79% were on time.**
+
+**Conditions.** `make measure-big-graph` does this on one machine. We had none with enough disk, so we ran its steps by hand on two virtual machines of 8 cores, with one region of 16 shards.
+Each had a leader of four workers and a follower of one thread, in a control group of 1,553 MiB that counted their page cache. The generator shared the first machine. The graph had 3,400,000 users and 32.6 GB, and took 35.2 GB on disk.
+Both builds predate the placement of ids by Redis Cluster's slots. The first is 2d1aa9d. The second adds the change below, [the cheaper prefetch](loading.md) without its limit on looking ahead, and `bytes_per_sync`.
+
+| One run each | 2d1aa9d | With the changes |
+|---|---|---|
+| Each leader's and follower's `--memory`, MiB | 700, 600 | 480, 780 |
+| Load, links a second | 123,800 | 145,300 |
+| Highest rate, renders a second | 40,000 | 48,500 |
+| For each core | 8,100 | 11,800 |
+
+The first search had one generator thread, which was 74% busy at that rate, so it may be too low. The second build's first search ended at 25,200, because three trials met the stalls that are described below.
+We searched again, since a low rate would have made the long run easier.
+
+## The indexes outgrew their share
+
+Indexes and filters take about 1% of the store, and a leader gave them an eighth of its setting. So they stayed whole only if the leader alone had a tenth of the store's size in memory. Otherwise they were split into
+pieces that are read from the disk. Meanwhile most of the setting went to the cache of items, which answered 2.5% of the misses.
+
+| Option | Verdict |
+|---|---|
+| A larger fixed share for the block cache | It would be wasted on a small store. With clients that do not route, the cache of items is worth more. |
+| **The block cache borrows from the cache of items, as the indexes grow** | Chosen. It may take three quarters, and only then are new indexes split. Each leader here borrowed about 160 MiB. |
+
+A leader now needs about 3% of its store's size, and the rest can go to the followers. Tables that were written in pieces stay so until they are compacted, so we loaded the graph again.
+
+## The half hour
+
+At 34,000 renders a second there were 61 million renders and 1.2 million writes, with no error and no wrong answer. [Each minute's figures](../docs/results/big-graph.txt) are kept.
+
+- **Memory** stayed between 509 and 546 MiB on a leader, and between 839 and 841 on a follower.
+- **Writes** took 9.4 ms at the median and 20 ms at p99. RocksDB never slowed or stopped them. It did so once during the load.
+- **Compactions** wrote about 4 GB on each machine, at 150 MB a second. A read of the disk then took up to 1.7 ms on average, against 0.7.
+- **130,579 renders were late**, nearly all in about 40 spells. A spell usually cost 3,400 renders, which is a stall of 200 ms.
+
+We first suspected compactions, reclaim in the control group, and the follower's eviction. But the leaders logged only three steps of over 50 ms, and in the spells no thread was busy or waiting for a core, and both disks kept reading.
+The kernel's counters showed something else. In 38 seconds of the run, the second machine retransmitted a burst of 7 to 34 TCP segments. **Every one of those bursts had late renders, and together they had 89% of them.**
+The other seconds were 99.976% on time. The machines were joined by a tunnel, so we believe that it stalled. That is an inference, and the aim stays missed until a run on one machine or on a real network shows otherwise.
+With one copy in the region, nothing can hide such a stall; [a second copy](second-copy.md) and hedged reads might, and this build had neither.
+
+## What did not break
+
+- After `kill -9`, a machine's leader and follower were ready in 0.7 and 0.9 s.
+- A leader had about 320 tables and 360 open files.
+- A leader's data folder was at most 2.7 GB over its final size during the load, so the Raft log did not pile up.
+- The generator held under 200 MiB, and took 12 s to start.
+- The scrub ended a pass during the load, over the few tables that it had begun with, and then rested. **So the run did not include a pass over the whole store**, which takes 35 minutes at the default rate.

@@ -17,14 +17,12 @@
 
 #[cfg(target_os = "linux")]
 mod linux;
-mod merge;
 #[cfg(not(target_os = "linux"))]
 mod portable;
 mod waits;
 
 #[cfg(target_os = "linux")]
 pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment};
-pub use merge::merge_within_level_0;
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,

@@ -20,8 +20,6 @@ use crate::stall::Watch;
 const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// One of them reads or writes over 100 MB of a snapshot in a second.
 const MOST_SNAPSHOT_THREADS: usize = 4;
-/// With fewer reads of the store than this in that time, more tables at level 0 cost less than merging them.
-const READS_WORTH_A_MERGE: u64 = 20_000;
 
 pub enum Upkeep {
     /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
@@ -175,15 +173,10 @@ fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<(
 }
 
 fn run_upkeep(node: &Node, tasks: Receiver<Upkeep>) -> Result<()> {
-    let mut store_reads = node.plan.metrics.store_reads.get();
     loop {
         node.fit_to_memory();
         node.rocks.report();
         node.rocks.pace_compaction();
-        let before = std::mem::replace(&mut store_reads, node.plan.metrics.store_reads.get());
-        if store_reads - before >= READS_WORTH_A_MERGE {
-            node.rocks.merge_newest_tables();
-        }
         node.rocks.purge_tombstones();
         let task = match tasks.recv_timeout(FIT_TO_MEMORY_EVERY) {
             Ok(task) => task,

@@ -237,7 +237,7 @@ fn lasting_path(folder: &File) -> io::Result<PathBuf> {
     fs::metadata(&path).map_err(explain).map(|_| path.into())
 }
 
-pub fn name(space: Space) -> &'static str {
+fn name(space: Space) -> &'static str {
     match space {
         Space::Graph => "default",
         Space::Log => "log",

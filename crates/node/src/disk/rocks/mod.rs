@@ -13,7 +13,6 @@ mod files;
 mod ingest;
 mod inspect;
 mod instance;
-mod level_zero;
 mod manifest;
 mod online;
 mod open;
@@ -121,11 +120,6 @@ impl Rocks {
     /// To be called every few seconds.
     pub fn pace_compaction(&self) {
         self.view().instance.pace_compaction();
-    }
-
-    /// To be called every few seconds while misses are being read.
-    pub fn merge_newest_tables(&self) {
-        self.view().instance.merge_newest_tables();
     }
 
     /// Compacts a range whose tombstones have slowed a scan, if there is one. To be called every few seconds.

@@ -45,6 +45,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
 - [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
 - [Batching by load](batching-by-load.md): what replaced those two, and the two waits that still pay.
+- [What waking a thread costs](waking-threads.md): the pool of readers, spaced turns, huge pages, and a wrong guess about level 0.
 - [Wake-ups, and a lone write](lone-write.md): turns on the thread that has the work, a padded log, and why PostgreSQL is still ahead.
 - [A leader on many cores](leader-workers.md): workers that share only the engine, and what happens when it stalls.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.

@@ -84,7 +84,7 @@ blocking client waits up to 5 ms when it shares a busy follower with clients tha
 We had first suspected the allocator and huge pages, and then the leader's smaller cache of items. Restoring either changed nothing that we could measure.
 The rest of the gap is in the leader's readers, at about 7 µs for a render against 3. A profile shows nine times the time in Bloom filters.
 A leader of 109 MiB now has write buffers of 16 MiB, so it flushes about once a second, and up to 24 tables wait at level 0, as if in a bulk load.
-6fd6d29 had far larger buffers, outside its setting. Merging those small tables within level 0 is the next thing to try.
+6fd6d29 had far larger buffers, outside its setting. That was [mostly not the cause](waking-threads.md).
 
 ## What it costs
 

@@ -27,7 +27,7 @@ followers' caches in `make bench-disk`.
 
 **What it costs.** mimalloc asked for huge pages, and jemalloc does not. On hits alone, over a cache of 600 MiB, three runs gave 244,000 to 302,000 renders/s
 with jemalloc, and 210,000 to 310,000 with mimalloc, so the difference was within the noise. jemalloc with `MALLOC_CONF=thp:always` gave 343,000 to 402,000, but took
-more memory and gained nothing on the disk job. Huge pages for the cache's segments alone are the next thing to try.
+more memory and gained nothing on the disk job. Followers [now have them](waking-threads.md#the-followers) where memory is plentiful.
 
 **The queues.** A bulk load still took a leader about 280 MiB over its setting, and a follower up to 170 MiB, for writes in flight. Those queues were bounded,
 but their bounds did not follow the setting. That killed the leader in one of seven loads of `make bench-disk`. We first capped the benchmark's loader, which helped no other client.

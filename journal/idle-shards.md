@@ -10,7 +10,8 @@ and how `MAXAGE` was met without asking the primary. With 4,096 shards in five r
 | Stop ticking an idle group, as CockroachDB's quiescence and TiKV's hibernation do | Not built. It is the only way to a cost of zero. But each needs a second failure detector to wake the groups, and CockroachDB needs a separate transport for its closed timestamps. Every timer of a failover would have had a second path. |
 | **Take the three steps of a commit with no entry, and share the messages** | Chosen ([idle.rs](../crates/store/src/replica/idle.rs)). It is Raft's ReadIndex, on every beat. No replica sleeps, so no timer changed, and the follower changed by one comparison. |
 
-[The benchmarks](../docs/benchmarks.md#the-number-of-shards) have the figures before and after.
+On a virtual machine of 8 cores, an idle leader went from 9% of a core to 3% with 256 shards, and from 88% to 20 or 23% with 4,096. There it sends a sixteenth as much, and writes
+a fiftieth as much to disk. A failover takes 2 s as before (`make measure-shards`; [the benchmarks](../docs/benchmarks.md#the-number-of-shards) have the rest).
 
 **Idle shards do not yet cost nothing.** Each replica is still ticked ten times a second, and looked at by a dozen loops on each beat. The profile is flat, and
 most of it is cache misses. With real traffic few shards are idle anyway: ids are spread by a hash, so at 20,000 writes a second even 4,096 shards each get a write on most beats.

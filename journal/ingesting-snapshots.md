@@ -11,7 +11,8 @@ With 2.7 GiB the rate fell, and the slowest of the clients' writes took over a s
 | Batches, as before | Measured below. |
 | **The receiver builds tables from the chunks, and ingests them** | Chosen. The protocol and its resumption stay as they were. |
 
-[The benchmarks](../docs/benchmarks.md#rebuilding-a-leader) compare the last two.
+With 2.7 GiB on a virtual machine of 8 cores, batches gave 158 and 169 MB/s, and tables 311, 318 and 345. The 99th percentile of the clients' writes fell from 1,614 and 557 ms to under 60
+(`USERS=300000 CACHE_SHARE=10 SNAPSHOT_RATE=1GiB make measure-rebuild`, in turn). So the default `--snapshot-rate` rose from 32 MiB to 200.
 
 ## How it works
 
@@ -37,12 +38,16 @@ So [every ingestion leaves a gap on purpose](../crates/node/src/disk/rocks/inges
 **The random damage test found one thing that we had missed.** RocksDB's repair tool rejects an ingested table, because it names no column family. A node
 that lost its MANIFEST after a rebuild would never have started. The salvage now rewrites such tables first.
 
+After that fix, 185 seeds of the test passed (`LIANA_DAMAGE_SEEDS=0..185 cargo test --release --workspace --lib after_tables_were_ingested`). The trials of power cuts now also
+cut during a rebuild, and 78 such cuts lost nothing and raised no false alarm (`liana-trials power`, with 40 trials and then 60).
+
 **The simulator found another.** A chunk is now acknowledged later than it arrives. A replica that was damaged in between owed an answer that never came, and its source
 waited ten seconds. The primary now orders the snapshot again as soon as it hears from the replica that has taken the place of the damaged one.
 
 ## What was left
 
 - RocksDB rewrites a table at the last level once, at low priority, to remove its sequence number. So each byte is still written twice.
+- No rebuild was measured with a store larger than the page cache.
 - Chunks cross the network uncompressed.
 - `--snapshot-rate` is divided equally among a leader's workers, so a single shard moves at one worker's share.
 - A transfer starts again if either end restarts.

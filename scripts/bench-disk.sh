@@ -10,7 +10,7 @@
 export USERS=${USERS:-330000} GENERATORS=${GENERATORS:-2}
 limit_mib=${LIMIT_MIB:-768} leader_mib=${LEADER_MIB:-96}
 # A miss that a follower's cache prevents is the cheapest kind, so the followers get all that the margins leave.
-follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 216) / 2))}
+follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 256) / 2))}
 export DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:---threads 1}"
 . "$(dirname "$0")/measure/common.sh"
 . scripts/measure/confine.sh

@@ -2,11 +2,12 @@
 
 use liana_graph::ShardId;
 use liana_graph::cluster::Role;
-use liana_graph::history::{HistoryId, Position};
+use liana_graph::history::HistoryId;
 use liana_graph::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
 use liana_health::{ShardState, ShardStatus, Status};
 use serde::Serialize;
 
+use super::copy::{Copy, Witness};
 use super::ranking::{note_what_each_lacks, put_best_first};
 use crate::nodes::{Silent, Survey, Surveyed};
 
@@ -38,31 +39,6 @@ pub struct LostShard {
     /// An order that would start above everything that is known of the shard, from the copy numbered 0.
     #[serde(skip)]
     floor: Recovery,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct Copy {
-    pub node: String,
-    pub is_voter: bool,
-    #[serde(flatten)]
-    pub report: CopyReport,
-    /// The writes that some witness has seen and this copy lacks.
-    pub lacks: Option<Span>,
-}
-
-/// Writes made after `from_us` and up to `to_us`, in Unix microseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Span {
-    /// `None` if the start is unknown.
-    pub from_us: Option<u64>,
-    pub to_us: u64,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct Witness {
-    pub node: String,
-    pub position: Position,
-    pub wall_us: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -123,13 +99,6 @@ impl LostShard {
 
     pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
         Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.floor }
-    }
-}
-
-impl Copy {
-    /// Whether the copy can be read, and holds no entry.
-    pub fn is_empty(&self) -> bool {
-        self.report.position.version == 0 && self.report.unapplied == 0 && self.report.unreadable.is_empty()
     }
 }
 

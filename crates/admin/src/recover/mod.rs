@@ -6,6 +6,7 @@
 //! - `progress` waits until the recovered shards serve.
 
 mod assessment;
+mod copy;
 mod plan;
 mod progress;
 mod ranking;

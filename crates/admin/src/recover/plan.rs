@@ -7,7 +7,8 @@ use liana_health::admin::Action;
 use liana_health::name_shards;
 use serde::Serialize;
 
-use super::assessment::{Assessment, Copy, LostShard};
+use super::assessment::{Assessment, LostShard};
+use super::copy::Copy;
 
 pub const NO_COPY_ADVICE: &str =
     "put a disk back, restore a backup into a new cluster, or add --empty to start from nothing";

@@ -7,7 +7,7 @@
 use liana_graph::history::Relation;
 use liana_graph::recovery::{CopyReport, CopyState, Loss, Unreadable};
 
-use super::assessment::{Copy, Span, Witness};
+use super::copy::{Copy, Span, Witness};
 
 /// A copy with unreadable rows may lose data of any age. An intact copy is therefore recommended before it,
 /// unless the intact one is further behind than this.

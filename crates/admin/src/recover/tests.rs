@@ -4,7 +4,8 @@ use liana_graph::recovery::{CopyReport, CopyState, Loss, Unreadable};
 use liana_health::admin::{Action, Inventory, Seen};
 use liana_health::{Member, ShardStatus, Status};
 
-use super::assessment::{Assessment, Span};
+use super::assessment::Assessment;
+use super::copy::Span;
 use super::plan::Request;
 use crate::nodes::{Silent, Survey, Surveyed};
 

@@ -5,7 +5,8 @@ use liana_health::{explain_loss, name_shards};
 use liana_web::table::table;
 
 use super::phrases::{UNSEEN, losses, state, time, title};
-use crate::recover::assessment::{Assessment, Copy, LostShard};
+use crate::recover::assessment::{Assessment, LostShard};
+use crate::recover::copy::Copy;
 use crate::recover::plan::NO_COPY_ADVICE;
 
 /// How many of a copy's unreadable parts fit in the listing. An order names them all.

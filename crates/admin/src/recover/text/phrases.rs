@@ -5,7 +5,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use liana_graph::ShardId;
 use liana_graph::recovery::{CopyState, Unreadable};
 
-use crate::recover::assessment::{Assessment, Copy, Span};
+use crate::recover::assessment::Assessment;
+use crate::recover::copy::{Copy, Span};
 
 pub const UNSEEN: &str =
     "Writes that no surviving node has seen leave no trace. If there were any, they are lost too.";

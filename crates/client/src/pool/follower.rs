@@ -7,8 +7,8 @@ use std::time::Duration;
 use redis::{Cmd, Value};
 use tokio::sync::OnceCell;
 
+use super::activity::{Activity, Tracked};
 use super::dial::{Connection, Dialer};
-use super::watch::{Activity, Tracked};
 use crate::error::{Error, Result};
 use crate::reply;
 

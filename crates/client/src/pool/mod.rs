@@ -1,5 +1,6 @@
 //! The region's followers: finding them, choosing one, and going on to another.
 
+mod activity;
 mod dial;
 mod discovery;
 mod follower;

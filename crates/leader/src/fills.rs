@@ -4,6 +4,7 @@
 //! down the streams, so the fill is brought up to date with them before it follows. That is why an old
 //! version can never arrive after a newer change, even at a follower that ignored the change.
 
+use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
@@ -16,7 +17,6 @@ use liana_store::Store;
 use liana_wire::peer::Links;
 use smallvec::SmallVec;
 
-use crate::hedges::PendingHedges;
 use crate::list_filters::{ListFilters, Stretch};
 use crate::queue::ReadQueue;
 use crate::reads::{ItemsFound, Job, Task, exceeds};
@@ -45,7 +45,8 @@ pub struct Fills {
     pub list_filters: ListFilters,
     pub reads: ReadQueue,
     pending: Map<Key, Pending>,
-    pub hedges: PendingHedges,
+    /// The hedges that wait for the store, by follower and request.
+    pub hedges: BTreeMap<(NodeId, u64), ShardId>,
     pub asked: u64,
 }
 
@@ -56,7 +57,7 @@ impl Fills {
             list_filters: ListFilters::new(heat),
             reads: ReadQueue::default(),
             pending: Map::default(),
-            hedges: PendingHedges::new(),
+            hedges: BTreeMap::new(),
             asked: 0,
         }
     }

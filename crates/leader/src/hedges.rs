@@ -4,8 +4,6 @@
 //! follower judges whether it may use it. A hedge is extra work, so it is refused as soon as the store is busy, and what
 //! it reads does not enter the cache.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use liana_graph::history::Relation;
 use liana_graph::list::List;
@@ -20,9 +18,6 @@ use crate::reads::{Job, Task};
 
 /// With this many reads of the store unfinished, a hedge would only lengthen a queue.
 const BUSY: usize = 512;
-
-/// The hedges that wait for the store, by follower and request.
-pub type PendingHedges = BTreeMap<(NodeId, u64), ShardId>;
 
 impl Fills {
     pub fn hedge(&mut self, follower: NodeId, hedge: Hedge, replica: &Replica, links: &mut Links, now: Now) {

@@ -12,6 +12,7 @@
 //!
 //! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
 
+mod damage;
 mod delivery;
 mod fills;
 mod hedges;

@@ -4,12 +4,13 @@ use bytes::Bytes;
 use liana_graph::list::List;
 use liana_graph::query::{LONG_WALK, Query};
 use liana_graph::{Id, Key, NodeId, ShardId};
-use liana_store::disk::{Area, DiskError, Result};
+use liana_store::disk::{Area, Result};
 use liana_store::{
     ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Item, PrefetchRead, PrefetchResults, Reader,
 };
 use smallvec::{SmallVec, smallvec};
 
+use crate::damage::unless_damaged;
 use crate::list_filters::Stretch;
 use crate::scans::{PageFound, PageRead};
 
@@ -139,13 +140,4 @@ impl ItemReads {
 /// Whether an answer has run out of that much room, and so may have been cut short.
 pub(crate) fn exceeds(states: &[Bytes], room: usize) -> bool {
     states.iter().map(|state| List::decode(state).links.0.len()).sum::<usize>() > room
-}
-
-/// A read that meets damage is shed. The engine has noted the damage, and the store sets the replica aside on its
-/// next tick. The follower then asks another replica, or asks again if its item was only read alongside.
-pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(DiskError::Damaged(_)) => Ok(None),
-        result => result.map(Some),
-    }
 }

@@ -10,7 +10,7 @@ use liana_store::disk::Result;
 use liana_store::{Pinned, Store};
 use liana_wire::peer::{Links, Message};
 
-use crate::reads::unless_damaged;
+use crate::damage::unless_damaged;
 
 const LAPSE_AFTER: Millis = 60_000;
 const PINS_PER_SHARD: usize = 8;

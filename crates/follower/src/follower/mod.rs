@@ -25,9 +25,10 @@ use crate::partitions::usage::{Usage, Use};
 use crate::partitions::{Input, Layout, Shared};
 use crate::reads::{Admission, Gate, LargeHits, Misses};
 use crate::record::{self, Record};
-use crate::report::Status;
+use crate::report::status_of_shards;
 use crate::scans::Scans;
 use crate::source::{HeartbeatRequests, Source};
+use crate::status::Status;
 use crate::uplink::Uplink;
 use crate::view::View;
 use crate::waste::Waste;
@@ -130,7 +131,7 @@ impl Follower {
     }
 
     pub fn status(&self, view: &View, now: Now) -> Status {
-        let mut status = Status::of_shards(&self.uplink, view, now);
+        let mut status = status_of_shards(&self.uplink, view, now);
         status.is_ready &= !self.lacks_catalog;
         status.report.audit_mismatches = self.auditor.mismatches;
         status

@@ -11,7 +11,7 @@ use super::{Input, Output};
 use crate::activity::Activity;
 use crate::follower::Follower;
 use crate::job::{Answer, Job, Tally};
-use crate::report::Status;
+use crate::status::Status;
 use crate::view::View;
 
 pub struct Partition {

@@ -15,7 +15,7 @@ use super::lock::Locks;
 use super::usage::{Totals, Use};
 use crate::interest::Interest;
 use crate::job::{Job, Work};
-use crate::report::Status;
+use crate::status::Status;
 use crate::unsubscribe_policy::UnsubscribePolicy;
 use crate::view::View;
 use crate::writes::{Outage, Window};

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use slab::Slab;
 
-use super::client::Client;
+use super::client::{Charge, Client};
 
 /// A worker adds to the node's total when it is out by this fraction of its share, so that threads seldom touch the total.
 const ERROR_ONE_IN: usize = 64;
@@ -30,14 +30,6 @@ pub struct Budget<'a> {
     spare: usize,
     /// How many of this worker's clients hold more than a little, their unanswered writes included.
     large_clients: usize,
-}
-
-/// What the budget counts for one client.
-#[derive(Default)]
-pub struct Charge {
-    bytes: usize,
-    spare: usize,
-    is_large: bool,
 }
 
 impl<'a> Budget<'a> {

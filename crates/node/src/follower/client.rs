@@ -5,7 +5,6 @@ use std::time::Duration;
 use liana_follower::{ClientId, Session};
 use liana_graph::{Millis, Now};
 
-use super::budget::Charge;
 use super::intake::Intake;
 use crate::net::Socket;
 
@@ -26,6 +25,14 @@ pub struct Client {
     /// When its socket was last ready for anything.
     pub active_at: Millis,
     pub charge: Charge,
+}
+
+/// What the [memory budget](super::budget) counts for one client.
+#[derive(Default)]
+pub struct Charge {
+    pub bytes: usize,
+    pub spare: usize,
+    pub is_large: bool,
 }
 
 impl Client {

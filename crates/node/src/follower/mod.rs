@@ -3,6 +3,7 @@
 
 mod budget;
 mod client;
+mod client_id;
 mod coalescer;
 mod door;
 mod hub;

@@ -11,9 +11,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use liana_follower::{Answer, Input, Job, Partition, Shared, input_size};
 use liana_graph::Now;
 
+use super::client_id::worker_of;
 use super::coalescer::JobCounts;
 use super::mail::{Queue, TurnOutput};
-use super::worker::worker_of;
 use super::{HUB, Node};
 use crate::clock;
 

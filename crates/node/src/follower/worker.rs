@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use liana_follower::{Allowance, Answer, ClientId, Desk, NodeView, Session, Sizes, TICK, Terms};
+use liana_follower::{Allowance, Answer, Desk, NodeView, Session, Sizes, TICK, Terms};
 use liana_graph::Now;
 use liana_health::Latencies;
 use mio::event::Event;
@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::Node;
 use super::budget::Budget;
 use super::client::Client;
+use super::client_id;
 use super::mail::{Mailbox, NewClient, Origin};
 use super::partitions::Runner;
 use super::quota::Quota;
@@ -23,9 +24,6 @@ use crate::clock::{self, Ticker};
 use crate::net::{SCRATCH, Socket, Tls};
 use crate::plan::Plan;
 
-/// A client's id is `serial number, worker, place in that worker`.
-const PLACE_BITS: u32 = 20;
-const WORKER_BITS: u32 = 10;
 /// As many as one system call takes.
 const PIECES: usize = 1024;
 /// A client is sent about this much in a turn at most, however fast it reads.
@@ -58,10 +56,6 @@ pub struct Worker<'a> {
     /// Of the hits since the last tick.
     latencies: Latencies,
     pub desk: Desk,
-}
-
-pub fn worker_of(client: ClientId) -> usize {
-    (client >> PLACE_BITS) as usize % (1 << WORKER_BITS)
 }
 
 impl<'a> Worker<'a> {
@@ -148,7 +142,7 @@ impl<'a> Worker<'a> {
             return self.plan.metrics.connections.dec();
         };
         self.admitted += 1;
-        let id = (self.admitted << WORKER_BITS | self.number as u64) << PLACE_BITS | place.key() as u64;
+        let id = client_id::new(self.admitted, self.number, place.key());
         let terms = match origin {
             Origin::ClientPort => self.terms.clone(),
             Origin::ClusterPort => Terms { is_cluster_port: true, ..Terms::clone(&self.terms) }.into(),
@@ -217,7 +211,7 @@ impl<'a> Worker<'a> {
 
     /// An answer for a client that has gone is dropped.
     fn deliver(&mut self, mut answer: Answer) {
-        let place = answer.client as usize % (1 << PLACE_BITS);
+        let place = client_id::place_of(answer.client);
         if let Some(client) = self.clients.get_mut(place).filter(|client| client.id == answer.client) {
             let is_large = answer.read_bytes() > LARGE_ANSWER;
             if is_large && !self.budget.has_room_for_reply(client, answer.read_bytes()) {

@@ -10,7 +10,7 @@ use liana_graph::ShardId;
 use liana_leader::ReadBatch;
 use liana_store::disk::{Result, keys_of_replica};
 
-use super::assembly::Node;
+use super::node::Node;
 use super::scheduler::Scheduler;
 use crate::clock;
 use crate::disk::ReaderPool;

@@ -6,6 +6,7 @@ mod backlog;
 mod disk_threads;
 mod mailbox;
 mod network;
+mod node;
 mod orders;
 mod scheduler;
 mod supervisor;
@@ -19,7 +20,7 @@ use liana_graph::cluster::Role;
 use liana_store::Start;
 use liana_store::disk::DiskError;
 
-use self::assembly::Stop;
+use self::node::Stop;
 use crate::disk::DataFolder;
 use crate::plan::Plan;
 

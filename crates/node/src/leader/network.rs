@@ -11,8 +11,8 @@ use liana_store::TICK;
 use liana_store::disk;
 use mio::{Events, Poll};
 
-use super::assembly::{Node, Stop};
 use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
+use super::node::{Node, Stop};
 use super::scheduler::Scheduler;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
 use crate::net::Mesh;

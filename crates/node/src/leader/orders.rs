@@ -4,8 +4,8 @@ use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_store::disk::Result;
 
-use super::assembly::Node;
 use super::disk_threads::DiskThreads;
+use super::node::Node;
 use crate::admin::Request;
 use crate::clock;
 use crate::disk::DataFolder;

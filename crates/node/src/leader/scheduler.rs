@@ -19,8 +19,8 @@ use liana_leader::{Leader, Output};
 use liana_store::disk::Result;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::assembly::Node;
 use super::network::Network;
+use super::node::Node;
 use super::worker::Worker;
 
 pub struct Scheduler<'a> {

@@ -10,8 +10,8 @@ use liana_health::{DamageReport, Report};
 use liana_leader::Stats;
 use liana_store::TICK;
 
-use super::assembly::{Node, Stop};
 use super::disk_threads::{DiskThreads, Upkeep};
+use super::node::{Node, Stop};
 use super::orders::Orders;
 use crate::clock::{self, Ticker};
 use crate::disk::DataFolder;

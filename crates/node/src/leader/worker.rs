@@ -7,10 +7,10 @@ use liana_leader::{Leader, Output};
 use liana_store::TICK;
 use liana_store::disk::Result;
 
-use super::assembly::Node;
 use super::backlog::flush_within_share;
 use super::disk_threads::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
+use super::node::Node;
 use crate::clock::{self, LOOK_AGAIN};
 use crate::stall::Watch;
 

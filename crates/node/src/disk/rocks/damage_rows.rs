@@ -6,14 +6,12 @@
 
 use bytes::Bytes;
 use liana_store::disk::{Batch, DiskError, RawKey, Result, Space, StoreDamage};
-use rocksdb::ReadOptions;
 
 use super::errors::classify;
 use super::instance::Instance;
 use super::unreadable::{self, Unreadable, just_after};
-use super::view::View;
 
-const REPORTS: [StoreDamage; 2] = [StoreDamage::RolledBack, StoreDamage::Salvaged];
+pub const REPORTS: [StoreDamage; 2] = [StoreDamage::RolledBack, StoreDamage::Salvaged];
 
 fn all() -> [(Space, RawKey); 3] {
     let (space, key) = unreadable::ROW;
@@ -26,21 +24,6 @@ pub fn load(instance: &Instance) -> Result<Unreadable> {
     reports.into_iter().try_for_each(|row| row.map(drop)).map_err(classify)?;
     Unreadable::decode(&list.map_err(classify)?.unwrap_or_default())
         .ok_or_else(|| DiskError::Invalid("the list of unreadable ranges".into()))
-}
-
-/// The reports that the store has yet to delete. One that lies in an unreadable range was deleted before its range was
-/// lost, whatever an older table says.
-pub fn pending_reports(view: &View) -> Vec<StoreDamage> {
-    still_pending(view, &REPORTS)
-}
-
-/// Those of the reports that have not been deleted. One that lies under new damage may not have been.
-pub fn still_pending(view: &View, reports: &[StoreDamage]) -> Vec<StoreDamage> {
-    let is_pending = |report: &StoreDamage| {
-        let (space, key) = report.row();
-        !matches!(view.get(ReadOptions::default(), space, &key), Ok(Ok(None) | Err(_)))
-    };
-    reports.iter().copied().filter(is_pending).collect()
 }
 
 /// Takes the reports' rows out of the unreadable ranges.

@@ -91,7 +91,7 @@ impl Rocks {
         };
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
         Ok(Arc::new_cyclic(|this| Rocks {
-            reports_at_start: damage_rows::pending_reports(&view),
+            reports_at_start: view.pending_reports(),
             view: RwLock::new(view.into()),
             writer: RwLock::new(Ok(())),
             synced,

@@ -71,7 +71,7 @@ impl Rocks {
         if let Some((_, evidence)) = contents.loss {
             return Err(cannot(evidence));
         }
-        let reports = damage_rows::still_pending(view, &self.reports_at_start);
+        let reports = view.reports_still_pending(&self.reports_at_start);
         let known = Some(KnownDamage { unreadable: &view.unreadable, reports: &reports });
         let repair = Repair { data: &self.data, memory: &self.memory, contents: &contents, known };
         let repaired = match repair.run(Some(complaint)) {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_store::disk::{RawKey, Result, Space, Visit};
+use liana_store::disk::{RawKey, Result, Space, StoreDamage, Visit};
 use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions};
 
 use super::damage_rows;
@@ -39,6 +39,21 @@ impl View {
     pub fn open(store: &Path, memory: &Memory, mode: Mode) -> Result<View> {
         let instance = Instance::open(store, memory, mode)?;
         damage_rows::load(&instance).map(|unreadable| View::new(instance, unreadable))
+    }
+
+    /// The reports of damage that the store has yet to delete. One that lies in an unreadable range was deleted before its range was
+    /// lost, whatever an older table says.
+    pub fn pending_reports(&self) -> Vec<StoreDamage> {
+        self.reports_still_pending(&damage_rows::REPORTS)
+    }
+
+    /// Those of the reports that have not been deleted. One that lies under new damage may not have been.
+    pub fn reports_still_pending(&self, reports: &[StoreDamage]) -> Vec<StoreDamage> {
+        let is_pending = |report: &StoreDamage| {
+            let (space, key) = report.row();
+            !matches!(self.get(ReadOptions::default(), space, &key), Ok(Ok(None) | Err(_)))
+        };
+        reports.iter().copied().filter(is_pending).collect()
     }
 
     pub fn get(&self, options: ReadOptions, space: Space, key: &[u8]) -> Attempt<Option<Bytes>> {

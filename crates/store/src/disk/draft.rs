@@ -10,7 +10,9 @@ use liana_graph::ShardId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::engine::{Batch, DiskError, Engine, Result, Space};
+use super::batch::{Batch, Space};
+use super::engine::Engine;
+use super::error::{DiskError, Result};
 use super::keys::{self, Area, RawKey};
 
 pub struct Draft {

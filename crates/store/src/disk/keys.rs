@@ -8,9 +8,13 @@ use liana_graph::recovery::CopyNumber;
 use liana_graph::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
-use super::readable::overlap;
-
 pub type RawKey = SmallVec<[u8; 32]>;
+
+/// The keys that lie in both ranges, if there are any.
+pub fn overlap(a: &Range<RawKey>, b: &Range<RawKey>) -> Option<Range<RawKey>> {
+    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
+    (start < end).then(|| start.clone()..end.clone())
+}
 
 fn join(parts: &[&[u8]]) -> RawKey {
     let mut key = RawKey::new();

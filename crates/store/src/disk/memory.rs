@@ -7,9 +7,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use imbl::OrdMap;
 
-use super::engine::{Batch, DiskError, Engine, Read, Result, Space, Visit};
+use super::batch::{Batch, Space};
+use super::engine::{Engine, Read, Visit};
+use super::error::{DiskError, Result};
 use super::keys::RawKey;
-use super::readable::overlap;
+use super::keys::overlap;
 
 #[derive(Clone, Default)]
 struct Image {

@@ -1,15 +1,20 @@
 //! The key-value engine under all of a node's shards, and how the shards are laid out in it.
 
+mod batch;
 mod draft;
 mod engine;
+mod error;
 pub(crate) mod keys;
 mod memory;
 mod readable;
 mod table;
 
+pub use batch::{Batch, Space};
 pub(crate) use draft::{Draft, decode};
-pub use engine::{Batch, DiskError, Engine, Read, Result, Space, StoreDamage, Visit};
+pub use engine::{Engine, Read, StoreDamage, Visit};
+pub use error::{DiskError, Result};
+pub(crate) use keys::overlap;
 pub use keys::{Area, RawKey, inventory as keys_of_inventory, replica as keys_of_replica};
 pub use memory::MemoryEngine;
-pub(crate) use readable::{ReadableRows, overlap};
+pub(crate) use readable::ReadableRows;
 pub use table::{Table, TableFile, TableWriter};

@@ -7,8 +7,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::engine::{DiskError, Engine, Read, Result, Space, Visit};
-use super::keys::RawKey;
+use super::batch::Space;
+use super::engine::{Engine, Read, Visit};
+use super::error::{DiskError, Result};
+use super::keys::{RawKey, overlap};
 
 pub struct ReadableRows<'a> {
     engine: &'a dyn Engine,
@@ -71,10 +73,4 @@ impl Read for ReadableRows<'_> {
         }
         Ok(())
     }
-}
-
-/// The keys that lie in both ranges, if there are any.
-pub fn overlap(a: &Range<RawKey>, b: &Range<RawKey>) -> Option<Range<RawKey>> {
-    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
-    (start < end).then(|| start.clone()..end.clone())
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::engine::{Batch, Result, Space};
+use super::batch::{Batch, Space};
+use super::error::Result;
 use super::keys::RawKey;
 
 pub enum Table {

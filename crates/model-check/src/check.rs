@@ -6,9 +6,9 @@ use clap::ValueEnum;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::Rules;
+use crate::bounds::Bounds;
 use crate::cluster::{Action, Cluster, Milestone, Shard};
 use crate::properties::Invariant;
-use crate::scenarios::Bounds;
 
 /// What a search looks for.
 #[derive(Clone, Copy, Debug)]

@@ -19,6 +19,7 @@
 //!
 //! The server's side of these rules is in `crates/store/src/replica`. Whoever changes one must change the other.
 
+pub mod bounds;
 pub mod check;
 pub mod cluster;
 pub mod node_set;

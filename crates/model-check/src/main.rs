@@ -4,9 +4,10 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, ValueEnum};
+use liana_model_check::bounds::Bounds;
 use liana_model_check::check::{Goal, Outcome, search};
 use liana_model_check::random_walk::walk;
-use liana_model_check::scenarios::{Bounds, LARGE, SAMPLED, SMALL};
+use liana_model_check::scenarios::{LARGE, SAMPLED, SMALL};
 use liana_model_check::{Rule, Rules};
 
 #[derive(Parser)]

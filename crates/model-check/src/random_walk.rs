@@ -11,10 +11,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::Rules;
+use crate::bounds::Bounds;
 use crate::check::{Outcome, violations};
 use crate::cluster::{Action, Fate, Shard};
 use crate::node_set::MAX_NODES;
-use crate::scenarios::Bounds;
 
 const STEPS: usize = 200;
 const MEAN_STEPS_BETWEEN_PARTITIONS: u32 = 15;

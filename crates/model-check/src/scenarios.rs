@@ -1,42 +1,12 @@
-//! The bounds within which the model is explored.
+//! The scenarios in which the model is explored.
 //!
 //! Each further term, entry, voter or delayed message multiplies the states by about ten. So no scenario is large
 //! in every way, and each spends its states on one question.
 
 use crate::Rule;
-use crate::cluster::Fault::{self, Damage, OldDisk, Rollback, Wipe};
+use crate::bounds::Fault::{self, Damage, OldDisk, Rollback, Wipe};
+use crate::bounds::{Bounds, Start};
 use crate::properties::Invariant;
-use crate::replica::{Index, Term};
-
-#[derive(Clone, Copy, Debug)]
-pub struct Bounds {
-    pub name: &'static str,
-    pub start: Start,
-    pub voters: usize,
-    /// The highest term, and the longest log, in each history.
-    pub terms: Term,
-    pub entries: Index,
-    /// How many messages may be delayed at a time. Any number may be lost.
-    pub delayed: usize,
-    /// How many restarts may happen, apart from those that faults cause. `None` sets no limit.
-    pub restarts: Option<u8>,
-    pub faults: &'static [Fault],
-    /// A replica is faulty from its fault until it has caught up.
-    pub faulty_at_once: usize,
-    pub faults_in_all: Option<u8>,
-    /// Whether the operator may recover the shard, once, at any moment and from any copy.
-    pub recovery: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Start {
-    /// Every disk is empty, and the operator has yet to bootstrap the cluster.
-    Empty,
-    /// Every replica has caught up, and the primary has just stepped down. Terms and entries count from here.
-    Running,
-    /// The operator has just recovered the shard from A's copy, and the other nodes have not heard of that.
-    Recovered,
-}
 
 const ANY_FAULT: &[Fault] = &[OldDisk, Rollback, Wipe, Damage];
 const DETECTED_FAULTS: &[Fault] = &[Rollback, Wipe, Damage];

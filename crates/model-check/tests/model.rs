@@ -1,9 +1,10 @@
 //! Explores the small scenarios to the end, with the whole protocol and then without each of its rules.
 
+use liana_model_check::bounds::Bounds;
 use liana_model_check::check::{Goal, search};
 use liana_model_check::cluster::Milestone;
 use liana_model_check::random_walk::walk;
-use liana_model_check::scenarios::{self, Bounds};
+use liana_model_check::scenarios;
 use liana_model_check::{Rule, Rules};
 
 mod every_invariant_holds {

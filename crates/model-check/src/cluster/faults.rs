@@ -2,26 +2,9 @@
 
 use super::{Action, Cluster, Milestone, Shard};
 use crate::Rule;
+use crate::bounds::Fault;
 use crate::node_set::Node;
 use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica, Role};
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fault {
-    /// The node restarts with an earlier copy of its disk, flags and all, and cannot tell.
-    OldDisk,
-    /// The node restarts with an earlier state of its disk, and notices that synced writes are missing.
-    Rollback,
-    /// The node restarts with an empty disk.
-    Wipe,
-    /// The replica finds unreadable rows and starts again with only its history id. The node's links stay up.
-    Damage,
-}
-
-impl Fault {
-    fn needs_old_disk(self) -> bool {
-        matches!(self, Fault::OldDisk | Fault::Rollback)
-    }
-}
 
 impl Shard {
     pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {

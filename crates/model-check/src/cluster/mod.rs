@@ -6,14 +6,13 @@ mod operator;
 mod record;
 mod symmetry;
 
-pub use faults::Fault;
 pub use network::Fate;
 pub use record::{Milestone, Record};
 use tinyvec::ArrayVec;
 
+use crate::bounds::{Bounds, Fault, Start};
 use crate::node_set::{MAX_NODES, Node, NodeSet};
 use crate::replica::{Config, Disk, History, Message, Replica, Request, Role};
-use crate::scenarios::{Bounds, Start};
 use crate::{Rule, Rules};
 
 pub const MAX_DELAYED: usize = 2;

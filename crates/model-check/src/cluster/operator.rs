@@ -2,9 +2,9 @@
 
 use super::{Action, Cluster, Shard};
 use crate::Rule;
+use crate::bounds::Start;
 use crate::node_set::Node;
 use crate::replica::{Disk, History, Replica};
-use crate::scenarios::Start;
 
 impl Shard {
     pub(super) fn operator_actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use liana_graph::{Id, Key};
 
 use super::items::Link;
-use super::ledger::WriteId;
+use super::items::WriteId;
 
 /// What a write does to one list.
 #[derive(Clone, Copy)]

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use liana_graph::{Id, Key, Version};
 
-use super::ledger::WriteId;
 use crate::time::Micros;
+
+pub type WriteId = usize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {

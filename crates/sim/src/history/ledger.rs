@@ -5,10 +5,8 @@ use bytes::Bytes;
 use liana_graph::command::{LinkEdit, Operation};
 use liana_graph::{Id, Key, Map, Version};
 
-use super::items::Link;
+use super::items::{Link, WriteId};
 use crate::violation::{Checked, Promise, broken, demand};
-
-pub type WriteId = usize;
 
 pub struct Write {
     pub operation: Operation,

@@ -6,7 +6,8 @@ use liana_graph::{Id, Key, ShardId, Version};
 
 use super::inverse_writes::{Half, Owed};
 use super::items::Link;
-use super::ledger::{Effect, WriteId};
+use super::items::WriteId;
+use super::ledger::Effect;
 use super::model::Model;
 use crate::violation::{Checked, Promise, demand};
 

@@ -13,8 +13,9 @@ mod model;
 mod recovery;
 mod witness;
 
+pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
-pub use ledger::{Effect, Ledger, WriteId};
+pub use ledger::{Effect, Ledger};
 pub use losses::Losses;
 pub use model::Model;
 pub use witness::Witness;

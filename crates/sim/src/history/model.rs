@@ -10,8 +10,9 @@ use liana_graph::{Id, Key, Millis, ShardId, Version};
 use liana_store::Entry;
 
 use super::inverse_writes::InverseWrites;
+use super::items::WriteId;
 use super::items::{Items, Value};
-use super::ledger::{Effect, Ledger, WriteId};
+use super::ledger::{Effect, Ledger};
 use super::losses::Losses;
 use crate::time::Micros;
 use crate::violation::Checked;

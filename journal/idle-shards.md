@@ -22,7 +22,7 @@ most of it is cache misses. With real traffic few shards are idle anyway: ids ar
 - **A full disk** was noticed within a beat. A story showed that the first write after it would now end `UNKNOWN`, and not with the reason. An idle worker therefore deletes one unused key on each beat.
 - **A silent peer** fell behind, and so was not chosen for a handover or as a snapshot's source. The primary now goes back to entries while a linked peer is silent.
 - **The simulator's checker** had counted on logs that grow by themselves, in three places. It compared a forked shard with the branch that it had left, which the fork used to outgrow.
-  A story's helper forgot that a shard had forked. And it missed a fork if the replica had already dropped the first differing entry, which failed 5 of 3,000 damage seeds; it now reads that entry's term.
+  A function that the stories share forgot that a shard had forked. And it missed a fork if the replica had already dropped the first differing entry, which failed 5 of 3,000 damage seeds; it now reads that entry's term.
 
 One more story had broken each of a follower's connections with a chance of a half, and passed only if the right one broke. It now breaks them all.
 The planted defect *late-confirmation* dates a round by its responses, and a story with a paused primary catches it.

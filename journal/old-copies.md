@@ -32,7 +32,7 @@ In the third run a restarted follower heard no useful offer for 4.5 s: the far l
 |---|---|
 | Refuse until some replica confirms the copy | Not tried. A region that restarts during a cut would answer nothing. |
 | Judge the copy's age by the wall clock | Not tried. It cannot tell a cut from a slow leader either. |
-| Make reads wait, once, for at most 4 s | Chosen (`suspense.rs`). |
+| Make reads wait, once, for at most 4 s | Chosen. |
 
 The wait begins 3 s after a start with no current stream, or when a stream has long been unwell while a linked replica does not answer. It is shorter than a read may take, so a
 region that is really cut off answers late, and refuses nothing. It buys 2 to 4 s of slack, and is no guarantee. The first version also held reads that had come earlier and waited

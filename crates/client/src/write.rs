@@ -149,7 +149,7 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
     }
 }
 
-/// An error speaks of one attempt, and an earlier one may yet take effect. But not after a conflict over a
+/// An error describes only one attempt, and an earlier one may yet take effect. But not after a conflict over a
 /// version other than 0, since such a version never comes back.
 fn judge(Failure { error, in_doubt }: Failure, once: String, if_version: Option<Version>) -> Error {
     match error {

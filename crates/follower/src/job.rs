@@ -13,7 +13,7 @@ use crate::writes::Pending;
 pub type ClientId = u64;
 /// Names a gap in a session's replies.
 pub(crate) type Hole = u64;
-/// A hole with this bit is a ticket. So they come after all the other holes, as they do in time.
+/// A hole with this bit is a ticket. Tickets therefore sort after all other holes, which is the order in which they are made.
 pub(crate) const TICKET: Hole = 1 << 63;
 
 /// Every command is answered within five seconds. A write gives up first, so that a read pipelined

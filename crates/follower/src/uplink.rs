@@ -1,4 +1,4 @@
-//! What a partition's parts share: the ways to the leaders, to the other partitions, and back to the sessions.
+//! What a partition's parts share: the queues to the leaders, to the other partitions, and back to the sessions.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ pub struct Uplink {
     pub shared: Arc<Shared>,
     pub partition: usize,
     pub usage: Usage,
-    /// For other partitions.
+    /// The jobs for other partitions.
     pub jobs: Vec<Job>,
     /// A shard has been given a route, and the other partitions have yet to hear of it.
     pub has_new_route: bool,
@@ -67,7 +67,7 @@ impl Uplink {
         self.shared.layout.partition_of(shard) == self.partition
     }
 
-    /// Of any partition's shard.
+    /// The shard may belong to any partition.
     pub fn standing(&self, shard: ShardId) -> Standing {
         if !self.owns(shard) {
             return self.shared.standing(shard);

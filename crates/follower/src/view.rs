@@ -39,7 +39,7 @@ struct StreamedVersions {
     through: Version,
 }
 
-/// What a hit must know of its shard.
+/// The state of a shard that a session needs to answer a cache hit.
 #[derive(Clone, Default)]
 pub(crate) struct ShardView {
     pub watermark: Watermark,

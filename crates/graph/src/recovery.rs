@@ -1,4 +1,4 @@
-//! What an operator and a leader node say to each other about a shard that is lost.
+//! The reports and orders that an operator and a leader node exchange about a lost shard.
 
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ pub enum Unreadable {
 }
 
 impl Unreadable {
-    /// Stands for a copy's list of unreadable parts. `Unverified` is left out, since only a restart changes it.
+    /// A hash of a copy's list of unreadable parts. `Unverified` is left out, since only a restart changes it.
     pub fn digest(parts: &[Unreadable]) -> u64 {
         let ranges: Vec<_> = parts.iter().filter(|part| **part != Unreadable::Unverified).collect();
         xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&ranges).expect("the parts always encode"))

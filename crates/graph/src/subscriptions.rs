@@ -1,6 +1,6 @@
 //! What one follower may hold of one shard, and so must hear the changes to.
 //!
-//! Clients route by [slot](crate::slot). So a follower holds much of a few slots, and of the others only the odd hot item. Items
+//! Clients route by [slot](crate::slot). So a follower holds much of a few slots, and of the others only a few hot items. Items
 //! are named exactly until a slot has many, and from then on the whole slot is held. That bounds the memory, however
 //! large the cache.
 //!
@@ -20,7 +20,7 @@ pub enum Subscription {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscriptions {
     slots: Map<Slot, Held>,
-    /// One more makes a slot whole.
+    /// With one item more than this, the follower subscribes to the whole slot.
     most_items: u8,
 }
 
@@ -99,7 +99,7 @@ impl Subscriptions {
         self.slots.contains_key(&slot)
     }
 
-    /// Those of which anything is held.
+    /// The slots of which anything is held.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.keys().copied()
     }

@@ -31,7 +31,7 @@ struct Channel {
     sent: u64,
     confirmed: u64,
     progress_at: Millis,
-    /// Counts the restarts. It picks the way to go, and tells a new refusal from an old one.
+    /// Counts the restarts. The count selects the replica to send through, and distinguishes a new refusal from an old one.
     attempt: u16,
     /// Refused a moment ago, so nothing is sent before the next tick.
     resting: bool,
@@ -198,7 +198,7 @@ impl Channel {
                     let receipt = Receipt { version, mirror: Some((to, watermark)), ..receipt };
                     router.answer(from, client.ticket, Outcome::Done(receipt));
                 }
-                // Only the delivery that applies a write gets its report, and that answer may be coming a longer way.
+                // Only the delivery that applies a write gets its report, and that answer may still be coming by a slower route.
                 None => unreported.push(client),
             }
         }

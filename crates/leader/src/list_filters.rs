@@ -16,7 +16,7 @@ use liana_graph::{Id, Key, Map, ShardId};
 /// denies 199 in 200 of the ids that it was not given.
 const BYTES_PER_LINK: u64 = 4;
 const MAX_BYTES: usize = 64 << 20;
-/// A list of this many times the heat takes so long to walk that its Bloom filter is begun before any question comes.
+/// A list with this many times `heat` links takes so long to walk that its Bloom filter is begun before any question comes.
 const LONG: u64 = 128;
 /// Questions are counted for this many ticks, and a Bloom filter that none needs for this many is dropped.
 const COUNT_FOR: u64 = 10;

@@ -57,7 +57,7 @@ impl Connections {
     }
 }
 
-/// As far as the process may.
+/// Raises the soft limit as far as the process may.
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -45,7 +45,7 @@ pub struct Options {
 /// What a follower's clients may cost it.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// As asked for. The file limit may allow fewer.
+    /// The number of clients that the operator asked for. The file limit may allow fewer.
     pub clients: usize,
     /// In bytes, as are the next two.
     pub request: usize,

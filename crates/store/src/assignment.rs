@@ -23,7 +23,7 @@ pub struct ShardSet {
 }
 
 impl Assignment {
-    /// Deals the shards round at most `workers` workers. Those that the node should order go first and its other
+    /// Assigns the shards round-robin to at most `workers` workers. Those that the node should order go first and its other
     /// replicas next, so that each kind of work is spread evenly, whatever pattern the placement has.
     pub fn balanced(topology: &Topology, me: NodeId, workers: usize) -> Assignment {
         let is_held = |shard| topology.placement(shard).holders().any(|node| node == me);

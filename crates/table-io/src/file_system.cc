@@ -85,7 +85,7 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
   // RocksDB's reader skips zeros only if they end where a block of its format does.
   static constexpr uint64_t kBlock = 32 << 10;
 
-  // Writes a page at a time, since a larger write makes larger pages in the kernel's cache, which are dearer to sync.
+  // Writes a page at a time, since a larger write makes larger pages in the kernel's cache, which cost more to sync.
   // After a failure the log grows with each write, which is only slower.
   void Pad() {
     static const char zeros[kPage] = {};

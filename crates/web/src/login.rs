@@ -19,7 +19,7 @@ use crate::guard::needed;
 /// Load balancers ask these, and learn only yes or no.
 const OPEN: [&str; 3] = ["/health", "/ready", "/serving"];
 
-/// Marks a request whose connection has earned a role by its certificate: a node's may read, and an
+/// Marks a request whose connection has a role from its certificate: a node's may read, and an
 /// operator's may do everything.
 #[derive(Clone, Copy)]
 pub struct Certified(pub Access);

@@ -49,7 +49,7 @@ pub struct Monitor {
 
 #[derive(Clone, Default)]
 struct Health {
-    /// As of the last few ticks, oldest first.
+    /// The follower's progress at each of the last few ticks, oldest first.
     history: [Progress; LATE_AFTER],
     /// While it is late: the count of replies that shows that it has caught up.
     late_until: Option<u64>,

@@ -48,7 +48,7 @@ impl Follower {
         }
     }
 
-    /// Tells it from the others, whatever its place among them. It changes when a connection breaks, because answers may go
+    /// Identifies the follower, whatever its position in the region. It changes when a connection breaks, because answers may go
     /// back on a new one.
     pub fn number(&self) -> u16 {
         self.number.load(Relaxed)
@@ -58,7 +58,7 @@ impl Follower {
         !self.is_suspect() && !self.activity.is_avoided()
     }
 
-    /// It has let a command down, and has not answered a probe since.
+    /// A command to this follower has failed or timed out, and the follower has not answered a probe since.
     pub fn is_suspect(&self) -> bool {
         self.suspect.load(Relaxed)
     }

@@ -48,7 +48,7 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Returns once the first is late, another is healthy, and the budget allows a hedge.
+    /// Returns once the first follower is late, another is healthy, and the budget allows a hedge.
     async fn await_second_follower(self, first: usize) -> usize {
         self.pool.read_began.notify_one();
         loop {

@@ -117,7 +117,7 @@ impl Pool {
         }
     }
 
-    /// Counts a batch as in flight until the result is dropped. If many are, it returns at the next departure, since
+    /// Counts a batch as in flight until the result is dropped. If many are, it waits until the next packet is due, since
     /// commands that are sent together on a connection share a packet.
     pub async fn gather(&self) -> Arc<()> {
         let batch = self.batches.clone();

@@ -24,7 +24,7 @@ pub struct Question {
 }
 
 impl Question {
-    /// Stands for the object or the list that it reads.
+    /// Identifies the object or the list that the item reads.
     pub(super) fn item(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         (self.id, &self.kind).hash(&mut hasher);

@@ -37,7 +37,7 @@ impl Follower {
         None
     }
 
-    /// In this partition.
+    /// The count is for this partition alone.
     pub(super) fn queued(&self) -> usize {
         self.uplink.admission.queued() + self.large_hits.len()
     }

@@ -245,7 +245,7 @@ impl Follower {
         }
     }
 
-    /// In all partitions.
+    /// The count is for all partitions together.
     #[inline]
     fn misses_waiting(&self) -> usize {
         self.misses.len() + self.uplink.usage.others(Use::Misses)

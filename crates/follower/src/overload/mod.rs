@@ -43,7 +43,7 @@ const REDRAW: Millis = 8000;
 /// To name a priority is to say that an early refusal is better than a late answer.
 const WITH_PRIORITY: Patience = Patience { long: 60, sustained: 200, dip: 100, short: 18 };
 const WITHOUT: Patience = Patience { long: 150, sustained: 2000, dip: 700, short: 18 };
-/// Those two must allow more than the common wait at the highest load that can be carried, or shedding would never end there. A
+/// The two above must allow more than the common wait at the highest load that can be carried, or shedding would never end there. A
 /// connection's own bar falls whenever its backlog is gone, so it can aim lower, and leave a page time for its other rounds.
 const OWN: Patience = Patience { short: 10, ..WITH_PRIORITY };
 
@@ -55,7 +55,7 @@ pub struct Overload {
     without: Bar,
     /// This follows the longest wait of any connection, for the commands of backlogged connections that name no priority.
     backlogged: Bar,
-    /// Of the last turn.
+    /// The common wait of the last turn.
     common_wait: Millis,
     /// The longest in this turn: of a connection's input, and of its input and its misses together.
     input_wait: Millis,
@@ -69,7 +69,7 @@ pub struct Overload {
 /// How one connection has lately been held up by its own commands.
 pub struct ClientLoad {
     client: ClientId,
-    /// For its commands that name a priority.
+    /// The bar for this connection's commands that name a priority.
     bar: Bar,
     stepped_at: Millis,
     /// The wait of the last read that left its queue for a leader, and until when that counts.

@@ -17,7 +17,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Deals the shards round at most `partitions` partitions.
+    /// Assigns the shards round-robin to at most `partitions` partitions.
     pub fn balanced(topology: &Topology, partitions: usize, cache_bytes: usize) -> Layout {
         let useful = usize::from(topology.catalog_shard()).min(cache_bytes / LEAST_CACHE_BYTES);
         let partitions = partitions.min(useful).max(1);

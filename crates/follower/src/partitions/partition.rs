@@ -20,7 +20,7 @@ pub struct Partition {
     follower: Follower,
     view: Arc<View>,
     is_published: bool,
-    /// It has been given inputs, jobs or a tick since the last flush.
+    /// The partition has been given inputs, jobs or a tick since the last flush.
     is_unflushed: bool,
     cache_share: CacheShare,
 }
@@ -119,7 +119,7 @@ impl Partition {
         self.follower.take_tally()
     }
 
-    /// Since the last call.
+    /// Returns what has been counted since the last call.
     pub fn take_activity(&mut self) -> Activity {
         self.follower.take_activity()
     }

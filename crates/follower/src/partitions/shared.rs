@@ -56,7 +56,7 @@ pub struct Shared {
     pub(super) views: Locks<View>,
     schema: RwLock<Arc<Schema>>,
     pub(super) directory: Arc<Mutex<Directory>>,
-    /// For each shard.
+    /// There is one for each shard.
     standings: Box<[Mutex<Standing>]>,
     /// For each partition, as of its last tick.
     statuses: Box<[Mutex<Status>]>,
@@ -90,7 +90,7 @@ impl Schema {
         Arc::new(Schema { topology, catalog, owners })
     }
 
-    /// The owners take a millisecond to work out, so they are kept for as long as the shape stays.
+    /// The slots' owners take a millisecond to compute, so they are kept for as long as the shape stays.
     pub(super) fn updated(&self, topology: Arc<Topology>, catalog: Catalog) -> Arc<Schema> {
         match Arc::ptr_eq(&topology, &self.topology) {
             true => Arc::new(Schema { topology, catalog, owners: self.owners.clone() }),
@@ -163,7 +163,7 @@ impl Shared {
         self.statuses.iter().all(|status| lock(status).is_ready)
     }
 
-    /// Of the whole node, as of each partition's last tick.
+    /// The status of the whole node, as of each partition's last tick.
     pub fn status(&self) -> Status {
         Status::sum(self.statuses.iter().map(|status| lock(status).clone()))
     }

@@ -38,7 +38,7 @@ impl Totals {
     }
 }
 
-/// One partition's account with the [`Totals`].
+/// One partition's contribution to the [`Totals`].
 #[derive(Default)]
 pub struct Usage {
     own: [usize; USES],

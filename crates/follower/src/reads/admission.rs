@@ -17,7 +17,7 @@ use liana_graph::{Map, Millis, NodeId};
 
 use crate::job::{ClientId, Read};
 
-/// A leader that is not near gets another window for each of these in the round trip.
+/// A far leader gets one more window for each multiple of this time in the round trip.
 const WINDOW_TIME: Millis = 5;
 /// A leader takes about as long over the smallest read as over this many bytes of a large one.
 const LEAST_COST: usize = 4 << 10;
@@ -27,7 +27,7 @@ const MOST_COST: usize = 4 << 20;
 const LEAST_PART: usize = 8 * LEAST_COST;
 /// Each answer moves the estimate of a connection's cost by this fraction of the difference.
 const COST_WEIGHT: usize = 16;
-/// Until an answer bears the first estimate out, each divides it by this.
+/// Until an answer confirms the first estimate, each answer divides the estimate by this.
 const OPENING: usize = 4;
 /// A connection with a shorter queue than this goes before the others.
 const SHORT_QUEUE: usize = 32;

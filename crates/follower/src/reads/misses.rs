@@ -105,7 +105,7 @@ impl Misses {
         Some(fetch.asked_at)
     }
 
-    /// Returns the time at which the question was asked, if its read still waits and a leader answers its like quickly.
+    /// Returns the time at which the question was asked, if its read still waits and is of a kind that leaders answer quickly.
     pub fn answered(
         &mut self,
         request: u64,

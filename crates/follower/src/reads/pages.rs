@@ -5,7 +5,7 @@
 //! and the leader cuts the answer short there. The follower turns each page into its part of the reply, and asks for the rest.
 //!
 //! The leader keeps nothing between pages. The pages make one answer only if they are all of one version of the list. If the
-//! list has changed, the follower starts again with more room, so a list that never rests is in the end read in one piece.
+//! list has changed, the follower starts again with more room, so a list that keeps changing is in the end read in one piece.
 
 use bytes::Bytes;
 use liana_graph::list::List;
@@ -15,7 +15,7 @@ use liana_wire::client::Reply;
 
 use crate::job::Read;
 
-/// A leader that is not near gets a page's room again for each of these milliseconds in the round trip.
+/// A far leader's pages get one more page's room for each multiple of this time in the round trip.
 const ROOM_TIME: u64 = 4;
 /// The room doubles each time that the leader has taken this long over the pages, so that a slow one still finishes in time.
 const DOUBLING_TIME: Millis = 400;

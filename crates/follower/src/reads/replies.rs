@@ -63,7 +63,7 @@ impl Read {
         seen.max(written)
     }
 
-    /// The follower has fallen back, and its copy of the item is older than one that this reader is owed.
+    /// The follower has fallen back, and its copy of the item is older than one that this reader has written or seen.
     pub fn refuse_older(&self, uplink: &mut Uplink) {
         let reason = format!(
             "shard {} has no current copy within reach, and this item was written or read at a newer version; try again",

@@ -23,7 +23,7 @@ pub(super) struct Batch {
     reads: Vec<ReadRequest>,
     len: usize,
     items: usize,
-    /// Of each item.
+    /// There is one for each item.
     shards: Vec<(ShardId, HashSlot)>,
 }
 

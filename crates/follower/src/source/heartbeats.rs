@@ -98,7 +98,7 @@ impl Source {
     /// A loss outlasts the connection that told of it, so that no older replica is used in the meantime.
     fn note_loss(&mut self, from: NodeId, heartbeat: &Heartbeat, now: Now) {
         let HeartbeatEntry { position, health, may_answer, .. } = heartbeat.status;
-        // A replica with no history is an empty one, and speaks of whichever history the shard had.
+        // A replica with no history is an empty one, and its heartbeat applies to whichever history the shard had.
         let is_superseded = position.history != HistoryId::NONE && position.history < self.furthest.history;
         let history = position.history.max(self.furthest.history);
         let disproves = |it: &Replica| it.is_current(now) && it.reported.history >= history;

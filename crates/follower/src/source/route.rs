@@ -1,4 +1,4 @@
-//! The way that a shard's writes take: through the stream's replica, to the primary that it names.
+//! The route that a shard's writes take: through the stream's replica, to the primary that it names.
 
 use liana_graph::{Millis, NodeId, Now};
 use liana_wire::peer::{Health, Lead};
@@ -26,7 +26,7 @@ impl Source {
         }
     }
 
-    /// A stream that has stalled is no way for writes, unless a primary has just been elected: its first commit
+    /// Writes are not routed through a stream that has stalled, unless a primary has just been elected: its first commit
     /// is still a round trip away, and they need not wait for that.
     pub fn route(&self, now: Now) -> Option<Route> {
         let route = Route { via: self.peer()?, lead: self.lead? };

@@ -1,4 +1,4 @@
-//! How good the follower's copy of a shard is.
+//! Judges whether the follower's copy of a shard is current enough to serve.
 
 use std::ops::Range;
 

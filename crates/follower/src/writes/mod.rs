@@ -28,7 +28,7 @@ use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-/// The last part in this many of the memory for writes is kept for connections that have few writes unanswered.
+/// This fraction of the memory for writes is reserved for connections that have few writes unanswered.
 const RESERVED_ONE_IN: usize = 8;
 
 pub struct Writes {

@@ -14,8 +14,8 @@
 //!   therefore looks dead to followers, and the others do not.
 //! - **Shapes.** Only the dispatcher gossips. It gives each new shape to every worker before any event of a node that
 //!   the shape adds. The catalog's worker passes a shape that it has committed to the dispatcher.
-//! - **Inverse writes** to another worker's shard are *local* messages, which the dispatcher turns round.
-//! - **An operator's orders** concern the whole node. They are carried out between turns, with all workers held still.
+//! - **Inverse writes** to another worker's shard are *local* messages, which the dispatcher passes straight to that worker.
+//! - **An operator's orders** concern the whole node. They are carried out between turns, with all workers paused.
 //!
 //! [`Links`]: liana_wire::peer::Links
 

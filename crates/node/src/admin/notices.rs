@@ -20,7 +20,7 @@ enum Need {
 }
 
 /// Logs each change in what the node waits for. `lone_server` is the clients' address, if the process holds
-/// every tier. Such a server has no voters to speak of.
+/// every tier. The notices of such a server do not mention voters.
 pub async fn announce_losses(metrics: Arc<Metrics>, lone_server: Option<String>) {
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
     loop {

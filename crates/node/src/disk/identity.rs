@@ -1,4 +1,4 @@
-//! The files that say whose a data folder is, and in which format.
+//! The files that record which node owns a data folder, and the folder's format.
 
 use std::fs;
 use std::path::Path;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u32 = 4;
-/// Each of the two restores the other.
+/// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

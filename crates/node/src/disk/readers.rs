@@ -8,7 +8,7 @@ const FEWEST_WITH_BATCHES: usize = 6;
 /// A disk needs about this many reads in flight to reach its full rate.
 const FEWEST_WITHOUT_BATCHES: usize = 32;
 
-/// Also logs what the system does not permit, since that makes misses dearer.
+/// Also logs what the system does not permit, since that makes misses more expensive.
 pub fn reader_threads(threads: usize, folder: &DataFolder) -> usize {
     if let Err(error) = liana_table_io::check_direct_io(&folder.path().join("store/CURRENT")) {
         tracing::info!(

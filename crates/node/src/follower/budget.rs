@@ -14,7 +14,7 @@ use slab::Slab;
 
 use super::client::{Charge, Client};
 
-/// A worker adds to the node's total when it is out by this fraction of its share, so that threads seldom touch the total.
+/// A worker adds to the node's total when the total is wrong by this fraction of its share, so that threads seldom touch the total.
 const ERROR_ONE_IN: usize = 64;
 /// A connection that holds less than this is never held back.
 const LITTLE: usize = 256 << 10;
@@ -23,7 +23,7 @@ pub struct Budget<'a> {
     limit: usize,
     share: usize,
     total: &'a AtomicUsize,
-    /// By this worker's clients, and how much of that the total counts.
+    /// The bytes that this worker's clients hold, and how many of them the total counts.
     held: usize,
     reported: usize,
     /// How much of it is only spare room in buffers.

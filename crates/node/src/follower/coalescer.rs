@@ -18,7 +18,7 @@ const BUSY_HITS_PER_MS: u64 = 100;
 
 #[derive(Clone, Copy, Default)]
 pub struct JobCounts {
-    /// Those for which a client's later replies must wait.
+    /// The jobs for which a client's later replies must wait.
     pub blocking: usize,
     pub all: usize,
 }

@@ -47,7 +47,7 @@ impl Runnable {
     }
 }
 
-/// One thread's dealings with the partitions. The thread must not have a `NodeView` open while it calls this.
+/// One thread's access to the partitions. The thread must not have a `NodeView` open while it calls this.
 pub struct Runner<'a> {
     node: &'a Node<'a>,
     thread: usize,
@@ -132,7 +132,7 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Sees to it that the partition takes a turn, now that `count` items have been queued for it.
+    /// Ensures that the partition takes a turn, now that `count` items have been queued for it.
     fn have_run(&mut self, runnable: &Runnable, count: usize) {
         if runnable.owner == self.thread {
             return;
@@ -193,7 +193,7 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Sees to it that the worker takes a turn, now that it has been sent `count` items.
+    /// Ensures that the worker takes a turn, now that it has been sent `count` items.
     fn notify(&mut self, worker: usize, count: usize) {
         // A thread looks at its own mailbox after the last partition that it runs in a turn.
         if worker == self.thread {

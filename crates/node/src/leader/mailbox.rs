@@ -11,7 +11,7 @@ use mio::Waker;
 
 /// With this much input waiting for any worker, the network thread reads no more, and TCP holds the senders back.
 const MAX_INPUT_BYTES: usize = 4 << 20;
-/// So much input takes about as long to handle as a thread takes to wake.
+/// This much input takes about as long to handle as a thread takes to wake.
 pub const LITTLE_INPUT_BYTES: usize = 4 << 10;
 /// With this many results waiting, the readers wait too.
 const MAX_READ_RESULTS: usize = 16;

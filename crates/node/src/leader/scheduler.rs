@@ -79,7 +79,7 @@ impl<'a> Scheduler<'a> {
     }
 
     /// To be called after a little work has been left in the worker's mailbox. Runs its turn if the worker is idle, and
-    /// otherwise wakes its owner. The caller must see to it that the output is sent.
+    /// otherwise wakes its owner. The caller must ensure that the output is sent.
     pub fn run_or_wake(&self, worker: usize) -> Result<()> {
         let mailbox = &self.node.mailboxes[worker];
         if mailbox.has_little_work()

@@ -37,7 +37,7 @@ impl Batch {
         self.cleared.is_empty() && self.values.is_empty()
     }
 
-    /// What the batch makes of the key, if it touches it.
+    /// The key's value after the batch, if the batch touches the key.
     pub fn find(&self, key: &(Space, RawKey)) -> Option<Option<Bytes>> {
         let is_cleared =
             || self.cleared.iter().any(|(space, range)| *space == key.0 && range.contains(&key.1));

@@ -12,12 +12,12 @@ use liana_wire::peer::raft::PackedRows;
 use crate::disk::keys::RawKey;
 use crate::disk::{Area, DiskError, Engine, Read, Result, Space, Table, TableWriter};
 
-/// What lasts from one piece of work to the next.
+/// The state that is kept from one write of chunks to the next.
 #[derive(Default)]
 pub(super) struct OpenTable {
     writer: Option<Box<dyn TableWriter>>,
     bytes: usize,
-    /// Of the whole snapshot so far.
+    /// The last key that has been written of the whole snapshot.
     last_key: RawKey,
 }
 

@@ -67,7 +67,7 @@ impl Election {
         self.any_recovering &= !has_primary;
     }
 
-    /// Two candidates that need each other's vote would both lose. But a rival that has not answered may be the deaf
+    /// Two candidates that need each other's vote would both lose. But a rival that has not answered may be the half-connected
     /// primary that has to be replaced.
     fn gives_way(&self) -> bool {
         self.better_rivals.keys().any(|rival| self.any_recovering || self.answered.contains(rival))

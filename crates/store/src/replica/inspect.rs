@@ -1,4 +1,4 @@
-//! A look at a replica's log and rows from outside. The simulator rebuilds the one true history from it.
+//! Exposes a replica's log and rows, from which the simulator reconstructs the committed history.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

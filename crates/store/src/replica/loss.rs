@@ -1,4 +1,4 @@
-//! Notices that a shard has lost more than its voters can make up for, so that it refuses to serve.
+//! Detects that a shard has lost more data than its voters can restore, so that it refuses to serve.
 //!
 //! There are two kinds of evidence.
 //!

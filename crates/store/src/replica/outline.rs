@@ -39,7 +39,7 @@ pub struct Outline {
 }
 
 impl Outline {
-    /// Of an empty log that begins after the entry with this index and term.
+    /// The outline of an empty log that begins after the entry with this index and term.
     pub fn after((last, term): (u64, u64)) -> Outline {
         Outline { base: Span { last, term, ..Span::default() }, spans: VecDeque::new() }
     }

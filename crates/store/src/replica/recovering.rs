@@ -1,8 +1,8 @@
-//! Keeps a voter that may have lost its memory from doing harm.
+//! Prevents a voter that may have lost saved state from breaking Raft's safety.
 //!
 //! A replica that starts is *recovering*: its disk may be old or empty, so it may have forgotten a vote or
 //! an acknowledgment, and it cannot tell. It follows the log like any other, but says in each message
-//! that it is recovering. Its word then counts only when **every** voter says the same, for then the
+//! that it is recovering. Its votes and acknowledgments then count only when **every** voter agrees, because then the
 //! voters that forgot nothing, a majority, have said so too. That is also how a cluster comes back from
 //! a power cut.
 //!
@@ -56,7 +56,7 @@ impl Ballot {
     }
 }
 
-/// What a leader knows, in this term, of the peers that are recovering.
+/// What a primary knows, in this term, of the peers that are recovering.
 #[derive(Default)]
 pub struct RecoveringPeers {
     peers: BTreeMap<NodeId, Claim>,

@@ -15,7 +15,7 @@ use super::state::Replica;
 
 /// How long a source may leave its order unanswered.
 const SILENCE: Millis = 3000;
-/// How long after the last news of a snapshot the log is kept for its receiver.
+/// How long after a snapshot's last reported progress the log is kept for its receiver.
 const CATCH_UP: Millis = 30_000;
 
 pub struct Ordered {

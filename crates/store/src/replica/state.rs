@@ -109,7 +109,7 @@ pub struct Replica {
     pub(super) inventory_changed: bool,
     pub(super) evidence: Evidence,
     pub(super) recovering: bool,
-    /// The replica has been rebuilt, and its word counts once this sync has saved that fact.
+    /// The replica has been rebuilt, and its votes count once this sync has saved that fact.
     pub(super) trusted_after: Option<u64>,
     /// What a follower says that this replica had reported before it restarted.
     pub(super) reported: Option<Position>,

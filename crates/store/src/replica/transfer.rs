@@ -64,7 +64,7 @@ impl Outgoing {
         }
     }
 
-    /// Goes on under this order, unless its primary could not follow the snapshot up from its log.
+    /// Goes on under this order, unless that primary's log no longer has the entries that follow the snapshot.
     pub fn renew(&mut self, primary: NodeId, order: SnapshotOrder, now: Now) -> bool {
         let is_new = (primary, order) != (self.primary, self.order);
         let is_too_old = self.view.as_ref().is_some_and(|view| view.applied < order.least_index);

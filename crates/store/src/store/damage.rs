@@ -144,7 +144,7 @@ impl Store {
         self.open_replica(inventory)
     }
 
-    /// Opens every replica that is on the disk, with due regard to what the engine found while it opened.
+    /// Opens every replica that is on the disk, and marks those affected by the damage that the engine found while it opened.
     pub(super) fn open_saved_replicas(&mut self) -> Result<()> {
         let engine = self.draft.engine().clone();
         let is_reported = |damage: StoreDamage| {

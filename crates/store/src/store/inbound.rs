@@ -19,7 +19,7 @@ impl Store {
         links: &mut Links,
         now: Now,
     ) -> Result<()> {
-        // Any leader node is heard: a replica that is behind does not know who is in its group now.
+        // Messages from any leader node are accepted: a replica that is behind does not know who is in its group now.
         if self.host.topology.node(from).role != Role::Leader {
             return Ok(());
         }

@@ -1,6 +1,6 @@
 //! Carries commands to the follower, over connections that it serves like any other client's.
 //!
-//! Promise 8 binds an HTTP client's TCP connection, and the follower keeps that promise for each of its own connections.
+//! Promise 8 applies to an HTTP client's TCP connection, and the follower keeps that promise for each of its own connections.
 //! So each HTTP connection has one connection to the follower, which opens with its first command and lasts as long as
 //! it does. If the follower closes that, the HTTP connection must close too.
 
@@ -37,7 +37,7 @@ pub struct Gateway {
     converting: Arc<Semaphore>,
 }
 
-/// One HTTP connection's way to the follower. The server must put the same one in the extensions of all its requests.
+/// One HTTP connection's own link to the follower. The server must put the same one in the extensions of all its requests.
 #[derive(Clone, Default)]
 pub struct Caller(Arc<Mutex<Session>>);
 

@@ -1,4 +1,4 @@
-//! The grammar of the commands with which a Redis Cluster client finds its way: `CLUSTER` and `COMMAND`.
+//! The grammar of the commands with which a Redis Cluster client discovers the nodes: `CLUSTER` and `COMMAND`.
 
 use liana_graph::RegionId;
 use liana_graph::slot::{Slot, slot_of_key};

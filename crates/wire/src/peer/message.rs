@@ -17,7 +17,7 @@ pub enum Message {
     /// Breaks the silence on an idle link.
     Ping,
 
-    /// A follower asks how the leader's replicas of these shards stand. `stamp` is the follower's own clock.
+    /// A follower asks for the status of the leader's replicas of these shards. `stamp` is the follower's own clock.
     HeartbeatRequest {
         stamp: Millis,
         shards: Vec<ShardId>,
@@ -104,7 +104,7 @@ pub enum Message {
         subscription: Subscription,
     },
 
-    /// Tells a restarted replica how far it had said that it had come. It may have forgotten that so much was committed,
+    /// Tells a restarted replica the position that it had last reported. It may have forgotten that so much was committed,
     /// and if its log still reaches that far, it may answer again.
     Remind {
         shard: ShardId,

@@ -2,7 +2,7 @@
 //!
 //! 1. Take the nearest current replica. Within the region, take the paired one unless it has stayed slow.
 //! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
-//!    has had its time, and while every replica answers promptly, take the furthest.
+//!    has had time to become current, and while every replica answers promptly, take the furthest.
 //! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
 //!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
 

@@ -30,7 +30,7 @@ pub struct Contents {
     pub manifest_number: u64,
     pub manifest: Manifest,
     pub wal: WalChain,
-    /// Of the last write that the store will have when it is open.
+    /// The sequence number of the last write that the store will have when it is open.
     pub last_sequence: u64,
     /// The tables that are missing, or have the wrong size.
     pub bad_tables: Vec<u64>,

@@ -211,7 +211,7 @@ impl Instance {
         let graph = self.family(Space::Graph);
         let [keys, bytes] =
             [ESTIMATE_NUM_KEYS, LIVE_SST_FILES_SIZE].map(|name| self.property(Space::Graph, name));
-        // A page cache that holds little of the store saves few reads, and makes each of the others dearer.
+        // A page cache that holds little of the store saves few reads, and makes each of the others more expensive.
         liana_table_io::bypass_page_cache(bytes > memory.budget.page_cache as u64);
         let fitting = memory.make_room_for_indexes(keys, bytes);
         let mut indexes = self.indexes.lock().expect("a panic ends the process");

@@ -37,7 +37,7 @@ pub struct Table {
     pub size: u64,
     /// Covers its tombstones too.
     pub keys: Range<RawKey>,
-    /// Of its oldest and its newest write.
+    /// The sequence numbers of the table's oldest and newest writes.
     sequences: (u64, u64),
 }
 
@@ -51,7 +51,7 @@ pub struct Manifest {
     pub tables: BTreeMap<u64, Table>,
     /// The tables that it lists now, or once did.
     pub ever_listed: BTreeSet<u64>,
-    /// Of the newest write that is in a table.
+    /// The sequence number of the newest write that is in a table.
     pub last_sequence: u64,
     /// The sequence numbers that [ingested](super::ingest) tables have taken. No write-ahead log has them.
     pub ingested: BTreeSet<u64>,

@@ -27,11 +27,11 @@ pub struct Repair<'a> {
     pub data: &'a Path,
     pub memory: &'a Memory,
     pub contents: &'a Contents,
-    /// `None` at a start, which reads the engine's [rows of damage](damage_rows) from the repaired store.
+    /// `None` at a start, which reads the engine's [damage rows](damage_rows) from the repaired store.
     pub known: Option<KnownDamage<'a>>,
 }
 
-/// What a running engine's rows of damage hold.
+/// The contents of a running engine's damage rows.
 pub struct KnownDamage<'a> {
     pub unreadable: &'a Unreadable,
     pub reports: &'a [StoreDamage],
@@ -55,7 +55,7 @@ struct Staged<'a> {
 }
 
 impl<'a> Repair<'a> {
-    /// `complaint` is RocksDB's message, if that is what prompted the repair. Fails with
+    /// `complaint` is RocksDB's error message, if that is what prompted the repair. Fails with
     /// [`DiskError::Damaged`] if RocksDB objects to the store even after every table has been checked.
     pub fn run(&self, complaint: Option<&str>) -> Result<Repaired> {
         let mut suspects: BTreeSet<_> = self.contents.bad_tables.iter().copied().collect();

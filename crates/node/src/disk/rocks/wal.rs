@@ -17,7 +17,7 @@ use super::records::{BLOCK, Reader, Record};
 pub struct WalChain {
     /// The number of each file in the chain, and how many of its bytes belong to the chain.
     pub files: Vec<(u64, u64)>,
-    /// Of the last write in the chain.
+    /// The sequence number of the last write in the chain.
     pub last_sequence: Option<u64>,
     /// Whether the chain takes in every byte of every file that is still needed, but for the last file's padding.
     /// RocksDB skips that if it ends with a block, but would take any other padding for damage.

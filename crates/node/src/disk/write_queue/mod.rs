@@ -155,7 +155,7 @@ fn covers(table: &Range<RawKey>, space: Space, key: &[u8]) -> bool {
     space == Space::Graph && (&table.start[..]..&table.end[..]).contains(&key)
 }
 
-/// What the newest of the batches that touches the key makes of it.
+/// The key's value in the newest waiting batch that touches it.
 fn find<'a>(
     batches: impl DoubleEndedIterator<Item = &'a Arc<Batch>>,
     space: Space,

@@ -48,6 +48,9 @@ Those reads overlapped, so neither answer goes back. The client now keeps them.
 
 So "no hedges under overload" is not exact: a few are sent before the signs of overload arrive.
 
+**That rule may have a price, and it is still open.** Afterwards, one run in six with a starved follower was only 98.9% on time; none of five before had been under 99.9%. We did not diagnose it. Our guess is that the
+other three followers, which carry a third more, counted as busy when the starved one's penalty ended, so it kept its traffic for a while. If so, a follower with a long penalty should be ejected again even when the others are busy.
+
 ## Never going back
 
 The dangerous answer is often not the hedge. It is the next answer from the owner, which has just woken and is 200 ms behind. So every answer is checked, and not only hedges.

@@ -43,7 +43,7 @@ Universal compaction gained about as much, and has [other faults](write-volume.m
 
 ## The followers
 
-A follower was a quarter dearer than at 6fd6d29, with the same instructions for a hit. It woke 6,700 times a second, where the old rests allowed 2,000. The profile's
+A follower was a quarter dearer than at 6fd6d29, with about the same instructions for a hit. It woke 6,700 times a second, where the old rests allowed 2,000. The profile's
 largest line was a prefetch instruction that waited for the page tables.
 
 | Three regions, one with 80,000 renders/s; runs in turn | Followers' CPU, as a multiple of the sync thread's¹ | Median render, ms |
@@ -65,4 +65,4 @@ A mapping for the cache's segments alone would waste less, but the cache could t
 
 On 32 idle cores, three runs of each in turn gave 42,773, 44,052 and 46,212 renders/s/core with these changes, against 48,069, 46,095 and 53,292 for 6fd6d29: **0.92** times, with two thirds of the memory.
 What is left is spread thinly. The leader's cache of items is a quarter of its old size, since the setting now covers RocksDB too, and it answers 2% of misses where it answered 19%.
-The highest rate was 0.85 times the old one, and the load generator limits it: hedging made the generator a fifth dearer, and its threads were full in nearly every trial that failed.
+The highest rate was 0.85 times the old one, and the load generator limits it: the generator is a fifth dearer, partly because it now hedges, and its threads were full in nearly every trial that failed.

@@ -2,6 +2,7 @@
 //! rightly, so this only helps their caches.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU16, AtomicUsize};
 use std::time::Duration;
@@ -91,10 +92,32 @@ impl Routes {
     }
 }
 
-/// Redis Cluster's rule.
-fn slot(id: Id) -> u64 {
-    let crc = crc16::State::<crc16::XMODEM>::calculate(itoa::Buffer::new().format(id).as_bytes());
-    u64::from(crc) % SLOTS
+/// Redis Cluster's rule: the CRC16 of the id's digits. That CRC is the XOR of what each part of a string contributes, so
+/// a table gives it three digits at a time. Taken byte by byte, it was 5% of a busy client's CPU.
+fn slot(mut id: Id) -> u64 {
+    let mut crc = 0;
+    for groups in CRC_OF_GROUP.iter() {
+        let [padded, unpadded] = groups[(id % 1000) as usize];
+        id /= 1000;
+        if id == 0 {
+            return u64::from(crc ^ unpadded) % SLOTS;
+        }
+        crc ^= padded;
+    }
+    unreachable!("no id has more than seven groups of digits")
+}
+
+/// By a group's distance from the end and by its value: what it contributes with its leading zeros, and without them.
+static CRC_OF_GROUP: LazyLock<Vec<[[u16; 2]; 1000]>> = LazyLock::new(|| {
+    let table = |distance| {
+        let crc = |digits: String| crc16_of(&(digits + &"\0\0\0".repeat(distance)));
+        std::array::from_fn(|value| [crc(format!("{value:03}")), crc(value.to_string())])
+    };
+    (0..7).map(table).collect()
+});
+
+fn crc16_of(text: &str) -> u16 {
+    crc16::State::<crc16::XMODEM>::calculate(text.as_bytes())
 }
 
 fn mix(value: u64) -> u64 {
@@ -125,6 +148,13 @@ mod tests {
         let routes = Routes::new(&names, &[(names[2].into(), 9000..=9842), ("gone".into(), 13_000..=14_000)]);
         assert_eq!([1, 5, 1000, i64::MAX as Id].map(|id| routes.owner(id) + 1), [3, 3, 1, 2]);
         assert!(routes.weight(2, 1) > routes.weight(1, 1) && routes.weight(1, 1) > routes.weight(0, 1));
+    }
+
+    #[test]
+    fn the_table_gives_the_crc_of_the_digits_for_ids_of_every_length() {
+        for id in (0..64).flat_map(|shift| (0..1100).map(move |number| mix(number) >> shift)).chain(0..1100) {
+            assert_eq!(slot(id), u64::from(crc16_of(&id.to_string())) % SLOTS, "{id}");
+        }
     }
 
     #[test]

@@ -89,6 +89,21 @@ The hours leave out three times as many in which every machine is paused. The ne
 | 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
 | 3400000..3500000 | 430e1e8, in two parts | 883 | 167 million | 36 million | 1,182,226 | none |
 
+The next batches ran while many parts were changing, so each is on a newer commit. Seeds are not comparable across 18070d6, which changed how ids are placed.
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 9000000..9060000 | 2d1aa9d | none |
+| 9100000..9103000 | the first version of the second copy | none |
+| 9200000..9240000 | just before 0dbf83d | one, [fixed](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source) |
+| 9900000..9906000, with two copies in all clusters of up to three regions | 7b82fe4 | none |
+| 9300000..9306000 | 891dd78 | none |
+| From 9400000, stopped after about 15,000 | 94cec70 | none |
+| 9310000..9312000 | just before 403e90d | none |
+| 9500000..9520000 | 403e90d | none |
+| 9600000..9650000 and 9700000..9710000 | f6891a9 | none |
+| 9800000..9850000 | 5ca3c78 | one. In 9836572 a member of an idle shard never heard that its last entry was committed, which 7649e85 had fixed meanwhile. |
+
 ## What it does not reach
 
 Sockets, threads, RocksDB and the node's loop are imitated, not run. Steady clocks never drift. The limits on queues are

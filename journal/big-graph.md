@@ -43,6 +43,9 @@ The kernel's counters showed something else. In 38 seconds of the run, the secon
 The other seconds were 99.976% on time. The machines were joined by a tunnel, so we believe that it stalled. That is an inference, and the aim stays missed until a run on one machine or on a real network shows otherwise.
 With one copy in the region, nothing can hide such a stall; [a second copy](second-copy.md) and hedged reads might, and this build had neither.
 
+A smaller run with no network supports that. `USERS=1000000 MINUTES=7 GENERATORS=2 PEAK_FLAGS="--warm-up 30 --budget 105" make measure-big-graph` at 439e131 put 9.6 GB and three nodes in 917 MiB, on one of the machines.
+Its highest rate was 51,500, and at 36,000 its worst minute was 99.999% on time. Its nodes held 882 MiB, which is little margin. That build also had hedged reads, though it hedged none to speak of.
+
 ## What did not break
 
 - After `kill -9`, a machine's leader and follower were ready in 0.7 and 0.9 s.

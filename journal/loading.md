@@ -54,6 +54,8 @@ the log's flushes, so they show the noise.
 The worker's profile is now flat. Copying payloads is a sixth of it, since a write is decoded from its message, encoded into an entry, decoded again and encoded into a row. One worker applies about 200,000
 writes a second, and the aim is 215,000 with the start and the end of the load included. So a leader needs a second worker for it, which `liana dev` gives only on a machine of 60 cores.
 On 8 cores, a leader's CPU for five regions fell by a fifth, but the load was no faster, and 6fd6d29 was faster than either build. That machine is short of CPU and writes about 500 MB a second, so it says little about 32 cores.
+Tickets make no clear difference there: 36,300 and 43,100 links a second with them, and 43,000 and 40,000 without, in turn. They do deepen the queues of a starved cluster, which
+answered `UNKNOWN` to 1,443 and 299 writes with them, and to 9 and 5 without. Those were sent again. We did not find why they failed.
 The five regions also write 13 GB to one disk, which is 1.7 GB a second at the aim. [The benchmarks](../docs/benchmarks.md#loading) have the present figures.
 
 `liana import` gives each write a `ONCE` key, which costs a get and a row more. It needs the key, because a first attempt that arrived late could otherwise undo a later row for the same link.

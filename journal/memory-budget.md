@@ -44,4 +44,5 @@ peak is therefore not in our queues. We suspect RocksDB's write buffers and comp
 of `make bench-disk`, which are empty during the load. While it serves, that leader holds about 185 MiB.
 
 **What the followers got.** With 236 MiB each, and 768 MiB for the three nodes, five minutes at twice the highest rate killed nothing, but one follower reached 329 MiB. That left about 30 MiB.
-So they now have 228 MiB, where they had 200, and a busy connection is read half as far ahead.
+We then read half as far ahead of a busy connection, and tried 228 MiB. That was a wrong guess: in the next flood a follower was killed, though both held only 260 MiB of anonymous memory.
+The leader had risen from its usual 160 MiB to 226, for a reason that we have not found. So the followers have 208 MiB, where they had 200.

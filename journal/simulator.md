@@ -102,7 +102,8 @@ The next batches ran while many parts were changing, so each is on a newer commi
 | 9310000..9312000 | just before 403e90d | none |
 | 9500000..9520000 | 403e90d | none |
 | 9600000..9650000 and 9700000..9710000 | f6891a9 | none |
-| 9800000..9850000 | 5ca3c78 | one. In 9836572 a member of an idle shard never heard that its last entry was committed, which 7649e85 had fixed meanwhile. |
+| 9710000..9720000 and 9800000..9850000 | 5ca3c78 | one. In 9836572 a member of an idle shard never heard that its last entry was committed, which 7649e85 had fixed meanwhile. |
+| 9860000..9870000 | b74cea0 | none |
 
 ## What it does not reach
 

@@ -74,18 +74,9 @@ pub fn serve_alone(port: u16, http_port: u16, cluster_port: Option<u16>, mut opt
     let cluster_client = Some(cluster.local_addr()?.to_string());
     let [client_at, http_at, peer_at] = [&client, &http, &peer].map(TcpListener::local_addr);
     let (client_at, http_at) = (client_at?.to_string(), http_at?.to_string());
-    let node = |role: Role, peer, client| {
-        let (name, region) = (format!("{ALONE_REGION}-{}-1", role.as_str()), ALONE_REGION.into());
-        NodeSpec {
-            name,
-            role,
-            region,
-            peer,
-            peer_listen: None,
-            client,
-            cluster_client: None,
-            http: http_at.clone(),
-        }
+    let node = |role: Role, service| {
+        let name = format!("{ALONE_REGION}-{}-1", role.as_str());
+        NodeSpec::new(name, role, ALONE_REGION, service, http_at.clone())
     };
     let topology = Topology::new(ClusterSpec {
         id,
@@ -95,8 +86,8 @@ pub fn serve_alone(port: u16, http_port: u16, cluster_port: Option<u16>, mut opt
         regions: vec![ALONE_REGION.into()],
         rtt_ms: vec![vec![0.0]],
         nodes: vec![
-            node(Role::Leader, Some(peer_at?.to_string()), None),
-            NodeSpec { cluster_client, ..node(Role::Follower, None, Some(client_at.clone())) },
+            node(Role::Leader, peer_at?.to_string()),
+            NodeSpec { cluster_client, ..node(Role::Follower, client_at.clone()) },
         ],
         changes: None,
     })?;

@@ -101,16 +101,10 @@ impl Wish {
 
 impl Newcomer {
     fn spec(&self, shape: &Topology) -> NodeSpec {
-        let address = |role| (self.role == role).then(|| self.address.clone());
+        let (name, service, http) = (self.name.clone(), self.address.clone(), self.http.clone());
         let node = NodeSpec {
-            name: self.name.clone(),
-            role: self.role,
-            region: self.region.clone(),
-            peer: address(Role::Leader),
             peer_listen: self.listen.clone(),
-            client: address(Role::Follower),
-            cluster_client: None,
-            http: self.http.clone(),
+            ..NodeSpec::new(name, self.role, &self.region, service, http)
         };
         let cluster_client =
             self.cluster_address.clone().or_else(|| node.usual_cluster_client(shape.nodes()));

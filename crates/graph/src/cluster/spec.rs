@@ -67,6 +67,18 @@ pub struct NodeSpec {
     pub http: String,
 }
 
+impl NodeSpec {
+    /// The `service` address is for peers if the node is a leader, and otherwise for clients.
+    pub fn new(name: String, role: Role, region: &str, service: String, http: String) -> NodeSpec {
+        let (peer, client) = match role {
+            Role::Leader => (Some(service), None),
+            Role::Follower => (None, Some(service)),
+        };
+        let region = region.to_owned();
+        NodeSpec { name, role, region, peer, peer_listen: None, client, cluster_client: None, http }
+    }
+}
+
 impl Role {
     pub fn as_str(self) -> &'static str {
         match self {
@@ -115,19 +127,8 @@ impl ClusterSpec {
             for (role, count) in [(Role::Leader, leaders), (Role::Follower, followers)] {
                 nodes.extend((1..=count).map(|number| {
                     let name = format!("{region}-{}-{number}", role.as_str());
-                    let address = |owner| (role == owner).then(|| format!("{name}:1"));
-                    let (peer, client) = (address(Role::Leader), address(Role::Follower));
-                    let (region, http) = (region.clone(), format!("{name}:2"));
-                    NodeSpec {
-                        name,
-                        role,
-                        region,
-                        peer,
-                        peer_listen: None,
-                        client,
-                        cluster_client: None,
-                        http,
-                    }
+                    let (service, http) = (format!("{name}:1"), format!("{name}:2"));
+                    NodeSpec::new(name, role, region, service, http)
                 }));
             }
         }

@@ -77,21 +77,7 @@ impl Shape {
 
 /// The node `REGION-ROLE-NUMBER`. Its `service` address is for peers if it is a leader, else for clients.
 pub fn node(region: &str, role: Role, number: usize, service: String, http: String) -> NodeSpec {
-    let (peer, client) = match role {
-        Role::Leader => (Some(service), None),
-        Role::Follower => (None, Some(service)),
-    };
-    let name = format!("{region}-{}-{number}", role.as_str());
-    NodeSpec {
-        name,
-        role,
-        region: region.to_owned(),
-        peer,
-        peer_listen: None,
-        client,
-        cluster_client: None,
-        http,
-    }
+    NodeSpec::new(format!("{region}-{}-{number}", role.as_str()), role, region, service, http)
 }
 
 /// Writes a new cluster file. It never replaces one: the id in it is the key to that cluster's disks.

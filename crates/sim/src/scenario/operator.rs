@@ -120,8 +120,6 @@ impl Operator {
 
 pub fn newcomer(shape: &Topology, region: RegionId, role: Role) -> Edit {
     let name = format!("new-{}", shape.nodes().len());
-    let address = |owner| (role == owner).then(|| format!("{name}:1"));
-    let (peer, client, http) = (address(Role::Leader), address(Role::Follower), format!("{name}:2"));
-    let region = shape.regions()[usize::from(region)].clone();
-    Edit::Add(NodeSpec { name, role, region, peer, peer_listen: None, client, cluster_client: None, http })
+    let (service, http) = (format!("{name}:1"), format!("{name}:2"));
+    Edit::Add(NodeSpec::new(name, role, &shape.regions()[usize::from(region)], service, http))
 }

@@ -7,7 +7,6 @@ use liana_wire::client::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest
 use smallvec::SmallVec;
 
 use crate::record::Seen;
-use crate::writes::Pending;
 
 /// Names a session. It is never used twice.
 pub type ClientId = u64;
@@ -118,6 +117,17 @@ pub(crate) struct Write {
     /// It is small, and its connection has few other writes unanswered.
     pub is_light: bool,
     pub deadline: Millis,
+}
+
+/// A write that a partition has taken, and not yet answered.
+pub(crate) struct Pending {
+    pub write: Write,
+    pub shard: ShardId,
+    /// The shard that must mirror it.
+    pub far: Option<ShardId>,
+    pub sent_at: Millis,
+    /// What its session must record before the client is told.
+    pub unstable: Vec<(Key, Seen)>,
 }
 
 #[derive(Clone, Copy)]

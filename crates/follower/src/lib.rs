@@ -12,6 +12,7 @@ mod auditor;
 mod follower;
 mod interest;
 mod job;
+mod outage;
 mod overload;
 mod partitions;
 mod random;
@@ -26,6 +27,7 @@ mod unsubscribe_policy;
 mod uplink;
 mod view;
 mod waste;
+mod write_window;
 mod writes;
 
 pub use activity::{Activity, HedgeCounts};

@@ -10,13 +10,13 @@ use liana_wire::peer::{Links, Message, Proposal};
 use crate::activity::Activity;
 use crate::interest::Awake;
 use crate::job::{Answer, ClientId, Content, Job, Tally, Work};
+use crate::outage::Outage;
 use crate::partitions::shared::{Shared, Standing};
 use crate::partitions::usage::Usage;
 use crate::reads::{Admission, LARGE_ANSWER};
 use crate::record::{Record, Seen};
 use crate::source::{HeartbeatRequests, Source};
 use crate::view::View;
-use crate::writes::Outage;
 
 /// Once this much has been answered in a turn, further reads wait for the next tick. Up to four partitions divide it.
 const ANSWER_BYTES_PER_TURN: usize = 16 << 20;

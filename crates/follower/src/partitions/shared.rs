@@ -15,10 +15,11 @@ use super::lock::Locks;
 use super::usage::{Totals, Use};
 use crate::interest::Interest;
 use crate::job::{Job, Work};
+use crate::outage::Outage;
 use crate::status::Status;
 use crate::unsubscribe_policy::UnsubscribePolicy;
 use crate::view::View;
-use crate::writes::{Outage, Window};
+use crate::write_window::Window;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {

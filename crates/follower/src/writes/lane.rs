@@ -10,9 +10,9 @@ use liana_graph::{Millis, Now, ShardId};
 use liana_wire::client::{Code, Error};
 
 use super::order::Order;
-use super::outage::Outage;
-use super::pending::Pending;
 use super::throttle::Throttle;
+use crate::job::Pending;
+use crate::outage::Outage;
 use crate::partitions::shared::Standing;
 use crate::source::Route;
 use crate::uplink::Uplink;

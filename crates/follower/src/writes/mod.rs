@@ -1,4 +1,4 @@
-//! Writes, from a session's hands to their acknowledgment.
+//! Carries each write from its session to its acknowledgment.
 //!
 //! A write waits its turn in its shard's [`Lane`]. Once it is committed, it waits here until this
 //! follower's own watermarks cover it. So a connection needs no token to see its own writes, and with a near
@@ -7,10 +7,8 @@
 
 mod lane;
 mod order;
-mod outage;
 mod pending;
 mod throttle;
-mod window;
 
 use std::collections::BTreeSet;
 
@@ -19,10 +17,7 @@ use liana_graph::{Millis, Now, ShardId, Version};
 use liana_wire::client::Code;
 
 use self::lane::Lane;
-pub use self::outage::Outage;
-pub use self::pending::Pending;
-pub use self::window::Window;
-use crate::job::Write;
+use crate::job::{Pending, Write};
 use crate::partitions::usage::Use;
 use crate::source::Route;
 use crate::uplink::Uplink;

@@ -10,8 +10,8 @@ use std::ops::RangeInclusive;
 
 use liana_graph::Map;
 
-use super::pending::{Pending, Subject};
-use crate::job::Hole;
+use super::pending::Subject;
+use crate::job::{Hole, Pending};
 use crate::source::Route;
 
 /// A merge can cost a thousand times its size, so no more are in flight for one object than a log entry holds.

@@ -6,22 +6,12 @@ use liana_graph::{Id, Key, Millis, ShardId, Version, Watermark};
 use liana_wire::client::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use crate::job::{ClientId, Content, Hole, Job, WRITE_TIME, Work, Write, error_reply};
+use crate::job::{ClientId, Content, Hole, Job, Pending, WRITE_TIME, Work, Write, error_reply};
 use crate::record::Seen;
 use crate::uplink::Uplink;
 
 /// How long, in the shard's age, a write stays good after it is sent.
 const LIFE: Millis = 60_000;
-
-pub struct Pending {
-    write: Write,
-    pub shard: ShardId,
-    /// The shard that must mirror it.
-    pub far: Option<ShardId>,
-    pub sent_at: Millis,
-    /// What its session must record before the client is told.
-    unstable: Vec<(Key, Seen)>,
-}
 
 /// Writes of one client that may name the same object or link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -6,7 +6,7 @@ use liana_leader::{Dispatcher, Settings};
 use liana_store::{Assignment, Start};
 use mio::Poll;
 
-use super::disk_threads::DiskThreads;
+use super::disk_queues::DiskThreads;
 use super::network::{self, Network};
 use super::node::{Node, Receiving, Stop};
 use super::scheduler::Scheduler;

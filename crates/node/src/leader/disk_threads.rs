@@ -1,57 +1,23 @@
 //! The threads that wait for the disk, so that the workers need not. All workers share them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::thread::Scope;
 use std::time::Duration;
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded, unbounded};
-use liana_graph::ShardId;
+use crossbeam_channel::{Receiver, RecvTimeoutError};
 use liana_leader::ReadBatch;
 use liana_store::disk::{Result, keys_of_replica};
 
+use super::disk_queues::{DiskQueues, SyncRequest, Upkeep};
 use super::node::Node;
 use super::scheduler::Scheduler;
 use crate::clock;
-use crate::disk::ReaderPool;
 use crate::spacing::Spacing;
 use crate::stall::Watch;
 
 const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// One of them reads or writes over 100 MB of a snapshot in a second.
 const MOST_SNAPSHOT_THREADS: usize = 4;
-
-pub enum Upkeep {
-    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
-    Sweep(ShardId),
-    /// Spares the next start from replaying the write-ahead log, while the region's misses wait.
-    Flush,
-}
-
-enum SyncRequest {
-    Worker { worker: usize, sync: u64 },
-    Everything { done: Sender<()> },
-}
-
-/// The threads end when its last clone is dropped. The queues to them need no bound of their own: each worker limits
-/// its unfinished reads, and its unsynced proposals.
-#[derive(Clone)]
-pub struct DiskThreads {
-    syncs: Sender<SyncRequest>,
-    quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
-    slow_reads: Sender<(usize, ReadBatch)>,
-    snapshots: Sender<(usize, ReadBatch)>,
-    upkeep: Sender<Upkeep>,
-}
-
-/// The other ends of those queues, before the threads have started.
-pub struct DiskQueues {
-    syncs: Receiver<SyncRequest>,
-    quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
-    slow_reads: Receiver<(usize, ReadBatch)>,
-    snapshots: Receiver<(usize, ReadBatch)>,
-    upkeep: Receiver<Upkeep>,
-}
 
 impl DiskQueues {
     pub fn start_threads<'s>(self, scope: &'s Scope<'s, '_>, scheduler: &'s Scheduler, readers: usize) {
@@ -70,54 +36,6 @@ impl DiskQueues {
         }
         node.spawn(scope, "sync", move || Ok(run_syncs(scheduler, self.syncs)?));
         node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, self.upkeep)?));
-    }
-}
-
-impl DiskThreads {
-    pub fn new() -> (DiskThreads, DiskQueues) {
-        let (syncs, slow, snapshots, upkeep) = (unbounded(), unbounded(), unbounded(), unbounded());
-        let quick = Arc::new(ReaderPool::new());
-        (
-            DiskThreads {
-                syncs: syncs.0,
-                quick_reads: quick.clone(),
-                slow_reads: slow.0,
-                snapshots: snapshots.0,
-                upkeep: upkeep.0,
-            },
-            DiskQueues {
-                syncs: syncs.1,
-                quick_reads: quick,
-                slow_reads: slow.1,
-                snapshots: snapshots.1,
-                upkeep: upkeep.1,
-            },
-        )
-    }
-
-    pub fn sync(&self, worker: usize, sync: u64) {
-        _ = self.syncs.send(SyncRequest::Worker { worker, sync });
-    }
-
-    /// Waits until all that the workers have written is durable. Returns false if the disk failed.
-    pub fn sync_everything(&self) -> bool {
-        let (done, finished) = bounded(1);
-        _ = self.syncs.send(SyncRequest::Everything { done });
-        finished.recv().is_ok()
-    }
-
-    pub fn see_to(&self, task: Upkeep) {
-        _ = self.upkeep.send(task);
-    }
-
-    pub fn read(&self, worker: usize, batch: ReadBatch) {
-        if batch.is_for_snapshot() {
-            _ = self.snapshots.send((worker, batch));
-        } else if batch.is_slow() {
-            _ = self.slow_reads.send((worker, batch));
-        } else {
-            self.quick_reads.push((worker, batch));
-        }
     }
 }
 

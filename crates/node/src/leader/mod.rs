@@ -3,6 +3,7 @@
 
 mod assembly;
 mod backlog;
+mod disk_queues;
 mod disk_threads;
 mod mailbox;
 mod network;

@@ -4,7 +4,7 @@ use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_store::disk::Result;
 
-use super::disk_threads::DiskThreads;
+use super::disk_queues::DiskThreads;
 use super::node::Node;
 use crate::admin::Request;
 use crate::clock;

@@ -10,7 +10,7 @@ use liana_health::{DamageReport, Report};
 use liana_leader::Stats;
 use liana_store::TICK;
 
-use super::disk_threads::{DiskThreads, Upkeep};
+use super::disk_queues::{DiskThreads, Upkeep};
 use super::node::{Node, Stop};
 use super::orders::Orders;
 use crate::clock::{self, Ticker};

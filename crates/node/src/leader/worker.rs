@@ -8,7 +8,7 @@ use liana_store::TICK;
 use liana_store::disk::Result;
 
 use super::backlog::flush_within_share;
-use super::disk_threads::{DiskThreads, Upkeep};
+use super::disk_queues::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
 use super::node::Node;
 use crate::clock::{self, LOOK_AGAIN};

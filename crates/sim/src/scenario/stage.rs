@@ -1,6 +1,6 @@
 //! What every trial works with.
 
-use super::damage::Decay;
+use super::damage::decay::Decay;
 use super::operator::Operator;
 use super::tally::Tally;
 use super::traffic::Traffic;

@@ -13,6 +13,13 @@ use crate::cluster::Cluster;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
+/// The faults that take nothing from a disk, which may therefore be mixed freely with damage.
+#[rustfmt::skip]
+pub const HARMLESS_FAULTS: &[Fault] = &[
+    Kill, PowerCut, PowerCut, Blackout, FullDisk, SlowDisk, SlowNode, Pause, Partition, Partition, OneWayCut,
+    BrokenConnections, Congestion, Loss, ClockJump,
+];
+
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[
     Kill, PowerCut, Blackout, OldDisk, OldDisk, EmptyDisk, FullDisk, SlowDisk, SlowNode, Pause, Freeze,

@@ -7,7 +7,6 @@ use liana_graph::{NodeId, RegionId, ShardId};
 use liana_store::Members;
 use liana_store::disk::MemoryEngine;
 
-use super::HARMLESS_FAULTS;
 use super::injury::{Injury, draw_block_in};
 use super::repair::scrub_all;
 use super::verdict::{await_verdicts, check_best_copies, check_forks, check_refusals, find_survivors};
@@ -46,7 +45,7 @@ pub fn strike(stage: &mut Stage) -> Checked<Aftermath> {
     }
     let survivors = find_survivors(&stage.cluster);
     if away.is_empty() && stage.dice.one_in(3) {
-        storm::rage_with(HARMLESS_FAULTS, stage)?;
+        storm::rage_with(storm::HARMLESS_FAULTS, stage)?;
     }
     heal_except(&away, stage)?;
     let lost = await_verdicts(&away, stage)?;

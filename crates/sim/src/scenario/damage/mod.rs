@@ -7,26 +7,17 @@
 //! - `verdict`: the shards concerned must refuse, and the others must serve.
 //! - `restoration`: an operator recovers the shards that were lost.
 
-mod decay;
+pub(super) mod decay;
 mod disaster;
 mod injury;
 mod repair;
 mod restoration;
 mod verdict;
 
-pub use self::decay::Decay;
-use super::faults::Fault::{self, *};
 use super::run::run_scenario;
 use super::stage::Stage;
 use super::tally::Tally;
 use crate::violation::Checked;
-
-/// The faults that take nothing from a disk, which may therefore be mixed freely with damage.
-#[rustfmt::skip]
-const HARMLESS_FAULTS: &[Fault] = &[
-    Kill, PowerCut, PowerCut, Blackout, FullDisk, SlowDisk, SlowNode, Pause, Partition, Partition, OneWayCut,
-    BrokenConnections, Congestion, Loss, ClockJump,
-];
 
 /// The same seed always gives the same run. With `trace`, all that happens in it is printed.
 pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Tally> {

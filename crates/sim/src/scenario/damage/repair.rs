@@ -6,7 +6,6 @@ use liana_graph::recovery::CopyState;
 use liana_graph::{NodeId, ShardId};
 use liana_wire::peer::Health;
 
-use super::HARMLESS_FAULTS;
 use super::decay::Decay;
 use super::injury::{Injury, draw_block_in, is_damaged};
 use crate::clients::Expectations;
@@ -67,7 +66,7 @@ pub fn in_a_storm(stage: &mut Stage) -> Checked {
     }
     let head_start = stage.dice.skewed(10 * SECOND);
     stage.run_for(head_start)?;
-    storm::rage_with(HARMLESS_FAULTS, stage)?;
+    storm::rage_with(storm::HARMLESS_FAULTS, stage)?;
 
     stage.decay = None;
     scrub_all(&mut stage.cluster);

@@ -2,7 +2,7 @@
 
 use liana_graph::cluster::{Role, Survive};
 use liana_graph::recovery::{CopyNumber, CopyState};
-use liana_graph::{Id, NodeId, ShardId};
+use liana_graph::{Id, Key, NodeId, ShardId};
 use liana_sim::world::{BadBlock, Plan};
 use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::disk::{MemoryEngine, RawKey, Space};
@@ -96,7 +96,11 @@ pub fn recover_all(cluster: &mut Cluster, node: NodeId, state: CopyState) -> Che
     }
     cluster.await_well()?;
     // A shard that lost only empty entries may have forked with no survivor to show it, and so was not recovered.
+    // No answer of a forked shard is checked, so it must be one that holds nothing.
     let forked = std::mem::take(&mut cluster.model.losses.forked);
+    let is_in_fork = |key: &Key| forked.contains_key(&cluster.model.shard_of(*key));
+    assert!(!forked.contains_key(&SHARD), "the story's shard has forked, and was not named as lost");
+    assert_eq!(cluster.model.items.keys().find(is_in_fork), None, "it is in a fork that was not recovered");
     cluster.model.losses = Default::default();
     cluster.model.losses.forked = forked;
     cluster.audit()

@@ -97,14 +97,16 @@ impl Inventory {
         &self.set_aside
     }
 
-    /// Empties the spare area and takes the next one. The engine can then add tables there without ordering them against
-    /// the deletion of earlier rows.
+    /// Empties the spare area and takes the one after all that are in use. A salvage takes a snapshot's tables for the
+    /// oldest, so an earlier deletion of their area would hide their rows.
     pub fn renew_spare(&mut self, draft: &mut Draft) {
         self.clear_spare(draft);
         let is_free = |&number: &CopyNumber| {
             number != self.live && self.set_aside.iter().all(|copy| copy.number != number)
         };
-        let mut later = (1..=CopyNumber::MAX).map(|step| self.spare.wrapping_add(step));
+        let last =
+            self.set_aside.iter().map(|copy| copy.number).fold(self.live.max(self.spare), CopyNumber::max);
+        let mut later = (1..=CopyNumber::MAX).map(|step| last.wrapping_add(step));
         self.spare = later.find(is_free).unwrap_or(self.spare);
         draft.clear(Space::Log, self.spare().all());
         self.save(draft);
@@ -156,5 +158,28 @@ impl Inventory {
         };
         let full = || DiskError::Failed(format!("shard {} has too many copies set aside", self.shard));
         (0..=CopyNumber::MAX).find(is_unused).ok_or_else(full)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::disk::MemoryEngine;
+
+    #[test]
+    fn each_snapshot_arrives_in_an_area_that_has_never_been_deleted() {
+        let mut draft = Draft::new(Arc::new(MemoryEngine::default()));
+        let mut inventory = Inventory::empty(0);
+        let mut used = BTreeSet::from([inventory.live, inventory.spare]);
+        for snapshot in 0..200 {
+            inventory.renew_spare(&mut draft);
+            assert!(used.insert(inventory.spare), "snapshot {snapshot} reuses area {}", inventory.spare);
+            if snapshot % 3 != 2 {
+                inventory.switch_to_spare();
+            }
+        }
     }
 }

@@ -45,6 +45,7 @@ for name in ${*:-$(basename -s .patch crates/sim/defects/*.patch)}; do
     if grep -q '^Promise 9' "$patch"; then seeds=(--damage --seeds 0..500); fi
     caught=$(failed_seed "${seeds[@]}" || failed_story) || { caught="NOT CAUGHT" && missed=1; }
     printf '%-26s %.150s\n' "$name" "$caught"
-    plant "$scratch/tree" --reverse "$patch"
+    # A patch has no context, so reversing it could put a deleted line back in the wrong place.
+    plant "$scratch/tree" --numstat "$patch" | cut -f3 | while read -r file; do cp "$file" "$scratch/tree/$file"; done
 done
 exit $missed

@@ -38,7 +38,11 @@ So [every ingestion leaves a gap on purpose](../crates/node/src/disk/rocks/inges
 **The random damage test found one thing that we had missed.** RocksDB's repair tool rejects an ingested table, because it names no column family. A node
 that lost its MANIFEST after a rebuild would never have started. The salvage now rewrites such tables first.
 
-After that fix, 185 seeds of the test passed (`LIANA_DAMAGE_SEEDS=0..185 cargo test --release --workspace --lib after_tables_were_ingested`). The trials of power cuts now also
+**A review found another.** The next area was counted from the spare one, and installing a snapshot makes the old live area the spare. So a replica's second snapshot
+went to an area that the first had deleted. In a store with such a deletion, a salvage without the MANIFEST kept 0 of a table's 400 rows. The next area now follows all that are in use.
+The numbers wrap round after 256 transfers, and a deletion that compaction has not dropped by then can still hide rows from such a salvage. The original files are kept.
+
+After the first fix, 185 seeds of the test passed (`LIANA_DAMAGE_SEEDS=0..185 cargo test --release --workspace --lib after_tables_were_ingested`). The trials of power cuts now also
 cut during a rebuild, and 78 such cuts lost nothing and raised no false alarm (`liana-trials power`, with 40 trials and then 60).
 
 **The simulator found another.** A chunk is now acknowledged later than it arrives. A replica that was damaged in between owed an answer that never came, and its source

@@ -37,6 +37,35 @@ fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_gro
     Ok(())
 }
 
+/// Two empty replicas cannot elect the sleeper, because they know that they are rebuilding. A replica on an old disk does
+/// not know that, so only the shape's record of the arrival keeps the old group from electing a primary.
+#[test]
+fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_old_group() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (sleeper, restored, comrades, abroad, follower) = (0, 1, [1, 2], [4, 5, 6], 7);
+    reshape(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
+    let old_disk = cluster.world.back_up(restored);
+    cluster.world.isolate(&[sleeper]);
+    cluster.world.pause(sleeper);
+    reshape(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+    save(&mut cluster, follower, put(id, "written abroad"))?;
+
+    cluster.world.cut(&abroad, &comrades);
+    reshape(&mut cluster, &[Edit::Home(SHARD, 0)], 15 * SECOND)?;
+    assert!(comrades.iter().all(|&node| cluster.health(node, SHARD).is_some()));
+    cluster.world.swap_disk(restored, old_disk);
+    cluster.world.start(restored)?;
+    cluster.world.reconnect(&[0, 1, 2], &[0, 1, 2]);
+    cluster.world.resume(sleeper);
+    cluster.run_for(15 * SECOND)?;
+
+    cluster.world.heal()?;
+    reshape(&mut cluster, &[], 30 * SECOND)?;
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(follower, get_fresh(id))?), "written abroad");
+    cluster.audit()
+}
+
 /// Were the new voter simply added first, its region would for a moment have two votes of four.
 #[test]
 fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked {

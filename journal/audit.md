@@ -311,6 +311,35 @@ Three checks of the simulator changed after that. A third reviewer, who wrote no
 for absent. Its replicas start as if from an old disk, and not as rebuilding. That needs a rollback, and a bad block that ends just before the reports' keys in an older table of the log.
 The reviewer traced this in the code. It has since been [reproduced and fixed](bugs-found.md#a-repair-could-hide-a-report-of-a-rollback).
 
+## Tests that changed since 2d1aa9d
+
+A reviewer who wrote none of the changes read every difference in the existing tests and checkers, and planted a defect where reading left a question.
+
+| Change | Verdict |
+|---|---|
+| `MemoryEngine::is_damaged` counts a bad block until its deletion is synced (damage seed 55399) | The scenario was wrong: it damaged a majority where it promised to spare one. The check of repairs uses the same function, and is now stricter. |
+| The stories' `recover_all` keeps the forks that nothing exposed | **Weakened, now restored.** It excused every answer of any shard that had forked and was not named as lost. Such a shard must now hold no item, and may not be the story's own. |
+| A forked shard's replica need not reach the end of the abandoned log to count as caught up | As strict. The old comparison passed only because empty entries made every fork longer. |
+| The witness holds a term that was won again to its new winner, and reads the term of a truncated entry | As strict. Both matter only where a scenario allows a fork, and a second primary still fails at once anywhere else. |
+| The story of a leader that loses power in a cut repeats its cut | As strict. It repeats only until the leader has lost something, fails if that never happens, and still catches *no-reminder*. |
+| `shim.c` records a log's write position instead of its length | As strict. The length would count the padding as synced, and so keep unsynced writes. |
+| After a fallback, a story and a process test expect the newer cached value instead of a refusal | Stricter. The story still demands the refusal of a deleted object, and catches *ignored-record*. |
+| The story of a shed refill has a vast window, and that of large replays breaks every connection | As strict. The first still catches *dropped-refill*, and the second no longer depends on dice. |
+| The unit tests of shedding, the client's window, memory and routing, and the clients' own tests | They follow new interfaces and the new slots, with the same limits. The test of the memory's parts starts at 256 MiB instead of 200. |
+| The random damage test, the power trials, the fuzzers and `liana verify` | They gained cases, and the old seeds draw as before. `verify` does not hold its new hedged calls to the 5 s, since each may be several commands. |
+| The benchmark's checker | Unchanged. It does not see an answer that the hedging client drops; `--no-hedging` drops none. An older answer from the same follower still reaches it. |
+| *ack-before-fsync*, *unproven-replica*, *vote-from-old-disk*, *old-barrier* | The same defects. *old-barrier* also took out a new condition, and now plants only its own. |
+| The new slots and idle shards reshuffled every seed | No limit changed, but `seeds_that_once_failed_pass` no longer replays the failures that its seeds once had. |
+
+All 70 planted defects were then run against the seeds and stories of `scripts/defects.sh`, between 758d819 and d130e13. That found two flaws, and both are fixed.
+
+- **Nothing caught *forgotten-arrival*.** Its story had also passed with the defect at 2d1aa9d, because empty replicas cannot elect anybody under promise 9.
+  A new story gives one of them an old disk instead, and catches it.
+- **`make defects` stopped with a build error.** It removed each patch by reversing it, which put a deleted line back at a line number that had since moved. It now copies the files back.
+
+The reviewer also read the early votes, the idle rounds, hedged misses, paged answers, the padded log, `MultiGet` and ingested snapshots, and found
+[one flaw, in the salvage of a second snapshot](ingesting-snapshots.md).
+
 ## The audit of damage, recovery and the one rule
 
 An auditor who had written none of the code listed the promises, and wrote a recorder and a checker of their own. Seven runs were at 09795ba and three at 5c40fac.

@@ -540,3 +540,9 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Cause.** The replica had the last entry, but the message that carried its commit index was a repeat, which Raft answers without reading.
   Raft's next heartbeat would have repeated the index. But an idle shard dropped its heartbeats to any member that had acknowledged the whole log.
 - **Fix.** The heartbeats go on until the member has also reported that commit index.
+
+## After a large reply, a pipeline waited twice for its errors
+
+- **Symptom.** In a region that was cut off, 20,000 pipelined `FRESH` reads took 9.3 s to fail, if the connection's last reply had been large. Otherwise they took 4.7 s.
+- **Cause.** Since 26f9c48, a connection with large replies has only a few reads open at once. The rest of its pipeline stayed in the socket, where no deadline runs.
+- **Fix.** While only that limit holds a connection back, the follower goes on reading its commands, up to 2 MiB, and each keeps its time of arrival.

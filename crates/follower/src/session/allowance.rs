@@ -5,6 +5,8 @@ const MOST_WRITE_BYTES: usize = 8 << 20;
 const MOST_HOLES: usize = 32_768;
 /// An unanswered command takes about this much memory, beside its data.
 const HOLE_BYTES: usize = 512;
+/// A read of one item takes about this much input.
+const READ_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Allowance {
@@ -19,6 +21,11 @@ impl Allowance {
             holes: (bytes / 2 / HOLE_BYTES).min(MOST_HOLES),
             write_bytes: (bytes / 2).min(MOST_WRITE_BYTES),
         }
+    }
+
+    /// About how much input holds as many reads as the session may have unanswered.
+    pub(super) fn command_bytes(&self) -> usize {
+        self.holes * READ_BYTES
     }
 }
 

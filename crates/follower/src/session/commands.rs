@@ -121,6 +121,7 @@ impl Session {
     fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
         (self.paused, self.has_yielded, self.needed) = (false, false, 0);
+        self.read_ahead = FEW_COMMANDS;
         loop {
             let length = match Framing::split(&input[taken..], &mut frame) {
                 Ok(length) | Err(Framing::Incomplete(length)) if length > self.sizes.request => {
@@ -172,10 +173,15 @@ impl Session {
             self.has_yielded = true;
             return false;
         }
-        if self.output.holes() > desk.allowance.holes.min(self.most_holes)
+        if self.output.holes() > desk.allowance.holes
             || self.output.unanswered_writes() > desk.allowance.write_bytes
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
+            return false;
+        }
+        if self.output.holes() > self.most_holes {
+            // The pipeline is within its allowance, so its commands are owed their answers in time.
+            self.read_ahead = desk.allowance.command_bytes().max(FEW_COMMANDS);
             return false;
         }
         let mut request = self.parse(words, view, desk.batch.vacancy());

@@ -105,6 +105,8 @@ pub struct Session {
     pub(super) hits_end_at: usize,
     /// How many unanswered items it may have, so that their replies fit even if they are as large as its recent ones.
     pub(super) most_holes: usize,
+    /// How much input it takes while it is paused. A command's deadline runs only once the session has taken its bytes.
+    pub(super) read_ahead: usize,
     /// It is paused only so that other sessions have their turn.
     pub(super) has_yielded: bool,
     pub(super) load: ClientLoad,
@@ -147,6 +149,7 @@ impl Session {
             turn_ends_at: 0,
             hits_end_at: 0,
             most_holes: usize::MAX,
+            read_ahead: FEW_COMMANDS,
             has_yielded: false,
             load: ClientLoad::new(client),
             output: Output::default(),
@@ -164,7 +167,7 @@ impl Session {
         let awaits_catalog = || self.catalog_check.is_running() || !self.defines.is_empty();
         let has_room = || match awaits_catalog() {
             true => self.ahead.bytes() < READ_AHEAD,
-            false => self.input.len() + self.ahead.bytes() < FEW_COMMANDS,
+            false => self.input.len() + self.ahead.bytes() < self.read_ahead,
         };
         self.is_open() && (!self.paused || has_room())
     }

@@ -1,6 +1,6 @@
 //! One client cannot spoil another's reads, nor take a node far past its memory. `make measure-neighbours` times the same.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
@@ -127,6 +127,27 @@ fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
         let (_, count, links): List = db.call("LINK.RANGE 1 fat 0 1000");
         assert!(links.len() as u64 == count && is_right(&links[(count - LINKS) as usize..], 199));
     }
+}
+
+/// If the rest of the pipeline stayed in the socket, its five seconds would begin only after the first reads had failed.
+#[test]
+fn a_large_reply_does_not_make_a_later_pipeline_wait_twice_for_its_errors() {
+    const READS: usize = 10_000;
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let mut db = dev.client("a");
+    put_a_megabyte(&mut db, 1, "x");
+    db.data(1);
+    let mut socket = TcpStream::connect(site.address()).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    socket.write_all(b"OBJ.GET 1\r\n").unwrap();
+    lines.find(|line| line.len() >= 1_000_000).unwrap();
+
+    dev.fault("isolate a-follower-1");
+    let began = Instant::now();
+    socket.write_all("OBJ.GET 2 FRESH\r\n".repeat(READS).as_bytes()).unwrap();
+    assert_eq!(lines.take(READS).filter(|line| line.starts_with("-UNAVAILABLE")).count(), READS);
+    assert!(began.elapsed() < Duration::from_secs(8), "the pipeline took {:?}", began.elapsed());
 }
 
 #[test]

@@ -546,3 +546,9 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** In a region that was cut off, 20,000 pipelined `FRESH` reads took 9.3 s to fail, if the connection's last reply had been large. Otherwise they took 4.7 s.
 - **Cause.** Since 26f9c48, a connection with large replies has only a few reads open at once. The rest of its pipeline stayed in the socket, where no deadline runs.
 - **Fix.** While only that limit holds a connection back, the follower goes on reading its commands, up to 2 MiB, and each keeps its time of arrival.
+
+## An idle worker left a deleted bad block unsynced
+
+- **Symptom.** Damage seed 306706 ended with damage in a live copy.
+- **Cause.** The bad block lay in a log entry that was then truncated. A truncation needs no sync, and since idle shards stopped committing empty entries, none came for 20 s. A power cut would have brought the block back.
+- **Fix.** An idle worker syncs one in eight of its probes of the disk, about every 2.4 s. That also finds a disk whose syncs fail before a client's write does.

@@ -32,6 +32,7 @@ use crate::settings::{Settings, Start};
 /// turns, so catching up with a long log must not make one turn long.
 const ROWS_PER_TURN: usize = 200;
 const TICKS_PER_BEAT: u64 = 3;
+const BEATS_PER_IDLE_SYNC: u64 = 8;
 
 pub struct Store {
     host: Arc<Host>,
@@ -188,9 +189,13 @@ impl Store {
     }
 
     /// Idle shards write nothing, but a disk that is full or has failed must be noticed before a client's write meets it.
+    /// Some probes are also synced, which tests the sync and saves the last writes that needed none, such as a truncation.
     fn probe_disk(&mut self) {
         if std::mem::replace(&mut self.sync_at_beat, self.sync) == self.sync && !self.engine_is_behind {
             self.draft.delete(Space::Log, keys::disk_probe());
+            if self.ticks.is_multiple_of(BEATS_PER_IDLE_SYNC * TICKS_PER_BEAT) {
+                self.sync += 1;
+            }
         }
     }
 

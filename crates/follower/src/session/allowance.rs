@@ -12,6 +12,8 @@ const READ_BYTES: usize = 64;
 pub struct Allowance {
     pub(super) holes: usize,
     pub(super) write_bytes: usize,
+    /// The input that a session takes while it has too many holes. A command takes far less room there than as a hole.
+    pub(super) read_ahead: usize,
 }
 
 impl Allowance {
@@ -20,12 +22,8 @@ impl Allowance {
         Allowance {
             holes: (bytes / 2 / HOLE_BYTES).min(MOST_HOLES),
             write_bytes: (bytes / 2).min(MOST_WRITE_BYTES),
+            read_ahead: (bytes / 8).min(MOST_HOLES * READ_BYTES),
         }
-    }
-
-    /// About how much input holds as many reads as the session may have unanswered.
-    pub(super) fn command_bytes(&self) -> usize {
-        self.holes * READ_BYTES
     }
 }
 

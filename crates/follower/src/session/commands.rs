@@ -173,15 +173,14 @@ impl Session {
             self.has_yielded = true;
             return false;
         }
-        if self.output.holes() > desk.allowance.holes
-            || self.output.unanswered_writes() > desk.allowance.write_bytes
+        if self.output.unanswered_writes() > desk.allowance.write_bytes
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
             return false;
         }
-        if self.output.holes() > self.most_holes {
-            // The pipeline is within its allowance, so its commands are owed their answers in time.
-            self.read_ahead = desk.allowance.command_bytes().max(FEW_COMMANDS);
+        if self.output.holes() > desk.allowance.holes.min(self.most_holes) {
+            // A command's deadline runs only once it has left the socket, so the session goes on taking input.
+            self.read_ahead = desk.allowance.read_ahead.max(FEW_COMMANDS);
             return false;
         }
         let mut request = self.parse(words, view, desk.batch.vacancy());

@@ -546,6 +546,7 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** In a region that was cut off, 20,000 pipelined `FRESH` reads took 9.3 s to fail, if the connection's last reply had been large. Otherwise they took 4.7 s.
 - **Cause.** Since 26f9c48, a connection with large replies has only a few reads open at once. The rest of its pipeline stayed in the socket, where no deadline runs.
 - **Fix.** While only that limit holds a connection back, the follower goes on reading its commands, up to 2 MiB, and each keeps its time of arrival.
+- **The same limit broke tickets.** After a reply of 1 MB, 33 reads that waited in a cut held up every hit on the connection for 4.6 s. A connection with tickets is now exempt from it.
 
 ## An idle worker left a deleted bad block unsynced
 

@@ -178,7 +178,9 @@ impl Session {
         {
             return false;
         }
-        if self.output.holes() > desk.allowance.holes.min(self.most_holes) {
+        // With tickets, replies do not pile up behind a slow one, and no hit may wait for other commands.
+        let most_holes = if self.output.gives_tickets { usize::MAX } else { self.most_holes };
+        if self.output.holes() > desk.allowance.holes.min(most_holes) {
             // A command's deadline runs only once it has left the socket, so the session goes on taking input.
             self.read_ahead = desk.allowance.read_ahead.max(FEW_COMMANDS);
             return false;

@@ -129,25 +129,43 @@ fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
     }
 }
 
+/// Sends `handshake`, reads a cached megabyte, and then cuts the follower off. Returns the connection and its further lines.
+fn cut_off_after_a_large_reply(
+    site: &Site,
+    dev: &Dev,
+    handshake: &str,
+) -> (TcpStream, impl Iterator<Item = String> + use<>) {
+    let mut db = dev.client("a");
+    put_a_megabyte(&mut db, 1, "x");
+    db.data(1);
+    let mut socket = TcpStream::connect(site.address()).unwrap();
+    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
+    write!(socket, "{handshake}OBJ.GET 1\r\n").unwrap();
+    lines.find(|line| line.len() >= 1_000_000).unwrap();
+    dev.fault("isolate a-follower-1");
+    (socket, lines)
+}
+
 /// If the rest of the pipeline stayed in the socket, its five seconds would begin only after the first reads had failed.
 #[test]
 fn a_large_reply_does_not_make_a_later_pipeline_wait_twice_for_its_errors() {
     const READS: usize = 10_000;
     let site = Site::new();
     let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
-    let mut db = dev.client("a");
-    put_a_megabyte(&mut db, 1, "x");
-    db.data(1);
-    let mut socket = TcpStream::connect(site.address()).unwrap();
-    let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
-    socket.write_all(b"OBJ.GET 1\r\n").unwrap();
-    lines.find(|line| line.len() >= 1_000_000).unwrap();
-
-    dev.fault("isolate a-follower-1");
+    let (mut socket, lines) = cut_off_after_a_large_reply(&site, &dev, "");
     let began = Instant::now();
     socket.write_all("OBJ.GET 2 FRESH\r\n".repeat(READS).as_bytes()).unwrap();
     assert_eq!(lines.take(READS).filter(|line| line.starts_with("-UNAVAILABLE")).count(), READS);
     assert!(began.elapsed() < Duration::from_secs(8), "the pipeline took {:?}", began.elapsed());
+}
+
+#[test]
+fn with_tickets_a_large_reply_does_not_make_later_commands_wait_for_each_other() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let (mut socket, mut lines) = cut_off_after_a_large_reply(&site, &dev, "HELLO 3\r\nCLIENT TICKETS\r\n");
+    socket.write_all(("OBJ.GET 2 FRESH\r\n".repeat(100) + "PING\r\n").as_bytes()).unwrap();
+    assert_eq!(lines.find(|line| line.starts_with(['+', '-'])).unwrap(), "+PONG");
 }
 
 #[test]

@@ -170,7 +170,7 @@ impl Replica {
         if index >= MAX_COUNTER || !(1..=term).contains(&of_term) {
             return Ok(());
         }
-        if whole.failover_log().relation(&whole.position(), &self.position()) == Relation::Diverged {
+        if self.has_diverged_from(&whole) {
             self.diverge();
             return Ok(());
         }
@@ -179,6 +179,20 @@ impl Replica {
         message.set_snapshot(snapshot_at(whole.applied(), membership::state(whole.members())));
         self.step(message);
         Ok(())
+    }
+
+    /// Whether the snapshot lacks writes that this replica has applied, although it is not simply older.
+    fn has_diverged_from(&self, snapshot: &Machine) -> bool {
+        let (theirs, own) = (snapshot.position(), self.position());
+        match snapshot.failover_log().relation(&theirs, &own) {
+            Relation::Diverged => true,
+            // A new term's first entry has no nonce and no version, so only its place in the log shows the fork.
+            Relation::NotReached => {
+                theirs.history == own.history
+                    && (theirs.entry >= own.entry || theirs.entry.index >= own.entry.index)
+            }
+            Relation::Reached | Relation::Obsolete => false,
+        }
     }
 
     /// Raft has accepted the snapshot in the spare area.

@@ -553,3 +553,13 @@ travels with the version at which it is true, the special case is gone, and a un
 - **Symptom.** Damage seed 306706 ended with damage in a live copy.
 - **Cause.** The bad block lay in a log entry that was then truncated. A truncation needs no sync, and since idle shards stopped committing empty entries, none came for 20 s. A power cut would have brought the block back.
 - **Fix.** An idle worker syncs one in eight of its probes of the disk, about every 2.4 s. That also finds a disk whose syncs fail before a client's write does.
+
+## A snapshot of a fork overwrote the last copy
+
+- **Symptom.** Damage seeds 415411 and 415933, of 20,000: "the best copy is gone". The shard was rightly reported lost, but no copy was left with the lost writes.
+- **Cause.** All voters came back on old disks and elected a primary, which at once sent a learner a snapshot. That snapshot ended with the new term's empty first entry, which
+  carries no nonce and no version. So it looked merely behind the learner, and Raft installed it because its index was not lower.
+- **Fix.** A snapshot that has passed a replica's place in the log without reaching its version proves a divergence, as a committed entry already did.
+
+Seeds 402359 and 416739 gave the same message, and there the check was wrong. The copy had moved on into a later term before its damage was found, and the bad block covered its
+failover log, by which the check related it to the best position. The check now asks the true history in that one case.

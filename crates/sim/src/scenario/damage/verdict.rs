@@ -5,7 +5,7 @@
 
 use liana_graph::cluster::Role;
 use liana_graph::history::{Position, Relation};
-use liana_graph::recovery::CopyReport;
+use liana_graph::recovery::{CopyReport, Unreadable};
 use liana_graph::{NodeId, ShardId};
 use liana_health::{ShardState, ShardStatus};
 
@@ -146,7 +146,14 @@ pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Clu
         let Some(best) = candidates.max_by_key(|it| it.position.version) else { continue };
         let holds_best = |copy: &CopyReport| {
             let relation = copy.failovers.relation(&copy.position, &best.position);
-            copy.shard == shard && (copy.position == best.position || relation == Relation::Reached)
+            // A copy can pass into a later term before its damage is found. If that hides its failover log, only the
+            // true history can tell that it came by way of the best position.
+            let has_passed_it = copy.unreadable.contains(&Unreadable::Bookkeeping)
+                && copy.position.history == best.position.history
+                && copy.position.version > best.position.version
+                && cluster.witness.is_true(shard, &copy.position);
+            copy.shard == shard
+                && (copy.position == best.position || relation == Relation::Reached || has_passed_it)
         };
         demand!(copies.iter().any(holds_best), Promise::NoSilentLoss, "the best copy is gone: {best:?}");
     }

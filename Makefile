@@ -3,64 +3,79 @@ CARGO_FLAGS := --release --workspace --locked
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo test test-cluster-clients defects fuzz trials model-check bench bench-disk bench-stalls
+.PHONY: build demo help lint check test test-cluster-clients planted-defects fuzz disk-trials model-check
+.PHONY: bench bench-disk bench-stalls
 
-build:
+##@ Build and try
+
+build: ## Build target/release/liana
 	@scripts/install.sh build
 	cargo build $(CARGO_FLAGS)
 
-demo: build
+demo: build ## Start five regions on this machine, load a graph, and render feeds
 	@scripts/install.sh demo
 	@scripts/demo.sh
 
-test: build
+help: ## List these tasks
+	@scripts/help.sh
+
+##@ Test
+
+lint: ## Check formatting, lints and the code's documentation
+	@scripts/install.sh build
 	@scripts/install.sh test
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
+	@scripts/test/planted-defects.sh --check
+	@scripts/test/links.py
+
+check: lint ## Run the lints and the fast tests, which take under a minute once built
+	cargo test $(CARGO_FLAGS) --lib --test stories
+
+test: build lint ## Run the lints and every test, as CI does
 	cargo test $(CARGO_FLAGS)
-	target/release/liana sim --seeds 0..2000
-	target/release/liana sim --damage --seeds 0..500
-	target/release/liana-trials damage --trials 20 --jobs 6
-	target/release/liana-trials power --trials 6 --jobs 3
-	@scripts/defects.sh --check
-	@scripts/dependencies.sh
-	@scripts/conformance.sh
-	@scripts/web.sh
-	@scripts/test-clients.sh
+	target/release/liana-sim --seeds 0..2000
+	target/release/liana-sim --damage --seeds 0..500
+	target/release/liana-disk-trials damage --trials 20 --jobs 6
+	target/release/liana-disk-trials power --trials 6 --jobs 3
+	@scripts/test/dependencies.sh
+	@scripts/test/conformance.sh
+	@scripts/test/http.sh
+	@scripts/test/clients.sh
 
-# `make test` leaves out the two that need Java.
-test-cluster-clients: build
-	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test-clients.sh cluster
+##@ Longer tests
 
-defects:
-	@scripts/defects.sh
+test-cluster-clients: build ## Test all five Redis Cluster clients, including the two that need Java
+	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster
 
-fuzz: build
+planted-defects: ## Show that the simulator catches each planted defect
+	@scripts/test/planted-defects.sh
+
+fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done
 
-# 1,000 trials of damage to files, and 300 power cuts
-trials: build
-	target/release/liana-trials damage --trials 1000
-	target/release/liana-trials power --trials 100
+disk-trials: build ## Damage the files of real nodes 1,000 times, and cut their power 300 times
+	target/release/liana-disk-trials damage --trials 1000
+	target/release/liana-disk-trials power --trials 100
 
-model-check: build
+model-check: build ## Explore the model of our changes to Raft
 	for check in counterexamples explore sample; do target/release/liana-model-check $$check || exit; done
 
-bench: build
-	@scripts/bench.sh
+##@ Benchmarks
 
-bench-disk: build
-	@scripts/bench-disk.sh
+bench: build ## Render feeds in five regions, with the store in memory
+	@benchmarks/main-job.sh
 
-# ROWS="follower-stall replay" chooses rows. All of them take about an hour and a quarter.
-bench-stalls: build
+bench-disk: build ## Render feeds in one region, from a graph four times the memory
+	@benchmarks/disk.sh
+
+bench-stalls: build ## Render feeds while machines stall, starve, die or are overloaded
 	@scripts/install.sh stalls
-	@scripts/bench-stalls.sh
+	@benchmarks/stalls.sh
 
-# measure-writes, measure-faults and the others in scripts/measure
-measure-%: build
-	@scripts/measure/$*.sh
+measure-%: build ## Run one measurement of benchmarks/measure:
+	@benchmarks/measure/$*.sh
 
-# compare-hits, compare-cores, compare-job, compare-blocking, compare-disk, compare-memory and compare-tls
-compare-%: build
-	@scripts/compare/$*.sh
+compare-%: build ## Run one comparison of benchmarks/compare:
+	@benchmarks/compare/$*.sh

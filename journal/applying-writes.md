@@ -11,14 +11,14 @@ All figures here are from a shared machine of 32 cores, with a load average of 1
 ## Two remedies
 
 **Prefetch.** Each replica reads an entry's rows on the reader threads as soon as the entry is appended, and applies it when they have arrived.
-[The module](../crates/store/src/machine/prefetch/mod.rs) explains how a late read is kept from bringing back an old row.
+[The module](../core/store/src/machine/prefetch/mod.rs) explains how a late read is kept from bringing back an old row.
 
 **Replicate effects.** The primary evaluates each entry once, over an overlay of the entries in flight, and logs the rows that result. The other replicas
 write those rows without reading any. Commit ed199ed has it, far enough to measure: it has no prefetch at the primary, does not handle damage, and the
 simulator did not run it. An object's row is logged once, as its change. A list needs both its new head and its logical change, since followers patch their
 caches with the latter.
 
-`scripts/measure/effects.sh` at that commit runs one shard on three replicas, with 10,000 writes a second in TAO's mix, on skewed lists. It reads with
+`benchmarks/measure/effects.sh` at that commit runs one shard on three replicas, with 10,000 writes a second in TAO's mix, on skewed lists. It reads with
 the pool of threads, so that reads can be counted. That makes a read dearer than io_uring would, and so favours effects; a run with io_uring was spoilt by the machine's load. These are three alternating runs:
 
 | For each write | Commands, with prefetch | Effects |

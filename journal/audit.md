@@ -331,11 +331,11 @@ A reviewer who wrote none of the changes read every difference in the existing t
 | *ack-before-fsync*, *unproven-replica*, *vote-from-old-disk*, *old-barrier* | The same defects. *old-barrier* also took out a new condition, and now plants only its own. |
 | The new slots and idle shards reshuffled every seed | No limit changed, but `seeds_that_once_failed_pass` no longer replays the failures that its seeds once had. |
 
-All 70 planted defects were then run against the seeds and stories of `scripts/defects.sh`, between 758d819 and d130e13. That found two flaws, and both are fixed.
+All 70 planted defects were then run against the seeds and stories of `scripts/test/planted-defects.sh`, between 758d819 and d130e13. That found two flaws, and both are fixed.
 
 - **Nothing caught *forgotten-arrival*.** Its story had also passed with the defect at 2d1aa9d, because empty replicas cannot elect anybody under promise 9.
   A new story gives one of them an old disk instead, and catches it.
-- **`make defects` stopped with a build error.** It removed each patch by reversing it, which put a deleted line back at a line number that had since moved. It now copies the files back.
+- **`make planted-defects` stopped with a build error.** It removed each patch by reversing it, which put a deleted line back at a line number that had since moved. It now copies the files back.
 
 The reviewer also read the early votes, the idle rounds, hedged misses, paged answers, the padded log, `MultiGet` and ingested snapshots, and found
 [one flaw, in the salvage of a second snapshot](ingesting-snapshots.md).

@@ -15,7 +15,7 @@ leader a read of its store, which is why there are so few.
 | Trial | Audits | Mismatches |
 |---|---|---|
 | Five regions under `liana bench run` | 2,492 | 0 |
-| `liana sim`, 2,000 seeds with 18,571 faults; a mismatch fails the seed | not counted | 0 |
+| `liana-sim`, 2,000 seeds with 18,571 faults; a mismatch fails the seed | not counted | 0 |
 | Three regions, built with `defects/dropped-change.patch`, which skips one change in sixteen | 596 | 28 |
 
 In the last, `liana status` failed within 2 s of the first render. The benchmark still got 229 wrong answers in

@@ -56,7 +56,7 @@ On the default `liana dev` (five regions) with 1.57 million links, on a machine 
 - A restore into 7 shards in three regions took 46 s while verify killed a leader and cut off a region. Its imported
   rows were then identical to the backup's, check found nothing, and verify found no violation.
 - The run with faults did break promise 4, while a leader with a corrupted disk was being rebuilt. It broke again
-  with none of these commands running: `scripts/datasets.py`, then `liana verify --dir DIR --seconds 50 --seed 3
+  with none of these commands running: `benchmarks/datasets.py`, then `liana verify --dir DIR --seconds 50 --seed 3
   --scenarios corrupt-disk`. Writes were missing for up to 6 s, and plain reads failed for as long. After a fix to
   when a replica counts as current, the same run showed no violation in its first rebuild, but stopped there: a
   follower did not report that it had caught up.

@@ -78,7 +78,7 @@ Each row below is the median of 17 runs, one on each of 17 virtual machines, in 
 | The same, with `MultiGet` for a store in the page cache | 26.0 | 17.4 to 29.5 | 14 to 20 |
 
 **Chosen:** a follower holds all small packets for up to 5 ms while it serves over 100 hits a millisecond and most of its jobs have tickets
-([coalescer.rs](../crates/node/src/follower/coalescer.rs)). A follower whose clients mostly block still holds nothing. The price is that a
+([coalescer.rs](../server/node/src/follower/coalescer.rs)). A follower whose clients mostly block still holds nothing. The price is that a
 blocking client waits up to 5 ms when it shares a busy follower with clients that take tickets.
 
 We had first suspected the allocator and huge pages, and then the leader's smaller cache of items. Restoring either changed nothing that we could measure.

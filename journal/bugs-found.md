@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 A seed stands for a different run whenever the server or the simulator changes, so each seed here is only a record. The
-stories in `crates/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
+stories in `testing/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
 
 None of them lost a write. One left two replicas that differed (350125), one was a panic (127312), and the rest were about time. Those
 found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found), by
@@ -176,7 +176,7 @@ Every read that named a priority was shed for another connection's backlog, whic
   afresh, as it is for an unknown type.
 - **Commands after `QUIT` were carried out** if the client hung up while its connection was paused. One flag meant both "no more
   will come" and "look at no more".
-- **`liana sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer with no threads. These are refused.
+- **`liana-sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer with no threads. These are refused.
 
 ## One follower's coming or going moved up to 26 shares of the slots
 
@@ -196,7 +196,7 @@ allocates over 32 MiB. It is not guided by coverage. Its last run:
 
 Each takes a minute or two. Some of the peer fuzzer's finds took millions of inputs, so more seeds may well find more.
 
-The command and token fuzzers found nothing. The tests in `crates/liana/tests/processes` break disks and clocks from
+The command and token fuzzers found nothing. The tests in `cli/tests/processes` break disks and clocks from
 outside, with a preloaded library and a small tmpfs.
 
 ## Every snapshot killed its receiver

@@ -14,7 +14,7 @@ that the peer lacked, up to 40 MiB for each shard. The link took 16 MiB, in fron
 |---|---|
 | Fewer appends in flight, always | Not tried. A busy shard makes 125 entries a second, and a far peer would fall behind. |
 | A fixed window for each shard that is behind | Not tried. Forty shards would still flood the link, or one hot shard would never catch up. |
-| 8 MiB for each peer, shared by the shards that are behind, in 32 appends | Chosen ([catch_up.rs](../crates/store/src/replica/catch_up.rs)). At 300 ms that is 27 MB/s, about a snapshot's rate. A peer does not catch up while one leader's writes exceed it. |
+| 8 MiB for each peer, shared by the shards that are behind, in 32 appends | Chosen ([catch_up.rs](../core/store/src/replica/catch_up.rs)). At 300 ms that is 27 MB/s, about a snapshot's rate. A peer does not catch up while one leader's writes exceed it. |
 
 Raft is told of only part of [a recovering voter's](recovering-voters.md) acknowledgments, so we feared that a small window would stay full, and wrote code to free it. A story passed without that code, and it went: the slowest
 voter is always credited in full.

@@ -42,7 +42,7 @@ and no lost write. Two that had reshaped were late, both through older rules for
 
 Chance is a weak test of these rules. Of six planted defects, seeds caught one (`early-arrival`) and a story another
 (`forgotten-arrival`). The other four each take out a guard against a race of milliseconds, so
-[stories](../crates/sim/tests/stories/regrouping.rs) now stretch those moments. None of the four was harmless.
+[stories](../testing/sim/tests/stories/regrouping.rs) now stretch those moments. None of the four was harmless.
 
 | Defect | What the story does | Without the guard |
 |---|---|---|
@@ -57,7 +57,7 @@ the defect in, since its leader still had the first shape of all, with which no 
 ## What it costs renders
 
 Early runs had 99.6% to 99.99% on time during a move. We suspected cold caches, followers that distrust their entries, a gap
-between two streams, and handovers. **It was none of them.** A [story](../crates/sim/tests/stories/moves.rs) has every follower miss on
+between two streams, and handovers. **It was none of them.** A [story](../testing/sim/tests/stories/moves.rs) has every follower miss on
 every shard every 20 ms while leaders come and go and regions are drained, and no miss waits. And at half the load, real processes
 had 100% too.
 

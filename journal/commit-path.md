@@ -22,7 +22,7 @@ That, and no CPU, was why likes timed out. Now a lane may use whatever the other
 ## The loaders' window
 
 The benchmark's loader added one to its window for each success, and took one off for each failure. On a slow cluster that settles where
-half of all writes fail. Import's was sounder, but stopped at 16,384. Now [both](../crates/client/src/window.rs) keep as many writes
+half of all writes fail. Import's was sounder, but stopped at 16,384. Now [both](../clients/rust/src/window.rs) keep as many writes
 unanswered as the cluster has saved in about the last two seconds. That fits any speed, and closes by itself when nothing is saved.
 
 The first version opened by less than half in each round trip, and took 5 s of a 15 s load to do so. Now a quick answer counts double.
@@ -35,7 +35,7 @@ One thread applies all of a node's shards. Of its time, 35% went to gets and 32%
 
 | Tried | Result |
 |---|---|
-| Large batches go to [a thread of their own](../crates/node/src/disk/write_queue/mod.rs), which sorts them; a turn's writes are kept in a hash map | 11 µs a write became 7.7. The other thread takes 3.3, so no CPU is saved. Kept. |
+| Large batches go to [a thread of their own](../server/node/src/disk/write_queue/mod.rs), which sorts them; a turn's writes are kept in a hash map | 11 µs a write became 7.7. The other thread takes 3.3, so no CPU is saved. Kept. |
 | The memtable remembers where each table was last written | Inserts went from 14.9% to 13.3% of a leader, in one profile each. Kept, as it is one option. |
 | A busy shard makes an entry every 8 ms, and not in every turn | Leaders' CPU fell by 5.6% at 4,000 writes a second, and by 3.7% at 7,500, with both clusters running side by side. Kept. The guess had been 17%. |
 | Saving the graph a second behind the log, so that rewritten keys and settled inverse writes never reach RocksDB | Not built. Fills, snapshots, truncation and restarts would all have to know of it, for perhaps a tenth of a leader. |
@@ -81,7 +81,7 @@ The load went from 74,000 links a second to 77,700 and 80,600. With two leaders 
 | The graph without a write-ahead log | Not built. A replica's applied index stands in for its commit index after a restart, and a snapshot or a move changes the log and the graph in one batch. All that would need another proof. |
 | The Raft log in a store of its own | Not built, for the same reason. It would save the log's flushes and compaction, a quarter of the bytes. |
 
-No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../crates/liana/tests/processes/disks.rs).
+No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../cli/tests/processes/disks.rs).
 It fails if the write-ahead log's syncs are not counted.
 
 ## A lone write

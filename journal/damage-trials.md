@@ -5,7 +5,7 @@ model and RocksDB on ext4. We needed a judge of the whole program, which knows n
 
 ## The trials
 
-`liana-trials` is that judge. `make trials` runs the long form, and `make test` runs 20 damage trials and 18 power cuts, which took 61 s on two cores.
+`liana-disk-trials` is that judge. `make disk-trials` runs the long form, and `make test` runs 20 damage trials and 18 power cuts, which took 61 s on two cores.
 
 A **damage trial** starts a lone server or three voters and a follower. It writes, overwrites and deletes objects and links with inverses,
 in short and long lists, across up to three restarts, and sometimes 40 MB more. One voter may miss the last writes. It then damages random files
@@ -29,7 +29,7 @@ it has no notion of an announced loss. A ledger with one writer for each item is
 
 All runs had 10 cores of a shared machine, whose load was often above 100. Seeds fix the plan and not the timing, so counts vary a little.
 
-| Damage: `liana-trials damage --trials N` | 6fd6d29, N = 300 | 31d1326, N = 1,000 |
+| Damage: `liana-disk-trials damage --trials N` | 6fd6d29, N = 300 | 31d1326, N = 1,000 |
 |---|---|---|
 | **Wrong or absent answers** | **71** | **0** |
 | A lone server would not start, with no way back | 79 | 0 |
@@ -41,7 +41,7 @@ All runs had 10 cores of a shared machine, whose load was often above 100. Seeds
 
 No trial of the new code failed, nor did any of 1,500 at dd9f56f, 1,000 at e332d73, and 1,000 at 3085487, which took 16 minutes on eight busy cores. Of the 34 that left no copy of a shard, 29 were lone servers.
 
-| Power cuts: `liana-trials power --trials N`, with three cuts each | Cuts | Failed trials |
+| Power cuts: `liana-disk-trials power --trials N`, with three cuts each | Cuts | Failed trials |
 |---|---|---|
 | 6fd6d29, in five runs | about 1,075 | 4, in which the server would not start |
 | dd9f56f with `fsync` replaced by a function that does nothing | 20 trials | 20 |

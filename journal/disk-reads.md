@@ -17,7 +17,7 @@ A direct read in an io_uring batch costs about 5 µs. RocksDB's `MultiGet` batch
 | **Run each get twice, over our own `FileSystem`** | Chosen. The first pass notes the missing block and fails, one call reads all the blocks, and the second pass finds them. |
 
 The second pass repeats the searches of the filters and the index, but those are in the processor's cache by then. The cost is 80 lines of C++ and
-a few `unsafe` blocks, all in `crates/table-io`.
+a few `unsafe` blocks, all in `server/table-io`.
 
 One trap was found by reading. RocksDB ignores some failed reads while it opens a table, and keeps the table open. So a get that opens a table
 stops deferring its reads. The crate's test keeps only a few tables open in order to reach that case.

@@ -37,7 +37,7 @@ The import stops at the first such row. Listing every row, as it does for malfor
 `--max-clients` was 20,000 whatever the file limit, and the HTTP and peer ports took 2,048 and 4,096 connections more. With a limit
 of 1,024, idle sockets took every descriptor, RocksDB could not start its next log, and the node took that for a failed disk.
 
-Each use now has a fixed share of the limit (`crates/node/src/descriptors.rs`), and RocksDB's open tables are bounded within its
+Each use now has a fixed share of the limit (`server/node/src/descriptors.rs`), and RocksDB's open tables are bounded within its
 share. One shared pool would waste fewer descriptors, but idle connections on one port could then shut the others. A small share
 makes the peer port easier to fill, so a full port now closes its oldest connection that has not greeted, instead of the newest.
 

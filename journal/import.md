@@ -4,7 +4,7 @@ Import sends ordinary writes through the Rust client. A bulk path into the store
 own replication, inverses and cache invalidation. Each row replaces what it names, so running it again is the whole
 of recovery. A row with no time gets a new one on the second run.
 
-`scripts/datasets.py FOLDER HOST:PORT` loads the Deezer friendships and the LDBC generator's social network (785,715
+`benchmarks/datasets.py FOLDER HOST:PORT` loads the Deezer friendships and the LDBC generator's social network (785,715
 rows, each link with an inverse), then compares 1,528 objects and 550,974 counts with the files. None differed.
 
 | Cluster | Rows a second | Load on the machine's 32 cores |

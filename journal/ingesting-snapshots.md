@@ -16,7 +16,7 @@ With 2.7 GiB on a virtual machine of 8 cores, batches gave 158 and 169 MB/s, and
 
 ## How it works
 
-Other threads turn chunks into tables of 64 MiB of rows ([chunk_write.rs](../crates/store/src/replica/chunk_write.rs)). That work changes nothing in the engine.
+Other threads turn chunks into tables of 64 MiB of rows ([chunk_write.rs](../core/store/src/replica/chunk_write.rs)). That work changes nothing in the engine.
 The replica has each finished table ingested in order with its batches, and only if it still wants the snapshot. Our first plan let those threads ingest
 by themselves, but work that outlived its replica could then have written into an area that had become the live one.
 The simulator runs the same code, with an engine whose tables are batches. Under 1 MiB of rows, RocksDB's engine uses a batch too, since an ingestion
@@ -26,7 +26,7 @@ holds up the node's writes for three syncs.
 
 The [inspection](synced-position.md) at a start takes a gap in the sequence numbers for a lost write. We first meant to avoid the gap: RocksDB gives a table no number
 if nothing overlaps it. But a running compaction counts as an overlap, and without a number nothing would show that the MANIFEST had lost the table.
-So [every ingestion leaves a gap on purpose](../crates/node/src/disk/rocks/ingest.rs), and the MANIFEST must explain it.
+So [every ingestion leaves a gap on purpose](../server/node/src/disk/rocks/ingest.rs), and the MANIFEST must explain it.
 
 | What is lost | What shows it |
 |---|---|
@@ -43,7 +43,7 @@ went to an area that the first had deleted. In a store with such a deletion, a s
 The numbers wrap round after 256 transfers, and a deletion that compaction has not dropped by then can still hide rows from such a salvage. The original files are kept.
 
 After the first fix, 185 seeds of the test passed (`LIANA_DAMAGE_SEEDS=0..185 cargo test --release --workspace --lib after_tables_were_ingested`). The trials of power cuts now also
-cut during a rebuild, and 78 such cuts lost nothing and raised no false alarm (`liana-trials power`, with 40 trials and then 60).
+cut during a rebuild, and 78 such cuts lost nothing and raised no false alarm (`liana-disk-trials power`, with 40 trials and then 60).
 
 **The simulator found another.** A chunk is now acknowledged later than it arrives. A replica that was damaged in between owed an answer that never came, and its source
 waited ten seconds. The primary now orders the snapshot again as soon as it hears from the replica that has taken the place of the damaged one.

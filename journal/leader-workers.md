@@ -8,7 +8,7 @@ stopped its heartbeats too.
 
 Every promise about order concerns one shard, and shards meet only in inverse writes, which were already messages. So a node now
 runs several whole copies of the old logic, called *workers*, each over some of the shards
-([the essay](../crates/leader/src/workers/mod.rs)). The logic for Raft, fills and streams did not change. The real choice was who
+([the essay](../core/leader/src/workers/mod.rs)). The logic for Raft, fills and streams did not change. The real choice was who
 holds the sockets. We built the first of these, and rejected the others on paper.
 
 | Option | Verdict |
@@ -37,7 +37,7 @@ They are late by only a few turns, though. With the check on old links' bytes ta
 
 A worker used to write a small batch on the spot, and to wait when eight large ones were queued. Reads of the store waited behind the
 queue too. Now a write on the spot gives up if RocksDB would delay it, a worker whose queue has backed up skips its replicas' work, and
-a get looks in the waiting batches first ([write_queue.rs](../crates/node/src/disk/write_queue/mod.rs)). Scans of long lists still wait
+a get looks in the waiting batches first ([write_queue.rs](../server/node/src/disk/write_queue/mod.rs)). Scans of long lists still wait
 for the queue. So do the few reads that a worker makes itself, if they are scans.
 
 ## Measured

@@ -23,7 +23,7 @@ the whole window gathered on the slowest shard. A window of two seconds of the c
 | The window counts every write since the oldest unanswered one, but grows with each answer | 8.6 s |
 | **It also grows only as it slides past answered writes** | under 3.2 s |
 
-So [the window](../crates/client/src/window.rs) now behaves as if replies were in order, and only the bound on memory counts the writes that are really unanswered. `liana import` and `restore` had the same flaw.
+So [the window](../clients/rust/src/window.rs) now behaves as if replies were in order, and only the bound on memory counts the writes that are really unanswered. `liana import` and `restore` had the same flaw.
 The same load, on an even busier machine, then needed 13,000 retries.
 
 ## The leader's CPU

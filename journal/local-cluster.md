@@ -62,7 +62,7 @@ only about 100 bytes.
 
 ## Testing with real processes
 
-`crates/liana/tests/processes` drives the program with a stock Redis client. A test claims a block of ports by
+`cli/tests/processes` drives the program with a stock Redis client. A test claims a block of ports by
 listening on the one before it, which also keeps off the tests of another checkout, and one cluster runs for every
 four cores. The first 25 tests took about 15 s on 32 cores, and 77 s on two.
 

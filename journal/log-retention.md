@@ -8,7 +8,7 @@ flushed to a table and compacted, though nobody would read it.
 |---|---|
 | Always keep an hour, or a tenth of the disk | The plan at first. Every entry would be written at least three times, and a tenth of each disk would always be taken. Not built. |
 | Only the primary keeps what a peer lacks | The peer may return after a failover, or may have been the primary. |
-| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../crates/store/src/replica/retention.rs)). It costs one number in each append. |
+| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../core/store/src/replica/retention.rs)). It costs one number in each append. |
 
 So the long log and the [low write volume](write-volume.md) do not pull against each other while all members are up. While one is away, the log
 is flushed and compacted as it always was. The price is paid by a disk that comes back *older* than what it had acknowledged. It finds only a
@@ -20,7 +20,7 @@ on the shard's own clock, which is in its state, so it survives restarts and ign
 ## Three things had relied on a short log
 
 - **The outline** had 16 bytes in memory for each entry, and a start read the whole log to build it. Applied entries are now merged into a few
-  hundred [spans](../crates/store/src/replica/outline.rs), which are saved with the log's header. A start reads at most about 1,024 applied entries
+  hundred [spans](../core/store/src/replica/outline.rs), which are saved with the log's header. A start reads at most about 1,024 applied entries
   or 4 MiB of each log. A gap further back is found when it is read.
 - **The returning replica** holds unapplied entries in memory, and saves them faster than it applies them. It now withholds its acknowledgments
   while more than eight full appends of committed entries wait. Only committed entries count, so the wait always ends.

@@ -24,14 +24,14 @@ its sync thread, and the follower's thread again. A miss now wakes a reader in p
 ## What we changed
 
 - **The comparison ran through the relay** of `liana dev`, which exists to delay and cut links, and which no real cluster has. It was also a
-  serial stage in the measurements of scaling. These scripts now start real nodes ([nodes.sh](../scripts/compare/nodes.sh)).
+  serial stage in the measurements of scaling. These scripts now start real nodes ([nodes.sh](../benchmarks/lib/nodes.sh)).
 - **A thread runs a short turn of an idle worker itself**, and sends the output, where it used to wake the next thread. Both the
-  [leader](../crates/node/src/leader/scheduler.rs) and the [follower](../crates/node/src/follower/scheduler.rs) do so. Under load the batches
+  [leader](../server/node/src/leader/scheduler.rs) and the [follower](../server/node/src/follower/scheduler.rs) do so. Under load the batches
   are large, and go to their owners as before. The price is that a short turn which blocks, in a read of its own or a write to the log, holds up all of a
   leader's sockets meanwhile. That was already so for a leader with one worker.
 - **The primary sends the watermark with a write's outcome.** The follower used to ask for it, unless it held the item.
 - **The write-ahead log is padded with zeros** while its syncs are small, so a sync need not save a new length
-  ([file_system.cc](../crates/table-io/src/file_system.cc)).
+  ([file_system.cc](../server/table-io/src/file_system.cc)).
 
 | Liana's rate against PostgreSQL's | 1 client | 2 | 4 | 8 | 16 |
 |---|---|---|---|---|---|
@@ -61,7 +61,7 @@ old records where [the inspection](synced-position.md) expects nothing.
 
 A crash now leaves zeros at the log's end. The inspection takes a tail of only zeros for the end of that file. Synced records that have turned to zeros are
 still noticed, by the synced position, or by the length that the next file names. After the change, 36 power cuts on ext4 and 40 trials of damage
-passed (`liana-trials power --trials 12`, `liana-trials damage --trials 40`).
+passed (`liana-disk-trials power --trials 12`, `liana-disk-trials damage --trials 40`).
 
 The record of the synced position had been suspected too. Its two writes take under 10 µs in the trace, so it stays as it was.
 

@@ -4,7 +4,7 @@
 so Raft's proof does not cover them. The simulator runs the real code, but it samples schedules, and a flaw that needs ten
 particular steps in order can escape it. We wanted every schedule tried, at least within small bounds.
 
-**Chosen:** a model of one shard in `crates/model-check`, explored breadth first by the `stateright` crate. A TLA+ model would be
+**Chosen:** a model of one shard in `testing/model-check`, explored breadth first by the `stateright` crate. A TLA+ model would be
 shorter, but it would need Java and would not run under `cargo test`. Exploring the real store was not practical, because raft-rs's
 state can be neither copied nor hashed. The price is that the model and the code can drift apart. We compared them line by line,
 and changed the model wherever they differed.
@@ -28,7 +28,7 @@ then confirmed each with a trace. A, B and C are the voters.
 1. **A heartbeat committed a wrong entry, after one fault.** A is a deposed primary with an uncommitted entry. B commits another
    entry at that index with C. C finds damage and starts again empty, while its connections stay up. It has forgotten the term, so it
    accepts A's entry. B still believes that C has B's entry, so B's next heartbeat tells C to commit that index. A rebuilding replica
-   now takes no commit index from a heartbeat. `crates/store/tests/heartbeats.rs` replays the trace on the real store, and fails
+   now takes no commit index from a heartbeat. `core/store/tests/heartbeats.rs` replays the trace on the real store, and fails
    without the fix.
 2. **An old disk of a recovery's sole voter elected itself.** It needs nobody's vote, so no filter applied, and it overwrote what the
    group had committed. A sole voter that restarts before the others are back is now marked as rebuilding.

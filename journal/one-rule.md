@@ -128,14 +128,14 @@ The first version passed 6,000 seeds, once [one check](#the-check-that-was-repla
 - **A shard that was lost while it moved** (seed 2471). Its new voters were all empty, and said so. A follower that hears a heartbeat four times a second
   passes such a moment on to its clients. An empty replica now also counts the shard's old holders.
 
-After these fixes, `liana sim --seeds 200000..290000` had one failure, which was not the follower's. In seed 256662 a primary made voters of two learners whose
+After these fixes, `liana-sim --seeds 200000..290000` had one failure, which was not the follower's. In seed 256662 a primary made voters of two learners whose
 disks had just been wiped, and the joint group had no intact majority.
 
 ## The check that was replaced
 
 The simulator demanded an answer from a region that was cut off even if its replica had just restarted and no follower had known it before. Nothing can then show
 that the disk is not an old one, so the answer is forbidden. In that one case the simulator and one story now demand `UNAVAILABLE`. The simulator works out who knew what
-from the messages on the wire ([reports.rs](../crates/sim/src/world/reports.rs)), and checks after every turn that no replica is willing to answer too soon.
+from the messages on the wire ([reports.rs](../testing/sim/src/world/reports.rs)), and checks after every turn that no replica is willing to answer too soon.
 `liana verify` had judged only partitions of a cluster that had been whole. It now judges those that follow other faults too, and demands the same refusal.
 
 The price of the rule is that a cluster which restarts whole, with one region still down, answers nothing until that region returns or an operator trusts the disks.

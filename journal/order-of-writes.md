@@ -26,7 +26,7 @@ had to be given up early. But how early? Each answer failed in the simulator, an
 
 No wait is right, because a clock cannot tell a lost write from a slow one. Two changes removed all three rules:
 
-- **Order is kept for each client and item** ([order.rs](../crates/follower/src/writes/order.rs)), which is all that is promised. A write
+- **Order is kept for each client and item** ([order.rs](../core/follower/src/writes/order.rs)), which is all that is promised. A write
   waits only for its own client's earlier writes to its own item. It costs one hash lookup.
 - **A write is given up only when no outcome can come:** its time is up, or a link of its route has broken. The follower sees the first
   link. The relay tells it of the second.

@@ -24,11 +24,11 @@ would have to wait 27 ms, three times in a render. Each step below kept those be
 The machines varied from minute to minute, as the third row shows, so only the large steps are certain.
 
 **Who owns a slot** is now the server's to say, by `SLOTS`, since only it knows where shards are. Followers are dealt to leaders, and then
-slots to followers, by the highest hash that has room ([owners](../crates/graph/src/owners/mod.rs)). Cutting the sorted slots into equal runs
+slots to followers, by the highest hash that has room ([owners](../core/model/src/owners/mod.rs)). Cutting the sorted slots into equal runs
 is simpler, but a new follower would move half of them. Fixed groups are uneven unless the numbers divide. A leader now sent 340 packets a
 second to each of four followers, and about 10 to each other one.
 
-**Spacing** ([spacing.rs](../crates/node/src/spacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
+**Spacing** ([spacing.rs](../server/node/src/spacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
 not wait. Under load, writes are slower by some tens of milliseconds. A lone one then measured 2 to 4 ms slower too, but [that was the machine](commit-path.md#a-lone-write).
 
 **The measurement got in its own way.** Fifteen generators each read 100 servers' metrics as the trial began, and the small ones stalled for
@@ -113,10 +113,10 @@ That is little slack, and a region that was cut off while it waited for a snapsh
 ## Timing the power cut of a tenth
 
 `liana verify` gave no failover time for it, so the history (421 MB, not kept here) was read with a throwaway script. That applied `verify`'s own rule
-([one_leader.rs](../crates/verify/src/promises/one_leader.rs)): for each probed shard and surviving follower, the longest pause between two acknowledgments while the fault lasted.
+([one_leader.rs](../tools/verify/src/promises/one_leader.rs)): for each probed shard and surviving follower, the longest pause between two acknowledgments while the fault lasted.
 For the run's other two faults it gave `verify`'s own 2.973 and 2.002 s. For this one it gave 2.268 s, the worst of 37 such pairs.
 
-That would have flattered us. Only four pairs paused at all, and each was a follower whose own region's replica had died. Working out [the placement](../crates/graph/src/cluster/placement.rs) showed
+That would have flattered us. Only four pairs paused at all, and each was a follower whose own region's replica had died. Working out [the placement](../core/model/src/cluster/placement.rs) showed
 why: the five dead leaders shared no shard, and led 20 of the 200, none of them probed. So we looked at the ordinary clients' writes to those 20. They are too sparse to time a pause, but the first
 acknowledgment bounds it. Counted from the time noted for the cut, which may be off by half a second:
 

@@ -5,7 +5,7 @@ shard's voters. So it could not see that small damage became total loss. [The ne
 had never run when these seeds were written, by someone who had not written that code.
 
 ```sh
-liana sim --damage --seeds 0..500     # what make test runs
+liana-sim --damage --seeds 0..500     # what make test runs
 ```
 
 The engine in memory offers what the real one promises. A flipped bit or a missing table is a range of keys that cannot be read, and
@@ -52,7 +52,7 @@ lost ones, which 1 seed of 3,000 showed. Replicas now send both, and keep one po
 
 ## Results
 
-`liana sim --damage --seeds 0..10000` took 871 s on 6 threads of a shared, overloaded machine, and 9,998 seeds passed. They ran 113 virtual
+`liana-sim --damage --seeds 0..10000` took 871 s on 6 threads of a shared, overloaded machine, and 9,998 seeds passed. They ran 113 virtual
 hours, with 87,470 bad blocks and 15,831 recoveries. Of the shards with old disks on a majority, 1,656 lost nothing, 3,317 refused before
 anyone saw a fork, 158 forked until the evidence arrived, and 1,035 left no evidence, mostly because every follower had restarted.
 

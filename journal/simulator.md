@@ -3,13 +3,13 @@
 **Problem.** The worst bugs here need a crash, a cut and a slow disk within the same few milliseconds. A real cluster
 gives a few dozen faults in five minutes, and never the same run twice.
 
-`liana sim` runs the production `Leader`, `Follower`, `View` and `Session` on one thread, in virtual time. Clients send
+`liana-sim` runs the production `Leader`, `Follower`, `View` and `Session` on one thread, in virtual time. Clients send
 real RESP, and links carry the real bytes, cut at any point. A seed draws a cluster, its traffic and its faults.
 
 ```sh
-liana sim --seeds 0..2000          # what make test runs
-liana sim --seeds 398 --trace      # every message, command and fault of one seed
-make defects                       # shows that it can fail
+liana-sim --seeds 0..2000          # what make test runs
+liana-sim --seeds 398 --trace      # every message, command and fault of one seed
+make planted-defects                       # shows that it can fail
 ```
 
 ## Where the truth comes from
@@ -53,12 +53,12 @@ ambush for a node to win an election, finish recovering or install a snapshot.
 A refused write that is sent again after a later one was first caught at seed 1398. Making traffic surge as a fault
 strikes did not help: the next 2,000 seeds missed it. A story catches it, as stories do [the races of a move](changing-shape.md).
 
-The defects are patches in `crates/sim/defects`, not switches, so no build of the real tree can have one. To try one on
-real processes: `git apply --unidiff-zero crates/sim/defects/late-fill.patch`.
+The defects are patches in `testing/sim/defects`, not switches, so no build of the real tree can have one. To try one on
+real processes: `git apply --unidiff-zero testing/sim/defects/late-fill.patch`.
 
 ## The long runs
 
-`liana sim --seeds A..B` was first run five times, on 100,000 new seeds each time. Each run had exactly two failures. Only one of the ten
+`liana-sim --seeds A..B` was first run five times, on 100,000 new seeds each time. Each run had exactly two failures. Only one of the ten
 was a wrong state. Some 80,000 more seeds, on changing commits, found two more. [All are fixed](bugs-found.md).
 
 | Seeds | Commit | Simulated hours | Items read | Writes | Faults | Failures |

@@ -51,7 +51,7 @@ sync takes between a quarter of the time given and all of it. Each figure is fro
 On real processes, a preloaded library made every `fdatasync` take 0.7 to 1.3 s. A new cluster of three voters on a shared machine then refused all of 300 writes
 before the change. With all but the first part, it acknowledged all 300, in 1.6 s at the median and 2.5 s at most.
 
-`liana-trials power --trials 30 --jobs 10` ran with the same library, on eight cores that were also running seeds. Twelve of those trials have three voters.
+`liana-disk-trials power --trials 30 --jobs 10` ran with the same library, on eight cores that were also running seeds. Twelve of those trials have three voters.
 
 | | Of the twelve, failed |
 |---|---|

@@ -6,7 +6,7 @@ with another copy next to it. Any broken connection started the shard again, and
 | Option | Verdict |
 |---|---|
 | The receiver asks a replica of its choice | It does not know which replicas are current, or how far back the primary's log reaches. |
-| **The primary orders a replica to send** | Chosen ([snapshot_orders.rs](../crates/store/src/replica/snapshot_orders.rs)). It knows both. The primary itself takes the same order, so there is one path. |
+| **The primary orders a replica to send** | Chosen ([snapshot_orders.rs](../core/store/src/replica/snapshot_orders.rs)). It knows both. The primary itself takes the same order, so there is one path. |
 
 The receiver acknowledges the snapshot's index to the primary, which counts that towards commits. So the snapshot must be a prefix of that
 primary's log, and a source that has followed a later primary must not send one. The rule is that the source's last applied entry carries the

@@ -19,7 +19,7 @@ then parks. It also hands batches to the six readers in rotation, so each ran wi
 | The same with `MultiGet` | 7.4 |
 | **A pool that wakes a reader only if none is runnable** (891dd78) | 7.4, 7.3 |
 
-The [pool](../crates/node/src/disk/reader_pool.rs) must be told when a reader waits for the disk. Every read already passes through our own file system, which first tries
+The [pool](../server/node/src/disk/reader_pool.rs) must be told when a reader waits for the disk. Every read already passes through our own file system, which first tries
 a read that cannot block, so that is exact. A timer that woke a second reader after 200 µs would have left a batch stranded whenever no later one came.
 
 ## Level 0
@@ -55,7 +55,7 @@ largest line was a prefetch instruction that waited for the page tables.
 
 ¹ That thread did the same work in every run, so it measures the machine's speed at the time.
 
-[Spacing](../crates/node/src/follower/turn_spacing.rs) applies only above 300,000 hits a second for each thread, and only where most misses take tickets. A lightly loaded follower
+[Spacing](../server/node/src/follower/turn_spacing.rs) applies only above 300,000 hits a second for each thread, and only where most misses take tickets. A lightly loaded follower
 never waits. The price is that a closed loop with tickets and few requests in flight stops at about that rate. Spacing the leader's turns as well gained nothing that we could see.
 
 Huge pages saved 3% to 4% of all CPU, for a tenth more memory in a follower and a third more in a leader. A follower now has them when its limit leaves room.

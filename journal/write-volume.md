@@ -46,7 +46,7 @@ entry would reach a table. That costs about 0.7 again.
 
 ## A second search for cheap savings
 
-None of these was kept. Each is one run of `liana bench load` into one region with `--threads 1 --leader-memory 96MiB`, counted by `scripts/measure/disk_writes.py`.
+None of these was kept. Each is one run of `liana bench load` into one region with `--threads 1 --leader-memory 96MiB`, counted by `benchmarks/python/disk_writes.py`.
 The options were set through a temporary variable. Compactions vary by a third between runs, according to how many tables wait at level 0 when the load ends.
 
 | MiB for 1,108 MiB of graph, on a shared machine with a load average of 60 to 160 | Write-ahead log | Flushes | Compactions | For each byte |

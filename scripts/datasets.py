@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Imports two public data sets into an empty cluster, and compares every count and object with the files.
 
-Usage: scripts/datasets.py FOLDER [HOST:PORT]
+Usage: benchmarks/datasets.py FOLDER [HOST:PORT]
 
 FOLDER holds deezer-hu/HU_edges.csv.gz (from GEMSEC), and snb-sf0.1/*.csv.gz (the output of the LDBC
 Social Network generator at scale 0.1). The comparison uses none of Liana's code.

@@ -3,7 +3,7 @@
 # until Ctrl-C, and takes its data with it. PORT moves its ports.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-. scripts/server.sh
+. scripts/lib/server.sh
 
 port=${PORT:-7379}
 graph=(--address "127.0.0.1:$port" --users 2000)

@@ -1,6 +1,6 @@
 """Runs each stock client's example against a cluster of its own, and sees where its reads arrive.
 
-scripts/test-clients.sh installs the clients, and sets LIANA_BIN, LIBRARIES and PORT.
+scripts/test/clients.sh installs the clients, and sets LIANA_BIN, LIBRARIES and PORT.
 """
 
 import base64

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// scripts/test-clients.sh starts the cluster.
+// scripts/test/clients.sh starts the cluster.
 func TestAPostIsReadBackWithItsLikes(t *testing.T) {
 	var out strings.Builder
 	if err := run(context.Background(), os.Getenv("LIANA_ADDR"), &out); err != nil {

@@ -1,4 +1,4 @@
-"""Threadleaf in a real browser, on the `liana dev` that scripts/test-clients.sh starts.
+"""Threadleaf in a real browser, on the `liana dev` that scripts/test/clients.sh starts.
 
 SCREENSHOT=FILE saves a picture of the page during the cut.
 CHROMIUM names the browser, if it is not on the PATH.

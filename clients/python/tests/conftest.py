@@ -1,4 +1,4 @@
-"""The tests run against the `liana dev` that scripts/test-clients.sh starts."""
+"""The tests run against the `liana dev` that scripts/test/clients.sh starts."""
 
 import asyncio
 import contextlib

@@ -1,0 +1,128 @@
+#!/usr/bin/env bash
+# The share of renders on time while machines stall, starve, die or are overloaded, at 70% of the highest rate.
+# Three regions have two leaders, four followers and two copies each, and faults strike Virginia. The replay has one
+# region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
+# A region's followers together have as much cache as in `make bench`, so that misses are as common.
+#
+#   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm
+#                 The row `none` is a run of the usual length with no fault.
+#   RUNS          3, but the calm row has one
+#   LENGTH        seconds in a run, but for the last three rows  30
+#   MINUTES       the length of the calm row                     30
+#   RATE          the highest rate of the three regions, if it is known already
+#   REPLAY_RATE   the same for the replay's region
+#   TRACE         a recording, as gzipped CSV                    benchmarks/data/stalls.csv.gz
+#   TRACE_FROM    the second of it at which the first run starts 220
+#   BAD_MACHINE   the machine in it that is starved too          follower-24
+#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for the last three rows
+#   KEEP          a folder, to keep each run's report in
+#   PORT, DEV_FLAGS and PEAK_FLAGS are in measure/common.sh.
+. "$(dirname "$0")/lib/measure.sh"
+
+usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
+replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
+length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} results=() usual_threads=$threads
+figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
+
+# new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
+new_cluster() {
+    stop_server
+    rm -rf "$scratch/dev"
+    local followers=${1##*--followers }
+    follower_kib=$((2 * cache_kib / ${followers%% *})) DEV_FLAGS="$1 ${DEV_FLAGS:-}" start_and_load
+    RATE=${!2} find_peak
+    printf -v "$2" %s "$peak"
+}
+
+# third_of_need NODE prints a third of the cores that the node uses with no fault.
+third_of_need() {
+    offer 70 10 >/dev/null
+    figure cores "$1" 0.3333
+}
+
+# measure is one run under the faults in force. It sets $score, and $outcome for people to read.
+measure() {
+    offer 70 "$length" ${RUN_FLAGS:-} >"$scratch/run.txt"
+    fault heal
+    score=$(figure worst-region) outcome=$(figure on-time)
+}
+
+run_once() {
+    case $1 in
+    none) measure ;;
+    follower-stall | leader-stall)
+        fault stall virginia --role "${1%-stall}" --ms 200 --every-ms 2000
+        measure
+        ;;
+    follower-cpu)
+        fault starve "virginia-follower-$((run % 4 + 1))" --cores "$(third_of_need "virginia-follower-$((run % 4 + 1))")"
+        measure
+        ;;
+    leader-disk)
+        fault slow-disk "virginia-leader-$((run % 2 + 1))" --ms 50
+        measure
+        ;;
+    replay)
+        local bad=virginia-${BAD_MACHINE:-follower-24}
+        gzip -dc "${TRACE:-benchmarks/data/stalls.csv.gz}" >"$scratch/stalls.csv"
+        # The bad machine's unrecorded pauses were short.
+        fault starve "$bad" --cores "$(third_of_need "$bad")" --period-ms 10
+        fault replay virginia "$scratch/stalls.csv" --from-second $((${TRACE_FROM:-220} + (run - 1) * length))
+        measure
+        ;;
+    leader-kill)
+        local victim=virginia-leader-$((run % 2 + 1))
+        (sleep $((2 + length / 5)) && fault kill "$victim" && sleep $((length / 3)) && fault start "$victim") &
+        measure
+        wait $!
+        await_ready
+        ;;
+    cold)
+        outcome=$(restart_cold)
+        score=$(figure worst-region) outcome="$(figure on-time). $outcome"
+        ;;
+    overload)
+        outcome=$(flood 15)
+        score=$(figure flood "$peak" 15 | cut -d ' ' -f 1)
+        ;;
+    esac
+}
+
+run_row() {
+    local runs=()
+    for run in $(seq "${RUNS:-3}"); do
+        run_once "$1"
+        echo "$1, run $run: $outcome"
+        grep -E '^(hedges| +the first error):' "$scratch/run.txt" || true
+        runs+=("$score $outcome")
+        [ -z "${KEEP:-}" ] || { mkdir -p "$KEEP" && cp "$scratch/run.json" "$KEEP/$1-$run.json" && cp "$scratch/run.txt" "$KEEP/$1-$run.txt"; }
+    done
+    results+=("$1, at $((peak * 70 / 100)) renders/s: $(printf '%s\n' "${runs[@]}" | sort -g | sed -n '1s/^[^ ]* //p')")
+}
+
+# A long run's own writes would multiply a small graph, so the calm row has the soak test's larger one.
+calm_row() {
+    stop_server
+    DEV_FLAGS="$usual_shape ${DEV_FLAGS:-}" USERS=${USERS:-$((4 * users))} RATE= PORT=$port benchmarks/measure/soak.sh | tee "$scratch/soak.txt"
+    results+=("calm: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
+}
+
+for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm}; do
+    # The replay's one region has as many generator threads as the usual three have in all.
+    threads=$usual_threads
+    [ "$row" != replay ] || threads=$((3 * usual_threads))
+    case $row in
+    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | overload) new_cluster "$usual_shape" usual_peak ;;
+    leader-disk)
+        [ -n "$usual_peak" ] || new_cluster "$usual_shape" usual_peak
+        new_cluster "$usual_shape --disk-faults" usual_peak
+        ;;
+    replay) new_cluster "$replay_shape" replay_peak ;;
+    calm) calm_row; continue ;;
+    *) echo "error: there is no row called $row" >&2 && exit 2 ;;
+    esac
+    run_row "$row"
+done
+echo
+echo "The worst run of each row:"
+printf '%s\n' "${results[@]}"

@@ -1,0 +1,175 @@
+//! `liana serve`.
+
+use std::io::IsTerminal;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use liana_node::{Limits, Options};
+use liana_security::{Folder, Identity};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Be one node of the cluster in this file, which `liana init` writes. Without it, hold every tier
+    #[arg(long, value_name = "FILE", requires = "node", requires = "data")]
+    cluster: Option<PathBuf>,
+    /// The node's name in the cluster file
+    #[arg(long, value_name = "NAME", requires = "cluster")]
+    node: Option<String>,
+    /// Where to keep the data [default: liana-data]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The port for clients
+    #[arg(long, default_value_t = 7379, conflicts_with = "cluster")]
+    port: u16,
+    /// The port for HTTP; 0 picks a free one
+    #[arg(long, value_name = "PORT", default_value_t = 0, conflicts_with = "cluster")]
+    http_port: u16,
+    /// The port that CLUSTER SLOTS names to Redis Cluster clients [default: a free one, the same after a restart]
+    #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
+    cluster_port: Option<u16>,
+    /// Listen on this address, such as 0.0.0.0, instead of the node's host in the cluster file
+    #[arg(long, value_name = "IP", requires = "cluster")]
+    bind: Option<IpAddr>,
+    /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
+    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    memory: Option<ByteSize>,
+    /// A follower's serving threads, or the threads among which a leader divides its shards [default: one for each
+    /// core that the process may use]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// How much a leader may read each second to check its store for damage
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = rate)]
+    scrub_rate: ByteSize,
+    /// How long a leader keeps the Raft log for a peer that is away. After that the peer needs a snapshot
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    raft_log_age: u32,
+    /// How much Raft log a leader keeps for such peers, over all shards [default: a tenth of the disk, or a quarter of
+    /// its free space if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    raft_log_size: Option<ByteSize>,
+    /// How much a leader may send each second in snapshots
+    #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = rate, env = "LIANA_SNAPSHOT_RATE")]
+    snapshot_rate: ByteSize,
+    /// How to write the log, on standard error. LIANA_LOG sets its level
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
+    log_format: LogFormat,
+    /// Vote without first catching up. Only for when most of a shard's voters have restarted and another is
+    /// gone for good: if this disk is older than it was, acknowledged writes are lost
+    #[arg(long, requires = "cluster")]
+    trust_disk: bool,
+    /// The folder of certificates and users that `liana init` makes. Every connection then needs TLS, and
+    /// every client a password
+    #[arg(long, value_name = "DIR", requires = "cluster")]
+    keys: Option<PathBuf>,
+    /// Listen beyond loopback without --keys. Whoever can reach the node can then do anything
+    #[arg(long, requires = "cluster", conflicts_with = "keys")]
+    insecure: bool,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Limits on a follower's clients")]
+struct LimitArgs {
+    /// Connections beyond these are refused
+    #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    max_clients: u32,
+    /// A longer command ends its connection. It is never more than the default
+    #[arg(long, value_name = "SIZE", default_value = "16MiB")]
+    max_request: ByteSize,
+    /// Unsent replies on one connection. At a third of this its commands wait, and beyond it reads are refused
+    #[arg(long, value_name = "SIZE", default_value = "96MiB")]
+    max_replies: ByteSize,
+    /// Commands and replies on all connections together. Beyond it, the largest connections are closed [default: a quarter
+    /// of --memory, from 128MiB to 512MiB, but at most an eighth of what the process may use]
+    #[arg(long, value_name = "SIZE")]
+    client_memory: Option<ByteSize>,
+    /// A connection that neither sends nor reads for this long is closed
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
+    idle_timeout: u32,
+}
+
+impl LimitArgs {
+    fn limits(&self, memory: usize) -> Limits {
+        let bytes = |size: ByteSize| size.as_u64() as usize;
+        Limits {
+            clients: self.max_clients as usize,
+            request: bytes(self.max_request),
+            replies: bytes(self.max_replies),
+            memory: self.client_memory.map_or_else(|| liana_node::client_memory(memory), bytes),
+            idle: Duration::from_secs(self.idle_timeout.into()),
+        }
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object on each line
+    Json,
+}
+
+fn start_log(format: LogFormat) {
+    let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
+    let log =
+        tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+}
+
+/// The standard library heeds the process's CPU affinity, and its container's CPU quota.
+fn usable_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|size| *size <= ByteSize::tib(1))
+        .ok_or("it must be a size such as 512MiB, up to 1TiB")
+}
+
+fn rate(text: &str) -> Result<ByteSize, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|size| (ByteSize::kib(1)..=ByteSize::tib(1)).contains(size))
+        .ok_or("it must be a size such as 8MiB, from 1KiB to 1TiB")
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    start_log(args.log_format);
+    // A node with a dead thread would look alive to its peers. One that is gone is replaced by them.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    let identity = args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&Folder(keys), node));
+    let memory =
+        args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
+    let options = Options {
+        data: args.data.unwrap_or_else(|| "liana-data".into()),
+        memory,
+        threads: args.threads.map_or_else(usable_cores, usize::from),
+        workers: args.threads.map_or_else(usable_cores, usize::from),
+        scrub_rate: args.scrub_rate.as_u64(),
+        log_age: Duration::from_secs(args.raft_log_age.into()),
+        log_bytes: args.raft_log_size.map(|size| size.as_u64() as usize),
+        snapshot_rate: args.snapshot_rate.as_u64() as usize,
+        bind: args.bind,
+        trust_disk: args.trust_disk,
+        identity: identity.transpose()?.map(Arc::new),
+        insecure: args.insecure,
+        limits: args.limits.limits(memory),
+    };
+    match args.cluster.zip(args.node) {
+        Some((file, node)) => liana_node::serve_node(&file, &node, options),
+        None => liana_node::serve_alone(args.port, args.http_port, args.cluster_port, options),
+    }
+}

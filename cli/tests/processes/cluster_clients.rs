@@ -1,0 +1,110 @@
+//! What a Redis Cluster client is told: the `CLUSTER` commands, and `MOVED`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use liana_model::slot::{SLOTS, slot_of};
+use redis::Value;
+
+use crate::harness::{Client, Dev, Site, eventually};
+
+/// The address of each slot's owner, by `CLUSTER SLOTS`.
+fn owners(db: &mut Client) -> Vec<String> {
+    let mut owners = Vec::new();
+    for row in db.call::<Vec<Value>>("CLUSTER SLOTS") {
+        let (first, last, owner): (usize, usize, Value) = redis::from_redis_value(row).unwrap();
+        let (host, port, _): (String, u16, String) = redis::from_redis_value(owner).unwrap();
+        assert_eq!(first, owners.len(), "the ranges are in order, with no gap");
+        owners.resize(last + 1, format!("{host}:{port}"));
+    }
+    assert_eq!(owners.len(), SLOTS);
+    owners
+}
+
+fn masters(db: &mut Client) -> BTreeSet<String> {
+    owners(db).into_iter().collect()
+}
+
+fn cluster_port(dev: &Dev, number: u8) -> String {
+    dev.node(&format!("a-follower-{number}")).cluster_client.clone().unwrap()
+}
+
+#[test]
+fn the_cluster_commands_agree_with_each_other_and_name_only_this_regions_followers() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a", "b"], 2, "--survive nothing --followers 2");
+    let mut db = dev.client("a");
+    eventually("both work", || masters(&mut db) == [1, 2].map(|it| cluster_port(&dev, it)).into());
+    let (owners, me) = (owners(&mut db), db.call::<String>("CLUSTER MYID"));
+
+    for line in db.call::<String>("CLUSTER NODES").lines() {
+        let words: Vec<_> = line.split(' ').collect();
+        let address = words[1].split('@').next().unwrap();
+        let is_me = address == cluster_port(&dev, 1);
+        assert_eq!((words[0].len(), words[0] == me, words[2] == "myself,master"), (40, is_me, is_me));
+        let (first, last) = words[8].split_once('-').unwrap();
+        assert!([first, last].iter().all(|slot| owners[slot.parse::<usize>().unwrap()] == address));
+    }
+    let shards: Vec<BTreeMap<String, Value>> = db.call("CLUSTER SHARDS");
+    assert_eq!(shards[1]["slots"], Value::Array(vec![Value::Int(8192), Value::Int(16_383)]));
+    assert!(db.call::<String>("CLUSTER INFO").starts_with("cluster_state:ok\r\n"));
+    assert_eq!(db.call::<u16>("CLUSTER KEYSLOT 123456789"), 12_739);
+    assert_eq!(db.call::<String>("READONLY"), "OK");
+
+    let keys: Vec<Vec<Value>> = db.call("COMMAND INFO obj.get READ obj.add ping");
+    assert_eq!(Vec::from_iter(keys.iter().map(|row| row[3].clone())), [1, 2, 1, 0].map(Value::Int));
+}
+
+#[test]
+fn only_a_cluster_port_redirects_and_only_a_read_of_one_id_and_only_once_a_second() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 2");
+    let (mut plain, mut db) = (dev.client("a"), Client::connect(&cluster_port(&dev, 1)));
+    eventually("both work", || masters(&mut plain).len() == 2);
+    let owners = owners(&mut plain);
+    let id_of =
+        |number| (1..).find(|&id| owners[usize::from(slot_of(id))] == cluster_port(&dev, number)).unwrap();
+    let (own, other) = (id_of(1), id_of(2));
+
+    db.insist(&format!("OBJ.PUT {other} user bo"));
+    assert_eq!(db.data(own), None);
+    db.call::<Value>(&format!("READ OBJ {other} OBJ {own}"));
+    db.call::<Value>("MULTI");
+    assert_eq!(db.call::<String>(&format!("OBJ.GET {other}")), "QUEUED");
+    db.call::<Value>("DISCARD");
+    plain.comes_to_see(other, "bo");
+
+    let (began, read) = (Instant::now(), format!("OBJ.GET {other}"));
+    let moved = db.attempt::<Value>(&read).unwrap_err();
+    assert_eq!(moved.redirect_node(), Some((cluster_port(&dev, 2).as_str(), slot_of(other))));
+    eventually("it is redirected again", || db.attempt::<Value>(&read).is_err());
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[test]
+fn a_follower_that_dies_or_freezes_lends_its_slots_to_the_rest_until_it_is_back() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 3");
+    let mut db = dev.client("a");
+    eventually("all work", || masters(&mut db).len() == 3);
+    let (before, third) = (owners(&mut db), cluster_port(&dev, 3));
+
+    for (fault, repair) in [("kill", "start"), ("pause", "resume")] {
+        dev.fault(&format!("{fault} a-follower-3"));
+        eventually("it is left out", || !masters(&mut db).contains(&third));
+        assert!(before.iter().zip(owners(&mut db)).all(|(before, now)| *before == now || *before == third));
+        dev.fault(&format!("{repair} a-follower-3"));
+        eventually("it has its own slots again", || owners(&mut db) == before);
+    }
+}
+
+#[test]
+fn a_lone_server_has_a_cluster_port_that_serves_every_id() {
+    let site = Site::new();
+    let _server = site.serve("");
+    let address = masters(&mut Client::connect(&site.address())).pop_first().unwrap();
+    assert_ne!(address, site.address());
+    let mut db = Client::connect(&address);
+    db.insist("OBJ.PUT 1 user ada");
+    assert_eq!(db.data(1).unwrap(), "ada");
+}

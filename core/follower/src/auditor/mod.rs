@@ -1,0 +1,89 @@
+//! Keeps checking a few of the cache's entries against the leader's.
+//!
+//! It asks for an ordinary fill of an item that the cache already has. A fill is true at the point of the
+//! stream where it arrives, and so is the cache, so the two must agree however fast the item is changing.
+//! There is no race to excuse a difference: each one is a bug or bad memory. The fill then takes the
+//! entry's place, as any fill does, and that is the repair.
+
+use liana_model::list::List;
+use liana_model::{Key, Millis, Now, ShardId};
+use liana_protocol::peer::Message;
+
+use crate::random;
+use crate::uplink::Uplink;
+use crate::view::View;
+
+const EVERY: Millis = 500;
+
+pub struct Auditor {
+    random: u64,
+    asked_at: Millis,
+    awaited: Option<Key>,
+    /// Patching is where an entry can go wrong, so every other audit is of one that has just changed.
+    changed: Option<Key>,
+    audits: u64,
+    pub mismatches: u64,
+}
+
+impl Auditor {
+    pub fn new(seed: u64, now: Now) -> Auditor {
+        Auditor { random: seed, asked_at: now.steady, awaited: None, changed: None, audits: 0, mismatches: 0 }
+    }
+
+    pub fn saw_change(&mut self, key: Key) {
+        self.changed = Some(key);
+    }
+
+    /// A question that gets no answer is forgotten.
+    pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
+        if now.since(self.asked_at) < EVERY {
+            return;
+        }
+        (self.asked_at, self.random, self.audits) = (now.steady, random::next(self.random), self.audits + 1);
+        let cached = |key: Key| Some((key, view.cache.peek(view.topology.shard_of(key.id), key)?));
+        let changed = self.changed.take_if(|_| self.audits.is_multiple_of(2)).and_then(cached);
+        let Some((key, state)) = changed.or_else(|| view.cache.any_key(self.random).and_then(cached)) else {
+            return;
+        };
+        // As deep as the entry, which the fill will replace.
+        let depth = if key.is_object() { 0 } else { List::decode(state).held };
+        uplink.send(view.topology.shard_of(key.id), &Message::Fetch { key, depth });
+        self.awaited = Some(key);
+    }
+
+    /// To be called with every fill, before it enters the cache. Returns whether it was the audit of an entry.
+    #[inline]
+    pub fn check(&mut self, shard: ShardId, key: Key, fill: &[u8], view: &View, uplink: &mut Uplink) -> bool {
+        let awaited = self.awaited.take_if(|awaited| *awaited == key);
+        let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return false };
+        uplink.activity.audits += 1;
+        if !agree(key, cached, fill) {
+            self.mismatches += 1;
+            uplink.activity.mismatches += 1;
+            // Every state starts with its version.
+            let version = |state: &[u8]| state.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+            tracing::error!(
+                shard,
+                id = key.id,
+                list = uplink.shared.schema().catalog.name(key.kind),
+                cached_version = version(cached),
+                leaders_version = version(fill),
+                "a cached entry differed from the leader's, and was replaced"
+            );
+        }
+        true
+    }
+}
+
+/// Two states of a list may hold different amounts of it, and are compared as far as both go.
+fn agree(key: Key, cached: &[u8], fill: &[u8]) -> bool {
+    if key.is_object() {
+        return cached == fill;
+    }
+    let (cached, fill) = (List::decode(cached), List::decode(fill));
+    (cached.version, cached.count) == (fill.version, fill.count)
+        && cached.links.zip(fill.links).all(|(ours, theirs)| ours == theirs)
+}
+
+#[cfg(test)]
+mod tests;

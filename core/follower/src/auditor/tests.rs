@@ -1,0 +1,124 @@
+//! A real follower, with the test as its leader.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_model::change::{Change, Effect};
+use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_model::list::{Capacity, Link, List, Position};
+use liana_model::object::Object;
+use liana_model::{Key, NodeId, Now, Watermark, history};
+use liana_protocol::peer::{self, Health, HeartbeatEntry, LinkEvent, Message, StreamEvent};
+
+use crate::follower::Follower;
+use crate::view::View;
+use crate::{Input, Layout, Settings, Shared};
+
+const LEADER: NodeId = 0;
+const POST: Key = Key::object(7);
+const LIKES: Key = Key::list(7, 1);
+
+struct Stage {
+    follower: Follower,
+    view: View,
+    now: Now,
+}
+
+impl Stage {
+    /// With the shard's stream open, and one entry in the cache.
+    fn holding(key: Key, state: &[u8]) -> Stage {
+        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        let (topology, settings) = (Arc::new(topology), Settings::for_one_thread(1 << 20));
+        let shared = Shared::new(topology.clone(), 1, Layout::from_table(&[0, 0]), settings);
+        let (view, now) =
+            (View::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1), Now::default());
+        let mut stage = Stage { follower: Follower::new(&view, shared, 0, 1, now), view, now };
+        let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
+        stage.hear(LinkEvent::Up);
+        let position = history::Position { version: 100, ..Default::default() };
+        let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
+        stage.hear(LinkEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
+        stage.follower.flush(&stage.view, now);
+        stage.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
+        stage.view.cache.insert(0, key, state);
+        stage
+    }
+
+    fn hear(&mut self, event: LinkEvent) {
+        self.follower.handle(Input::Link(LEADER, event), &mut self.view, self.now);
+    }
+
+    fn stream(&mut self, event: StreamEvent) {
+        self.hear(LinkEvent::Message(Message::Stream { shard: 0, event }));
+    }
+
+    fn wait_until_asked_for(&mut self, key: Key) {
+        self.now.steady += super::EVERY;
+        self.follower.tick(&self.view, self.now);
+        let mut sent = self.follower.links().pending(LEADER);
+        let mut messages = std::iter::from_fn(|| peer::decode(&mut sent).unwrap());
+        assert!(messages.any(|message| matches!(message, Message::Fetch { key: asked, .. } if asked == key)));
+    }
+
+    /// Returns how many audits and mismatches that made.
+    fn fill(&mut self, key: Key, state: &[u8]) -> (u64, u64) {
+        self.stream(StreamEvent::Fill { key, depth: 0, state: Bytes::copy_from_slice(state) });
+        let activity = self.follower.take_activity();
+        (activity.audits, activity.mismatches)
+    }
+}
+
+fn post(version: u64, text: &str) -> Vec<u8> {
+    Object { version, kind: b"post", data: text.as_bytes() }.encode()
+}
+
+/// Oldest first. Each is one write.
+fn likes(by: &[u64]) -> Vec<u8> {
+    (1..).zip(by).fold(Vec::new(), |state, (time, &id2)| {
+        let link = Link { position: Position { time, id2 }, data: b"" };
+        List::decode(&state).patched(time, None, Some(link), Capacity::CACHE)
+    })
+}
+
+#[test]
+fn a_planted_entry_is_found_counted_and_repaired() {
+    for (key, planted, truth) in [
+        (POST, post(5, "hello"), post(6, "hello")),
+        (POST, post(5, "hellp"), post(5, "hello")),
+        (POST, post(5, "deleted"), vec![]),
+        (LIKES, likes(&[1, 2]), likes(&[1, 2, 3])),
+        (LIKES, likes(&[1, 9, 3]), likes(&[1, 2, 3])),
+    ] {
+        let mut stage = Stage::holding(key, &planted);
+        stage.wait_until_asked_for(key);
+        assert_eq!(stage.fill(key, &truth), (1, 1));
+        assert_eq!(stage.view.cache.get(0, key), Some(&truth[..]));
+        assert_eq!(stage.follower.status(&stage.view, stage.now).report.audit_mismatches, 1);
+
+        stage.wait_until_asked_for(key);
+        assert_eq!(stage.fill(key, &truth), (1, 0));
+    }
+}
+
+#[test]
+fn a_write_that_lands_during_an_audit_is_no_mismatch() {
+    let (mut stage, edited) = (Stage::holding(POST, &post(5, "hello")), post(101, "edited"));
+    stage.wait_until_asked_for(POST);
+    stage.stream(StreamEvent::Advance {
+        follows: 100,
+        watermark: Watermark { version: 101, ..Watermark::default() },
+        applied: history::Position { version: 101, ..Default::default() },
+        changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
+        health: Health::Current,
+    });
+    assert_eq!(stage.fill(POST, &edited), (1, 0));
+}
+
+#[test]
+fn holding_less_of_a_list_than_the_leader_is_no_mismatch() {
+    let whole = likes(&[1, 2, 3]);
+    let newest = List::decode(&whole).trimmed(Capacity { links: 1, ..Capacity::CACHE }).encode();
+    let mut stage = Stage::holding(LIKES, &newest);
+    stage.wait_until_asked_for(LIKES);
+    assert_eq!(stage.fill(LIKES, &whole), (1, 0));
+}

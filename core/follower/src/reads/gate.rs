@@ -1,0 +1,87 @@
+//! Holds a shard's reads until its watermark is fresh enough for them.
+//!
+//! A token names a committed version, so it only has to be waited for. `FRESH` names none, so the
+//! follower commits a *barrier*, an empty command, and waits for that command's version. A barrier goes
+//! through the log like a write, so a deposed leader cannot grant one.
+//!
+//! A barrier covers every acknowledged write that the shard has, so it meets any need. That matters for the token of a
+//! write that a recovery has lost, whose version may lie minutes ahead of the new history if a clock was wrong. A read
+//! whose version is overdue therefore asks for a barrier too.
+
+use liana_model::command::Command;
+use liana_model::{Millis, Now, ShardId, Version, Watermark};
+use liana_protocol::client::Code;
+
+use crate::job::{Need, Read};
+use crate::uplink::Uplink;
+
+/// A version or a barrier that has not come in this time may never come. A barrier changes nothing, so one is simply
+/// sent then.
+const OVERDUE_AFTER: Millis = 500;
+
+#[derive(Default)]
+pub struct Gate {
+    /// Each with the first request made after it came. No earlier barrier is of use to it.
+    waiting: Vec<(u64, Read)>,
+    /// The last barrier's request, and when it was sent.
+    last_barrier: Option<(u64, Millis)>,
+}
+
+impl Gate {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn hold(&mut self, read: Read, uplink: &Uplink) {
+        self.waiting.push((uplink.requests.end, read));
+    }
+
+    pub fn take(&mut self) -> impl Iterator<Item = Read> {
+        self.waiting.drain(..).map(|(_, read)| read)
+    }
+
+    /// The command of that request was committed, at or before that version.
+    pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
+        for (after, read) in &mut self.waiting {
+            if *after <= request && (read.need.wants_barrier(watermark) || read.need.version > version) {
+                read.need = Need { version, ..Need::default() };
+            }
+        }
+    }
+
+    /// Returns the reads that may go on, and sends one barrier for all the rest that need one.
+    pub fn release(
+        &mut self,
+        shard: ShardId,
+        watermark: &Watermark,
+        uplink: &mut Uplink,
+        now: Now,
+    ) -> Vec<Read> {
+        let released = self
+            .waiting
+            .extract_if(.., |(_, read)| read.need.is_met(watermark))
+            .map(|(_, read)| read)
+            .collect();
+        if let Some(version) = self.waiting.iter().map(|(_, read)| read.need.version).max() {
+            uplink.hurry(shard, version.max(watermark.version + 1));
+        }
+        let wants_barrier =
+            |read: &Read| read.need.wants_barrier(watermark) || now.since(read.arrived_at()) >= OVERDUE_AFTER;
+        let newest = self.waiting.iter().rfind(|(_, read)| wants_barrier(read));
+        let covered = |after| {
+            self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < OVERDUE_AFTER)
+        };
+        if newest.is_some_and(|&(after, _)| !covered(after)) && uplink.source(shard).route(now).is_some() {
+            self.last_barrier = Some((uplink.propose(shard, None, Command::Barrier), now.steady));
+        }
+        released
+    }
+
+    pub fn expire(&mut self, uplink: &mut Uplink, now: Now) {
+        for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
+            let reason =
+                format!("no copy of shard {} that is fresh enough can be reached; try again", read.shard);
+            read.fail(&Code::Unavailable.because(reason), uplink);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! What a partition's misses show of its region's leaders, and how many more of them it may [hedge](super::hedges).
+
+use liana_model::{Millis, NodeId, Now};
+
+/// This many misses pay for one hedge, so hedges add at most 5% to the leaders' reads.
+const MISSES_PER_HEDGE: u32 = 20;
+/// The most that can be saved up. It must cover a leader that is slow, until the follower has left it.
+const BURST: u32 = 4096;
+
+/// A leader is slow in a period if more than a tenth of its misses were overdue, and the second copy won most of the
+/// races. It *stays* slow after this many such periods in a row, which a stall of one period cannot cause.
+const PERIOD: Millis = 250;
+const SLOW_PERIODS: u32 = 3;
+
+#[derive(Default)]
+pub struct LeaderHealth {
+    /// By node id.
+    leaders: Vec<Leader>,
+    /// How many misses it will take to pay for the hedges that have been sent.
+    debt: u32,
+    period_ends_at: Millis,
+}
+
+#[derive(Clone, Default)]
+struct Leader {
+    heard_at: Millis,
+    /// A miss is overdue, and nothing at all has come from the leader since that miss was sent.
+    is_silent: bool,
+    /// In this period.
+    misses: u32,
+    overdue: u32,
+    lost_races: u32,
+    slow_periods: u32,
+}
+
+impl LeaderHealth {
+    #[inline]
+    pub fn note_heard(&mut self, leader: NodeId, now: Now) {
+        if let Some(leader) = self.leaders.get_mut(usize::from(leader)) {
+            (leader.heard_at, leader.is_silent) = (now.steady, false);
+        }
+    }
+
+    pub fn note_miss(&mut self, leader: NodeId) {
+        self.debt = self.debt.saturating_sub(1);
+        self.of(leader).misses += 1;
+    }
+
+    pub fn note_overdue(&mut self, leader: NodeId, asked_at: Millis) {
+        let leader = self.of(leader);
+        leader.overdue += 1;
+        leader.is_silent |= leader.heard_at <= asked_at;
+    }
+
+    /// The second copy has answered before this leader did.
+    pub fn note_lost_race(&mut self, leader: NodeId) {
+        self.of(leader).lost_races += 1;
+    }
+
+    /// A leader has shed a miss, so hedges must be paid for in advance from now on.
+    pub fn note_overload(&mut self) {
+        self.debt = BURST * MISSES_PER_HEDGE;
+    }
+
+    pub fn is_silent(&self, leader: NodeId) -> bool {
+        self.leaders.get(usize::from(leader)).is_some_and(|leader| leader.is_silent)
+    }
+
+    /// Returns false if the budget has no hedge left.
+    pub fn spend_budget(&mut self) -> bool {
+        let is_affordable = self.debt + MISSES_PER_HEDGE <= BURST * MISSES_PER_HEDGE;
+        if is_affordable {
+            self.debt += MISSES_PER_HEDGE;
+        }
+        is_affordable
+    }
+
+    /// To be called on each tick. Returns the leaders that have just proved to stay slow.
+    pub fn take_slow(&mut self, now: Now) -> Vec<NodeId> {
+        let mut slow = Vec::new();
+        if now.steady < self.period_ends_at {
+            return slow;
+        }
+        self.period_ends_at = now.steady + PERIOD;
+        for (node, leader) in (0..).zip(&mut self.leaders).filter(|(_, leader)| leader.misses > 0) {
+            let is_slow = 10 * leader.overdue > leader.misses && 2 * leader.lost_races > leader.overdue;
+            leader.slow_periods = if is_slow { leader.slow_periods + 1 } else { 0 };
+            (leader.misses, leader.overdue, leader.lost_races) = (0, 0, 0);
+            if leader.slow_periods == SLOW_PERIODS {
+                leader.slow_periods = 0;
+                slow.push(node);
+            }
+        }
+        slow
+    }
+
+    fn of(&mut self, leader: NodeId) -> &mut Leader {
+        let place = usize::from(leader);
+        if place >= self.leaders.len() {
+            self.leaders.resize(place + 1, Leader::default());
+        }
+        &mut self.leaders[place]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_stay_within_a_twentieth_of_the_misses_and_overload_cancels_what_was_saved_up() {
+        let mut health = LeaderHealth::default();
+        let hedges_in = |health: &mut LeaderHealth, misses: u32| {
+            (0..misses)
+                .filter(|_| {
+                    health.note_miss(0);
+                    health.spend_budget()
+                })
+                .count() as u32
+        };
+        assert!(hedges_in(&mut health, 1_000_000) <= 50_000 + BURST);
+        (0..1_000_000).for_each(|_| health.note_miss(0));
+        health.note_overload();
+        assert_eq!(hedges_in(&mut health, 1000), 50);
+    }
+}

@@ -1,0 +1,142 @@
+//! Reads that are parsed and not yet answered. A hit is mostly waiting for memory, so their entries are
+//! fetched together: each slot as its item is parsed, then the start of every entry, and then the rest of
+//! each entry while the few before it are being answered.
+
+use liana_cache::Hint;
+use liana_model::ShardId;
+use liana_model::query::Query;
+use liana_model::slot::{Slot as HashSlot, slot_of};
+use liana_protocol::client::ReadRequest;
+use smallvec::SmallVec;
+
+use crate::partitions::NodeView;
+use crate::view::{ShardView, View};
+
+/// How many items ahead the rest of an entry is fetched.
+const AHEAD: usize = 3;
+/// How much of it. The processor notices any more for itself.
+const AHEAD_BYTES: u16 = 1024;
+
+#[derive(Default)]
+pub(super) struct Batch {
+    /// The first `len` are in use. The rest are kept for their memory.
+    reads: Vec<ReadRequest>,
+    len: usize,
+    items: usize,
+    /// There is one for each item.
+    shards: Vec<(ShardId, HashSlot)>,
+}
+
+pub(super) type Sightings<'a> = SmallVec<[Sighting<'a>; 64]>;
+
+/// Where an item's entry probably is, and how much of it to fetch.
+pub(super) struct Sighting<'a> {
+    /// There is none if the item is certainly absent, or if its partition's view is withdrawn.
+    found: Option<(&'a View, Hint)>,
+    shard: ShardId,
+    hash_slot: HashSlot,
+    bytes: u16,
+}
+
+/// A read of the batch.
+#[derive(Clone, Copy)]
+pub(super) struct Sighted<'a> {
+    pub request: &'a ReadRequest,
+    /// Of its items, and of those that come after.
+    sightings: &'a [Sighting<'a>],
+}
+
+impl Batch {
+    #[inline]
+    pub fn vacancy(&mut self) -> &mut ReadRequest {
+        if self.len == self.reads.len() {
+            self.reads.push(ReadRequest::default());
+        }
+        &mut self.reads[self.len]
+    }
+
+    /// Keeps what was parsed into the vacancy.
+    #[inline]
+    pub fn keep(&mut self, view: &NodeView) {
+        let items = &self.reads[self.len].items;
+        for &(key, _) in items.iter() {
+            let hash_slot = slot_of(key.id);
+            let shard = view.topology().shard_of_slot(hash_slot);
+            self.shards.push((shard, hash_slot));
+            if let Some(view) = view.of(shard) {
+                view.cache.prefetch_slot(key);
+            }
+        }
+        (self.len, self.items) = (self.len + 1, self.items + items.len());
+    }
+
+    /// Keeps its place, as a read of no items.
+    pub fn keep_shed(&mut self) {
+        self.reads[self.len].items.clear();
+        (self.len, self.items) = (self.len + 1, self.items + 1);
+    }
+
+    pub fn items(&self) -> usize {
+        self.items
+    }
+
+    /// Empties the batch. `sightings` must be empty.
+    #[inline]
+    pub fn take<'a, 'v: 'a>(
+        &'a mut self,
+        view: &'v NodeView,
+        sightings: &'a mut Sightings<'v>,
+    ) -> impl Iterator<Item = Sighted<'a>> + use<'a> {
+        let (reads, mut shards) = (&self.reads[..self.len], self.shards.drain(..));
+        (self.len, self.items) = (0, 0);
+        for read in reads {
+            sightings.extend(read.items.iter().zip(&mut shards).map(|((key, query), (shard, hash_slot))| {
+                Sighting {
+                    found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
+                    shard,
+                    hash_slot,
+                    bytes: if matches!(query, Query::Count) { 0 } else { AHEAD_BYTES },
+                }
+            }));
+        }
+        let mut sightings: &'a [Sighting<'a>] = &sightings[..];
+        sightings.iter().take(AHEAD).for_each(Sighting::fetch);
+        reads.iter().map(move |request| {
+            let read = Sighted { request, sightings };
+            sightings = &sightings[request.items.len()..];
+            read
+        })
+    }
+}
+
+impl Sighting<'_> {
+    #[inline]
+    fn fetch(&self) {
+        if let Some((view, hint)) = self.found.filter(|_| self.bytes > 0) {
+            view.cache.prefetch_rest(hint, self.bytes.into());
+        }
+    }
+}
+
+impl<'a> Sighted<'a> {
+    #[inline]
+    pub fn is_shed(&self) -> bool {
+        self.request.items.is_empty()
+    }
+
+    /// The shard of the item at that position. Returns `None` if the item cannot be a hit.
+    #[inline]
+    pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardView)> {
+        self.sightings.get(position + AHEAD).inspect(|next| next.fetch());
+        let Sighting { found, shard, .. } = self.sightings[position];
+        Some((shard, found?.0.shard(shard)))
+    }
+
+    /// The cached state of the item at that position.
+    #[inline]
+    pub fn state(&self, position: usize) -> Option<&'a [u8]> {
+        let Sighting { found, shard, hash_slot, .. } = self.sightings[position];
+        let (view, hint) = found?;
+        view.cache.get_by(hint, shard, hash_slot, self.request.items[position].0)
+    }
+}

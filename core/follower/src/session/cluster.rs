@@ -1,0 +1,156 @@
+//! Lets a stock Redis Cluster client send each id to the follower that caches it.
+//!
+//! To such a client, the region's [working](crate::partitions::directory) followers are the masters of a Redis Cluster.
+//! Any follower can answer for any id, so nothing here is needed for a right answer. But a client asks for the table of
+//! slots again only when a connection fails or it gets `MOVED`, so without `MOVED` it would never find a follower that
+//! has been added, or has come back.
+//!
+//! A plain client takes `MOVED` for an error, and the two kinds cannot be told apart by what they send. So `CLUSTER`
+//! names a second port on each follower, the *cluster port*, and only that port redirects. It does so sparingly:
+//!
+//! - Only a read of one id is redirected. A write is never sent twice for the sake of a cache.
+//! - A connection is redirected at most once a second, and is served in between. Some clients route our commands at
+//!   random, and would otherwise pay for a redirect and a new table on most reads. It also ends any loop between two
+//!   followers that disagree about an owner.
+
+use std::fmt::Write;
+
+use liana_model::cluster::{Topology, host_and_port};
+use liana_model::owners::Owners;
+use liana_model::slot::{SLOTS, slot_of};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::client::{
+    COMMANDS, ClusterRequest, Code, CommandInfo, CommandRequest, Error, ReadRequest, Reply,
+};
+
+use super::state::Session;
+use crate::partitions::NodeView;
+
+const REDIRECT_EVERY: Millis = 1000;
+
+impl Session {
+    /// Returns the `MOVED` error that should answer this read, if any should.
+    #[inline]
+    pub(super) fn redirect(&mut self, read: &ReadRequest, view: &NodeView, now: Now) -> Option<Error> {
+        if now.steady < self.may_redirect_at {
+            return None;
+        }
+        let id = read.items[0].0.id;
+        if read.items.iter().any(|(key, _)| key.id != id) {
+            return None;
+        }
+        let slot = slot_of(id);
+        let owner = view.working_owners().of(slot).filter(|&owner| owner != view.me())?;
+        // The clock is in whole milliseconds, so one more makes sure of a whole second.
+        self.may_redirect_at = now.steady + REDIRECT_EVERY + 1;
+        let (host, port) = cluster_address(view.topology(), owner);
+        Some(Code::Moved.because(format!("{slot} {host}:{port}")))
+    }
+
+    pub(super) fn answer_cluster(&mut self, request: ClusterRequest, view: &NodeView) {
+        // A cluster has passwords exactly when it has TLS.
+        let has_tls = self.terms.users.is_some();
+        let (reply, topology) = (&mut self.reply(), &**view.topology());
+        match request {
+            ClusterRequest::Slots => slots(reply, view.working_owners(), |follower| {
+                (cluster_address(topology, follower), node_id(topology, follower))
+            }),
+            ClusterRequest::SlotsOfRegion(region) => slots(reply, view.owners(region), |follower| {
+                let node = topology.node(follower);
+                (host_and_port(node.client.as_deref().expect("followers have one")), node.name.clone())
+            }),
+            ClusterRequest::Shards => shards(reply, view, has_tls),
+            ClusterRequest::Nodes => _ = reply.bulk(nodes(view)),
+            ClusterRequest::Info => _ = reply.bulk(info(view)),
+            ClusterRequest::MyId => _ = reply.bulk(node_id(topology, view.me())),
+            ClusterRequest::KeySlot(slot) => _ = reply.integer(slot.into()),
+        }
+    }
+}
+
+pub(super) fn answer_command(reply: &mut Reply, request: CommandRequest) {
+    match request {
+        CommandRequest::Count => _ = reply.integer(COMMANDS.len() as u64),
+        CommandRequest::Docs => _ = reply.map(0),
+        CommandRequest::Info(commands) => {
+            reply.array(commands.len());
+            for command in commands {
+                match command {
+                    Some(command) => command_info(reply, command),
+                    None => _ = reply.nil(),
+                }
+            }
+        }
+    }
+}
+
+fn command_info(reply: &mut Reply, command: &CommandInfo) {
+    reply.array(10).bulk(command.name).negative(command.least_words).array(command.flags.len());
+    command.flags.iter().for_each(|flag| _ = reply.status(flag));
+    // The first key, the last key, and the step between keys.
+    reply.integer(command.key).integer(command.key).integer(command.key.min(1));
+    // No ACL categories, tips, key specifications or subcommands.
+    reply.array(0).array(0).array(0).array(0);
+}
+
+/// `describe` gives a follower's host, port and id.
+fn slots<'a>(reply: &mut Reply, owners: &Owners, describe: impl Fn(NodeId) -> ((&'a str, u16), String)) {
+    reply.array(owners.ranges().len());
+    for (slots, follower) in owners.ranges() {
+        let ((host, port), id) = describe(*follower);
+        reply.array(3).integer((*slots.start()).into()).integer((*slots.end()).into());
+        reply.array(3).bulk(host).integer(port.into()).bulk(id);
+    }
+}
+
+/// What Redis calls a shard is a master with its replicas, so here it is one follower.
+fn shards(reply: &mut Reply, view: &NodeView, has_tls: bool) {
+    let followers = view.working_owners().by_follower();
+    reply.array(followers.len());
+    for (follower, ranges) in followers {
+        reply.map(2).bulk("slots").array(2 * ranges.len());
+        for slots in ranges {
+            reply.integer((*slots.start()).into()).integer((*slots.end()).into());
+        }
+        let (host, port) = cluster_address(view.topology(), follower);
+        reply.bulk("nodes").array(1).map(7).bulk("id").bulk(node_id(view.topology(), follower));
+        reply.bulk(if has_tls { "tls-port" } else { "port" }).integer(port.into());
+        reply.bulk("ip").bulk(host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
+        reply.bulk("replication-offset").integer(0).bulk("health").bulk("online");
+    }
+}
+
+fn nodes(view: &NodeView) -> String {
+    let (mut text, epoch) = (String::new(), view.topology().epoch());
+    for (follower, ranges) in view.working_owners().by_follower() {
+        let (id, (host, port)) =
+            (node_id(view.topology(), follower), cluster_address(view.topology(), follower));
+        let flags = if follower == view.me() { "myself,master" } else { "master" };
+        _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {epoch} connected");
+        for (first, last) in ranges.into_iter().map(|slots| slots.into_inner()) {
+            _ = if first == last { write!(text, " {first}") } else { write!(text, " {first}-{last}") };
+        }
+        text.push('\n');
+    }
+    text
+}
+
+fn info(view: &NodeView) -> String {
+    let (followers, epoch) = (view.working_owners().by_follower().len(), view.topology().epoch());
+    format!(
+        "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
+         cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{followers}\r\n\
+         cluster_size:{followers}\r\ncluster_current_epoch:{epoch}\r\ncluster_my_epoch:{epoch}\r\n"
+    )
+}
+
+/// A follower without a cluster port is named by its ordinary one, which serves as well but never redirects.
+fn cluster_address(topology: &Topology, follower: NodeId) -> (&str, u16) {
+    let node = topology.node(follower);
+    host_and_port(node.cluster_client.as_ref().or(node.client.as_ref()).expect("followers have one"))
+}
+
+/// Forty hexadecimal digits, as in Redis.
+fn node_id(topology: &Topology, node: NodeId) -> String {
+    format!("{:016x}{node:024x}", topology.salt())
+}

@@ -1,0 +1,111 @@
+//! Commands about the connection and the cluster.
+
+use liana_model::cluster::Survive;
+use liana_model::{Id, ShardId};
+use liana_protocol::client::{Code, Control, Error, Protocol, Reply};
+
+use super::cluster;
+use super::state::Session;
+use crate::partitions::NodeView;
+use crate::partitions::usage::Use;
+
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
+impl Session {
+    pub(super) fn control(&mut self, control: Control, view: &NodeView) {
+        if let Err(error) = self.block.follow(&control).and_then(|()| self.settle_terms(&control)) {
+            self.reply().error(&error);
+            return;
+        }
+        let (client, protocol) = (self.client, self.protocol);
+        let mode = if self.terms.is_cluster_port { "cluster" } else { "standalone" };
+        let reply = &mut self.reply();
+        match control {
+            Control::Ping => _ = reply.status("PONG"),
+            Control::Echo(message) => _ = reply.bulk(message),
+            Control::Auth(_) | Control::Courtesy | Control::Tickets | Control::Quit => _ = reply.status("OK"),
+            Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
+            Control::Queued => _ = reply.status("QUEUED"),
+            Control::Command(request) => cluster::answer_command(reply, request),
+            Control::Hello(..) => hello(reply, client, protocol, mode),
+            Control::Info => _ = reply.bulk(info(view)),
+            Control::LinkTypes => link_types(reply, view),
+            Control::Topology => topology(reply, view),
+            Control::Cluster(request) => self.answer_cluster(request, view),
+            Control::Shape => _ = reply.bulk(view.topology().encode()),
+            Control::Locate(id) => locate(reply, id, view),
+            Control::Replicas(shard) => replicas(reply, shard, view),
+        }
+    }
+
+    fn settle_terms(&mut self, control: &Control) -> Result<(), Error> {
+        let (mut protocol, mut tickets) = (self.protocol, self.output.gives_tickets);
+        match *control {
+            Control::Hello(Some(wanted), _) => protocol = wanted,
+            Control::Tickets => tickets = true,
+            Control::Quit => self.ended = true,
+            _ => {}
+        }
+        if tickets && protocol == Protocol::Resp2 {
+            return Err(Code::Err.because("tickets are answered by pushes, so they need HELLO 3"));
+        }
+        (self.protocol, self.output.gives_tickets) = (protocol, tickets);
+        Ok(())
+    }
+}
+
+fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
+    reply.map(7).bulk("server").bulk("liana").bulk("version").bulk(VERSION);
+    reply.bulk("proto").integer(if protocol == Protocol::Resp3 { 3 } else { 2 }).bulk("id").integer(client);
+    reply.bulk("mode").bulk(mode).bulk("role").bulk("master").bulk("modules").array(0);
+}
+
+fn info(view: &NodeView) -> String {
+    let (spec, node) = (view.topology().spec(), view.topology().node(view.me()));
+    let survive = match spec.survive {
+        Survive::Region => "region",
+        Survive::Node => "node",
+        Survive::Nothing => "nothing",
+    };
+    let lines = [
+        format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
+        format!("node:{}\r\nregion:{}", node.name, node.region),
+        format!("# Cluster\r\ncluster_enabled:1\r\ncluster_id:{}\r\nsurvive:{survive}", spec.id),
+        format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
+        format!(
+            "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
+            view.total(Use::CacheBytes),
+            view.total(Use::CacheEntries)
+        ),
+    ];
+    lines.join("\r\n")
+}
+
+fn link_types(reply: &mut Reply, view: &NodeView) {
+    reply.array(view.catalog().names().len());
+    view.catalog().names().for_each(|(name, inverse)| _ = reply.array(2).bulk(name).bulk_or_nil(inverse));
+}
+
+fn topology(reply: &mut Reply, view: &NodeView) {
+    reply.array(view.topology().present_nodes().count());
+    for node in view.topology().present_nodes() {
+        reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
+        reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
+    }
+}
+
+fn locate(reply: &mut Reply, id: Id, view: &NodeView) {
+    let (topology, shard) = (view.topology(), view.topology().shard_of(id));
+    let lead = view.leader_of(shard).map(|node| node.name.as_str());
+    reply
+        .array(3)
+        .integer(shard.into())
+        .bulk(&topology.regions()[usize::from(topology.home(shard))])
+        .bulk_or_nil(lead);
+}
+
+fn replicas(reply: &mut Reply, shard: ShardId, view: &NodeView) {
+    let replicas = view.topology().replicas_near(shard, view.me());
+    reply.array(replicas.len());
+    replicas.into_iter().for_each(|node| _ = reply.bulk(&view.topology().node(node).name));
+}

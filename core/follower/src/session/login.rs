@@ -1,0 +1,58 @@
+//! Lets a client make only the commands that its role allows.
+
+use liana_protocol::client::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
+
+use super::state::Session;
+use crate::partitions::NodeView;
+
+impl Session {
+    /// Whether the client has yet to log in.
+    pub fn is_stranger(&self) -> bool {
+        self.access.is_none()
+    }
+
+    /// Parses a command, if the client may make it.
+    #[inline]
+    pub(super) fn parse<'w>(
+        &mut self,
+        words: &[&'w [u8]],
+        view: &NodeView,
+        read: &mut ReadRequest,
+    ) -> Result<Request<'w>, ParseError> {
+        self.check_known(words[0]).map_err(ParseError::Invalid)?;
+        if self.block.drops(words[0]) {
+            return Ok(Request::Control(Control::Queued));
+        }
+        let request = Request::parse(words, view.catalog(), view.topology(), read)?;
+        self.check_allowed(&request).map_err(ParseError::Invalid)?;
+        Ok(request)
+    }
+
+    /// Refuses a stranger's command before it is parsed, since even an error tells which types exist.
+    #[inline]
+    fn check_known(&self, command: &[u8]) -> Result<(), Error> {
+        let is = |name: &str| command.eq_ignore_ascii_case(name.as_bytes());
+        if !self.is_stranger() || is("AUTH") || is("HELLO") || is("QUIT") { Ok(()) } else { Err(no_auth()) }
+    }
+
+    /// Logs the client in, if the request has a password, and says whether the request may go on. A wrong
+    /// password leaves the client as it was.
+    #[inline]
+    fn check_allowed(&mut self, request: &Request) -> Result<(), Error> {
+        match *request {
+            Request::Control(Control::Auth(login) | Control::Hello(_, Some(login))) => self.log_in(login),
+            Request::Control(Control::Quit) => Ok(()),
+            _ => self.access.ok_or_else(no_auth)?.allows(request.access()),
+        }
+    }
+
+    fn log_in(&mut self, login: Login) -> Result<(), Error> {
+        let access = self.terms.users.as_ref().map_or(Ok(Access::Admin), |users| users.admit(login))?;
+        (self.access, self.sizes) = (Some(access), self.terms.sizes);
+        Ok(())
+    }
+}
+
+fn no_auth() -> Error {
+    Code::NoAuth.because("Authentication required; send AUTH, or HELLO with AUTH")
+}

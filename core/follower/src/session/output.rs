@@ -1,0 +1,290 @@
+//! A connection's replies, in the order of its commands though they are not ready in that order.
+//!
+//! Whatever can be answered at once is appended to the *text*. Whatever cannot leaves a *hole* at its
+//! place. A command's reply goes out when it, and every one before it, has no hole left. It goes out in
+//! pieces, from where they lie: a busy connection always has a hole, and joining them would copy every byte.
+//!
+//! Once a client takes tickets, it gets no more holes, since a push must not wait behind a later command.
+
+use std::collections::VecDeque;
+
+use liana_protocol::buffer::discard;
+use liana_protocol::client::{Protocol, Reply};
+
+use super::tickets::Tickets;
+use crate::job::Hole;
+
+/// Text that cannot all be sent is kept in chunks of about this size, each freed as soon as it has gone.
+const CHUNK: usize = 16 << 10;
+
+/// Counts bytes of text from the start of the connection.
+type Offset = usize;
+
+struct Gap {
+    at: Offset,
+    /// Where its command's reply starts, and that command's first hole.
+    command: (Offset, Hole),
+    /// The size of the write that it is for.
+    written: usize,
+    bytes: Option<Vec<u8>>,
+}
+
+#[derive(Default)]
+pub struct Output {
+    /// The text is the closed chunks, and then the open one.
+    closed: VecDeque<Vec<u8>>,
+    open: Vec<u8>,
+    /// A chunk that has gone, kept because its memory is warm.
+    spare: Vec<u8>,
+    /// The offsets of the first chunk, of the open one, and of the first byte not yet sent.
+    first_chunk: Offset,
+    base: Offset,
+    sent: Offset,
+    gaps: VecDeque<Gap>,
+    first_hole: Hole,
+    /// How many gaps at the front are filled, and the bytes in all the filled ones.
+    filled: usize,
+    filled_bytes: usize,
+    /// How much of the first gap has been sent.
+    sent_of_gap: usize,
+    unanswered_writes: usize,
+    command: (Offset, Hole),
+    pub gives_tickets: bool,
+    tickets: Tickets,
+}
+
+impl Output {
+    /// Starts a command's reply.
+    #[inline]
+    pub fn begin(&mut self) {
+        self.command = (self.end(), self.next_hole());
+        self.tickets.begin();
+    }
+
+    #[inline]
+    pub fn buffer(&mut self) -> &mut Vec<u8> {
+        &mut self.open
+    }
+
+    /// Takes back all of the present command's reply.
+    pub fn rewind(&mut self) {
+        self.open.truncate(self.command.0 - self.base);
+        self.gaps.truncate((self.command.1 - self.first_hole) as usize);
+        self.tickets.rewind();
+    }
+
+    pub fn hole(&mut self) -> Hole {
+        self.hole_for_write(0)
+    }
+
+    pub fn hole_for_write(&mut self, written: usize) -> Hole {
+        self.unanswered_writes += written;
+        if self.gives_tickets {
+            let (number, hole) = self.tickets.give(written);
+            Reply::new(&mut self.open, Protocol::Resp3).integer(number);
+            return hole;
+        }
+        self.gaps.push_back(Gap { at: self.end(), command: self.command, written, bytes: None });
+        self.next_hole() - 1
+    }
+
+    /// Must not come in the middle of a command's reply.
+    pub fn fill(&mut self, hole: Hole, bytes: Vec<u8>) {
+        if let Some((number, written)) = self.tickets.answer(hole) {
+            self.unanswered_writes -= written;
+            return Reply::new(&mut self.open, Protocol::Resp3).redeem(number, &bytes);
+        }
+        self.filled_bytes += bytes.len();
+        let gap = &mut self.gaps[(hole - self.first_hole) as usize];
+        gap.bytes = Some(bytes);
+        self.unanswered_writes -= gap.written;
+        while self.gaps.get(self.filled).is_some_and(|gap| gap.bytes.is_some()) {
+            self.filled += 1;
+        }
+    }
+
+    /// The size of the writes whose holes are open.
+    pub fn unanswered_writes(&self) -> usize {
+        self.unanswered_writes
+    }
+
+    /// How many holes there are from the first open one on, filled or not, and how many open tickets.
+    pub fn holes(&self) -> usize {
+        self.gaps.len() - self.filled + self.tickets.open()
+    }
+
+    /// The bytes that are ready and not yet sent.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.end() - self.sent + self.filled_bytes - self.sent_of_gap
+    }
+
+    /// How much text there has been since the start of the connection.
+    #[inline]
+    pub fn text_bytes(&self) -> usize {
+        self.end()
+    }
+
+    /// The bytes that take up memory, which include those already sent of the first chunk.
+    #[inline]
+    pub fn kept_bytes(&self) -> usize {
+        self.end() - self.first_chunk + self.filled_bytes
+    }
+
+    /// The room in its buffers that their growth so far does not explain.
+    #[inline]
+    pub fn spare_bytes(&self) -> usize {
+        let gaps = self.gaps.capacity().saturating_sub(2 * self.gaps.len()) * size_of::<Gap>();
+        self.open.capacity().saturating_sub(2 * self.open.len()) + gaps + self.spare.capacity()
+    }
+
+    pub fn free_spare_bytes(&mut self) {
+        self.spare = Vec::new();
+        self.open.shrink_to(2 * self.open.len());
+        self.gaps.shrink_to(2 * self.gaps.len());
+    }
+
+    /// The pieces that may go out now. None is empty.
+    pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
+        let everything = (self.end(), self.next_hole());
+        let (end, end_hole) = self.gaps.get(self.filled).map_or(everything, |open| open.command);
+        let mut gaps = self.gaps.range(..(end_hole - self.first_hole) as usize).peekable();
+        let mut chunks = self.closed.iter().chain([&self.open]);
+        let mut text = &chunks.next().expect("one is open")[self.sent - self.first_chunk..];
+        let (mut at, mut sent_of_gap) = (self.sent, self.sent_of_gap);
+        std::iter::from_fn(move || {
+            if let Some(gap) = gaps.next_if(|gap| gap.at == at) {
+                return Some(&gap.bytes.as_ref()?[std::mem::take(&mut sent_of_gap)..]);
+            }
+            if text.is_empty() {
+                text = chunks.next()?;
+            }
+            let length = (gaps.peek().map_or(end, |gap| gap.at) - at).min(text.len());
+            at += length;
+            text.split_off(..length).filter(|piece| !piece.is_empty())
+        })
+    }
+
+    /// Must not come in the middle of a command's reply.
+    pub fn consume(&mut self, mut count: usize) {
+        while let Some(gap) = self.gaps.front().filter(|gap| gap.at < self.sent + count) {
+            let length = gap.bytes.as_ref().expect("it was sendable").len();
+            count = count - (gap.at - self.sent) + std::mem::take(&mut self.sent_of_gap);
+            self.sent = gap.at;
+            if count < length {
+                self.sent_of_gap = std::mem::take(&mut count);
+            } else {
+                self.gaps.pop_front();
+                (self.first_hole, self.filled) = (self.first_hole + 1, self.filled - 1);
+                (count, self.filled_bytes) = (count - length, self.filled_bytes - length);
+            }
+        }
+        self.sent += count;
+        self.recycle();
+    }
+
+    #[inline]
+    fn end(&self) -> Offset {
+        self.base + self.open.len()
+    }
+
+    fn next_hole(&self) -> Hole {
+        self.first_hole + self.gaps.len() as Hole
+    }
+
+    fn recycle(&mut self) {
+        while self.closed.front().is_some_and(|chunk| self.first_chunk + chunk.len() <= self.sent) {
+            let mut chunk = self.closed.pop_front().expect("there is a front");
+            self.first_chunk += chunk.len();
+            if chunk.capacity() <= 8 * CHUNK {
+                chunk.clear();
+                self.spare = chunk;
+            }
+        }
+        if self.sent == self.end() {
+            discard(&mut self.open, self.sent - self.base);
+            (self.first_chunk, self.base) = (self.sent, self.sent);
+        } else if self.open.len() >= CHUNK {
+            self.base = self.end();
+            self.spare.reserve(2 * CHUNK);
+            self.open.shrink_to((2 * self.open.len()).max(8 * CHUNK));
+            self.closed.push_back(std::mem::replace(&mut self.open, std::mem::take(&mut self.spare)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn sendable(output: &Output) -> Vec<u8> {
+        output.sendable().flatten().copied().collect()
+    }
+
+    #[test]
+    fn a_reply_waits_for_its_own_holes_and_for_those_before_it() {
+        let mut output = Output::default();
+        let mut command = |text: &str| {
+            output.begin();
+            text.bytes()
+                .for_each(|byte| if byte == b'_' { _ = output.hole() } else { output.buffer().push(byte) });
+        };
+        ["a", "_", "[_b_]", "c"].into_iter().for_each(&mut command);
+        output.fill(1, b"1".into());
+        assert_eq!(sendable(&output), b"a");
+        output.fill(0, b"0".into());
+        assert_eq!(sendable(&output), b"a0");
+        output.consume(2);
+        output.fill(2, b"2".into());
+        assert_eq!(sendable(&output), b"[1b2]c");
+    }
+
+    #[test]
+    fn a_ticket_holds_nothing_up_and_one_that_was_taken_back_is_not_owed() {
+        let mut output = Output { gives_tickets: true, ..Output::default() };
+        output.begin();
+        let first = output.hole_for_write(9);
+        output.begin();
+        output.hole();
+        output.rewind();
+        output.buffer().push(b'a');
+        assert_eq!((sendable(&output), output.holes()), (b":1\r\na".into(), 1));
+        output.fill(first, b"b".into());
+        assert_eq!((sendable(&output), output.holes()), (b":1\r\na>3\r\n+ticket\r\n:1\r\nb".into(), 0));
+        assert_eq!(output.unanswered_writes(), 0);
+    }
+
+    proptest! {
+        /// A step is a command of some pieces, each text or a hole; a hole to fill; and how much the socket takes.
+        #[test]
+        fn every_byte_goes_out_once_and_in_order_however_little_the_socket_takes(
+            steps in prop::collection::vec(
+                (prop::collection::vec((any::<bool>(), 1..9000usize), 0..4), any::<usize>(), 0..20_000usize), 0..60),
+        ) {
+            let (mut output, mut holes) = (Output::default(), Vec::new());
+            let (mut all, mut gone) = (Vec::new(), Vec::new());
+            for (pieces, lot, room) in steps {
+                output.begin();
+                for (is_hole, length) in pieces {
+                    let bytes: Vec<u8> = (all.len()..all.len() + length).map(|at| (at % 251) as u8).collect();
+                    all.extend_from_slice(&bytes);
+                    if is_hole { holes.push((output.hole(), bytes)) } else { output.buffer().extend(bytes) }
+                }
+                if let Some(place) = lot.checked_rem(holes.len()) {
+                    let (hole, bytes) = holes.swap_remove(place);
+                    output.fill(hole, bytes);
+                }
+                let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
+                output.consume(taken.len());
+                gone.extend(taken);
+            }
+            holes.into_iter().for_each(|(hole, bytes)| output.fill(hole, bytes));
+            let rest = sendable(&output);
+            prop_assert_eq!(output.bytes(), rest.len());
+            output.consume(rest.len());
+            prop_assert!([gone, rest].concat() == all && output.kept_bytes() == 0);
+        }
+    }
+}

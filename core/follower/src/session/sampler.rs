@@ -1,0 +1,77 @@
+//! Notes what a few of a thread's reads ask for, so that hot items can be named. Any other read pays one
+//! subtraction.
+
+use liana_model::Key;
+use liana_protocol::client::ReadRequest;
+
+/// How many samples to aim for between one drain and the next, and the most to keep.
+const WANTED: usize = 16;
+const MOST: usize = 256;
+
+#[derive(Default)]
+pub struct Sampler {
+    /// How many more commands to pass over.
+    skip: u64,
+    /// One command in about 2^rarity is taken.
+    rarity: u32,
+    random: u64,
+    samples: Vec<(Key, u64)>,
+}
+
+impl Sampler {
+    #[inline]
+    pub(super) fn see(&mut self, request: &ReadRequest) {
+        match self.skip {
+            0 => self.take(request),
+            _ => self.skip -= 1,
+        }
+    }
+
+    /// The samples since the last call, each with the number of reads that it stands for.
+    pub fn drain(&mut self) -> std::vec::Drain<'_, (Key, u64)> {
+        if self.samples.len() < WANTED / 2 {
+            self.rarity = self.rarity.saturating_sub(1);
+            self.skip = self.skip.min(2 << self.rarity);
+        }
+        self.samples.drain(..)
+    }
+
+    /// The gaps are random, or a client that repeats itself could always be caught at the same place.
+    #[cold]
+    fn take(&mut self, request: &ReadRequest) {
+        self.random = crate::random::next(self.random);
+        let (items, gap) = (request.items.len() as u64, 1 << self.rarity);
+        if self.samples.len() < MOST {
+            self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
+        }
+        if self.samples.len() >= 2 * WANTED && self.samples.len().is_multiple_of(WANTED) {
+            self.rarity = (self.rarity + 1).min(20);
+        }
+        self.skip = self.random % ((2 << self.rarity) - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::query::Query;
+
+    use super::*;
+
+    #[test]
+    fn a_few_samples_tell_how_often_an_item_is_read_even_if_the_reads_come_in_a_fixed_order() {
+        let read = |ids: &[u64]| {
+            let items = ids.iter().map(|&id| (Key::object(id), Query::Object)).collect();
+            ReadRequest { items, ..ReadRequest::default() }
+        };
+        let (round, mut sampler, mut samples) = ([read(&[1]), read(&[2, 3, 4])], Sampler::default(), vec![]);
+        for _ in 0..200 {
+            round.iter().cycle().take(10_000).for_each(|request| sampler.see(request));
+            samples.extend(sampler.drain());
+        }
+        assert!(samples.len() < 200 * 3 * WANTED);
+        for id in 1..=4 {
+            let reads: u64 = samples.iter().filter(|sample| sample.0.id == id).map(|sample| sample.1).sum();
+            assert!((850_000..1_150_000).contains(&reads), "{id} was read a million times, not {reads}");
+        }
+    }
+}

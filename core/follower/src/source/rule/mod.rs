@@ -1,0 +1,83 @@
+//! The one rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have said.
+//!
+//! 1. Take the nearest current replica. Within the region, take the paired one unless it has stayed slow.
+//! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
+//!    has had time to become current, and while every replica answers promptly, take the furthest.
+//! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
+//!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
+
+use std::cmp::Reverse;
+
+use liana_model::{NodeId, Now, Version};
+
+use super::Source;
+use super::replica::{Replica, reaches};
+use super::timing::MOVE_FAR_AFTER;
+
+/// After an election the replicas become current within a moment of each other, in any order, and a lossy link makes
+/// them come and go. So a far one must say that it is current this many times in a row to displace a near one.
+const STEADY_HEARTBEATS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Choice {
+    pub node: NodeId,
+    /// The stream may open at this watermark or above. Unless the follower is falling back, it is the follower's own.
+    pub at_least: Version,
+}
+
+/// Returns the replica that the stream should come from, or `None` if nothing should change.
+pub fn choose(source: &Source, now: Now) -> Option<Choice> {
+    if source.is_lost() {
+        return None;
+    }
+    let history =
+        source.replicas.iter().map(|it| it.reported.history).fold(source.furthest.history, Ord::max);
+    let usable = || source.replicas.iter().filter(|it| it.may_answer(now) && it.reported.history == history);
+    let is_other = |replica: &Replica| Some(replica.node) != source.stream.node();
+    let own = source.position;
+
+    if usable().any(|replica| replica.is_current(now)) {
+        let present = usable().find(|replica| Some(replica.node) == source.peer());
+        let best = usable()
+            .filter(|replica| replica.is_current(now))
+            .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
+            .min_by_key(|replica| (source.rank(replica, now), is_other(replica)))?;
+        return Some(Choice { node: best.node, at_least: own.version });
+    }
+
+    let has_waited = now.steady >= source.fall_back_at;
+    // The watermark of a shard that has only just woken says nothing about how stale a replica is.
+    if source.is_waking && !has_waited {
+        return None;
+    }
+    let is_level = |replica: &Replica| reaches(&replica.reported, &own);
+    // A far stream that only trickles is worse than an older copy, because misses time out on it.
+    let falls_back = has_waited && !usable().any(|replica| is_level(replica) && replica.is_prompt(now));
+    // The connections' records go down only to `stable`, so no promise could be kept below it.
+    let is_fallback =
+        |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;
+    // Promise 4 runs from the heal, however long the election takes, and a far replica may have writes that ours lacks.
+    let wants_furthest = now.since(source.behind_since) >= MOVE_FAR_AFTER
+        && source.replicas.iter().all(|replica| replica.is_prompt(now));
+    let best = usable().filter(|replica| is_level(replica) || is_fallback(replica)).min_by_key(|it| {
+        let progress = Reverse(it.reported.version);
+        (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), source.rank(it, now))
+    })?;
+    Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
+}
+
+/// Whether to leave a stream that works for a replica that is current. The shard has no stream until the new replica has
+/// reached the follower's watermark, so that must be a matter of moments.
+fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now) -> bool {
+    let Some(heartbeat) = other.heartbeat else { return false };
+    if present.is_current(now) {
+        return source.rank(other, now) < source.rank(present, now) && heartbeat.keeps_up;
+    }
+    let near_has_had_its_time =
+        heartbeat.times_current >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_FAR_AFTER;
+    !reaches(&source.position, &other.reported)
+        && (other.is_near() || !present.is_near() || near_has_had_its_time)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,204 @@
+//! What a partition's parts share: the queues to the leaders, to the other partitions, and back to the sessions.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use liana_model::command::Command;
+use liana_model::{Key, NodeId, Now, ShardId, Version};
+use liana_protocol::peer::{Links, Message, Proposal};
+
+use crate::activity::Activity;
+use crate::interest::Awake;
+use crate::job::{Answer, ClientId, Content, Job, Tally, Work};
+use crate::outage::Outage;
+use crate::partitions::shared::{Shared, Standing};
+use crate::partitions::usage::Usage;
+use crate::reads::{Admission, LARGE_ANSWER};
+use crate::record::{Record, Seen};
+use crate::source::{HeartbeatRequests, Source};
+use crate::view::View;
+
+/// Once this much has been answered in a turn, further reads wait for the next tick. Up to four partitions divide it.
+const ANSWER_BYTES_PER_TURN: usize = 16 << 20;
+/// At this pace, 4,096 shards are each asked about once in 100 seconds.
+const ASLEEP_PER_TICK: usize = 2;
+
+pub struct Uplink {
+    pub me: NodeId,
+    pub shared: Arc<Shared>,
+    pub partition: usize,
+    pub usage: Usage,
+    /// The jobs for other partitions.
+    pub jobs: Vec<Job>,
+    /// A shard has been given a route, and the other partitions have yet to hear of it.
+    pub has_new_route: bool,
+    pub links: Links,
+    /// The region's leaders. The follower keeps a link to each, so that a shard that wakes need not wait for a dial.
+    pub near_leaders: Vec<NodeId>,
+    /// For every shard, though only the partition's own are used.
+    pub sources: Vec<Source>,
+    /// Whether any shard has two replicas in this region.
+    pub has_second_copies: bool,
+    pub awake: Awake,
+    /// The shards whose sources the next flush must look at.
+    pub to_poll: BTreeSet<ShardId>,
+    pub next_asleep: usize,
+    pub heartbeat_requests: HeartbeatRequests,
+    /// The writes to its shards that this follower has acknowledged, which every reader over HTTP must see.
+    pub written: Record,
+    pub admission: Admission,
+    pub answers: Vec<Answer>,
+    pub answer_bytes: usize,
+    pub tally: Tally,
+    pub activity: Activity,
+    /// The latest time that the follower was told, by which waits are measured.
+    pub now: Now,
+    /// The numbers of the requests made so far.
+    pub requests: std::ops::Range<u64>,
+}
+
+impl Uplink {
+    pub fn source(&self, shard: ShardId) -> &Source {
+        &self.sources[usize::from(shard)]
+    }
+
+    #[inline]
+    pub fn owns(&self, shard: ShardId) -> bool {
+        self.shared.layout.partition_of(shard) == self.partition
+    }
+
+    /// The shard may belong to any partition.
+    pub fn standing(&self, shard: ShardId) -> Standing {
+        if !self.owns(shard) {
+            return self.shared.standing(shard);
+        }
+        // A shard that is asleep is given time to find a route when it wakes.
+        if !self.awake.contains(shard) {
+            return Standing::default();
+        }
+        let source = self.source(shard);
+        Standing {
+            lead: source.lead(),
+            has_route: source.route(self.now).is_some(),
+            outage: Outage::for_inverses(source, self.now),
+            is_cut_off: source.is_cut_off(self.now),
+        }
+    }
+
+    /// A job needs the shard's stream.
+    #[inline]
+    pub fn want(&mut self, shard: ShardId) {
+        if !self.shared.settings.interest.is_on_demand() {
+            return;
+        }
+        if !self.owns(shard) {
+            self.jobs.push(Job(Work::Wake(shard)));
+        } else if self.awake.want(shard, self.now) {
+            // The catalog's stream is always open, so it is the first to know.
+            let cut_off = self.standing((self.sources.len() - 1) as ShardId).is_cut_off;
+            self.sources[usize::from(shard)].wake(cut_off, self.now);
+            self.to_poll.insert(shard);
+        }
+    }
+
+    /// Has every shard that is awake polled, and the next few that are asleep.
+    pub fn tick(&mut self) {
+        for &leader in &self.near_leaders {
+            self.links.want(leader);
+        }
+        self.to_poll.extend(self.awake.shards());
+        for _ in 0..ASLEEP_PER_TICK {
+            self.next_asleep = (self.next_asleep + 1) % self.sources.len();
+            if self.owns(self.next_asleep as ShardId) {
+                self.to_poll.insert(self.next_asleep as ShardId);
+            }
+        }
+    }
+
+    /// Lets the sources in [`Uplink::to_poll`] ask for heartbeats and move their streams.
+    pub fn poll_sources(&mut self, view: &View) {
+        for shard in std::mem::take(&mut self.to_poll) {
+            let source = &mut self.sources[usize::from(shard)];
+            if self.awake.contains(shard) {
+                source.poll(
+                    view.subscriptions(shard),
+                    &mut self.heartbeat_requests,
+                    &mut self.links,
+                    self.now,
+                );
+            } else {
+                source.ask_while_asleep(&mut self.heartbeat_requests, &mut self.links, self.now);
+            }
+            self.publish_standing(shard);
+        }
+        self.heartbeat_requests.send(&mut self.links, self.now);
+        if std::mem::take(&mut self.has_new_route) {
+            let others = (0..self.shared.partitions()).filter(|&partition| partition != self.partition);
+            self.jobs.extend(others.map(|partition| Job(Work::Retry { partition })));
+        }
+    }
+
+    pub fn publish_standing(&mut self, shard: ShardId) {
+        let standing = self.standing(shard);
+        let before = self.shared.set_standing(shard, standing);
+        self.has_new_route |= standing.has_route && !before.has_route;
+    }
+
+    pub fn hurry(&mut self, shard: ShardId, version: Version) {
+        match self.owns(shard) {
+            true => self.sources[usize::from(shard)].hurry(version, &mut self.links),
+            false => self.jobs.push(Job(Work::Hurry(shard, version))),
+        }
+    }
+
+    pub fn next_request(&mut self) -> u64 {
+        self.requests.end += 1;
+        self.requests.end - 1
+    }
+
+    /// Sends to the shard's source, if it has one.
+    pub fn send(&mut self, shard: ShardId, message: &Message) -> bool {
+        self.source(shard).peer().is_some_and(|peer| self.links.send(peer, message))
+    }
+
+    /// Returns the request's number.
+    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, command: Command) -> u64 {
+        let request = self.next_request();
+        self.send(shard, &Message::Propose(Proposal { shard, origin: self.me, request, term, command }));
+        request
+    }
+
+    pub fn answer(&mut self, client: ClientId, content: Content) {
+        if let Content::Read(_, bytes) = &content {
+            self.answer_bytes += bytes.len();
+        }
+        self.answers.push(Answer { client, content });
+    }
+
+    /// To be called before the client is told of that version of the item.
+    #[inline]
+    pub fn show(&mut self, client: ClientId, key: Key, seen: Seen) {
+        if seen.version > self.source(seen.shard).stable() {
+            self.answer(client, Content::Seen(key, seen));
+        }
+    }
+
+    /// The same for a write. Returns whether the client's session must record it too.
+    pub fn note_written(&mut self, key: Key, seen: Seen) -> bool {
+        let is_unstable = seen.version > self.source(seen.shard).stable();
+        if is_unstable {
+            self.written.note(key, seen);
+        }
+        is_unstable
+    }
+
+    /// Small answers go on for longer than large ones, so that one client's large answers do not put off everyone's.
+    #[inline]
+    pub fn has_no_room_for(&self, bytes: usize) -> bool {
+        self.has_answered_enough() && (bytes > LARGE_ANSWER || self.answer_bytes > 4 * ANSWER_BYTES_PER_TURN)
+    }
+
+    pub fn has_answered_enough(&self) -> bool {
+        self.answer_bytes > ANSWER_BYTES_PER_TURN / self.shared.partitions().min(4)
+    }
+}

@@ -1,0 +1,174 @@
+//! What one partition of a follower knows of the graph.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use liana_cache::Cache;
+use liana_model::catalog::Catalog;
+use liana_model::change::{Change, Effect};
+use liana_model::cluster::Topology;
+use liana_model::subscriptions::{Subscription, Subscriptions};
+use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
+
+use crate::reads::State;
+use crate::record::Seen;
+use crate::source::Source;
+use crate::unsubscribe_policy::UnsubscribePolicy;
+
+/// Every entry that the cache returns is its item's state at the shard's watermark.
+pub struct View {
+    pub(crate) me: NodeId,
+    pub(crate) topology: Arc<Topology>,
+    pub(crate) cache: Cache,
+    /// Kept apart from the cache, since it must never be evicted. It is empty in all but the catalog's partition.
+    pub(crate) catalog: Catalog,
+    /// The catalog or the shape has changed since they were last published.
+    pub(crate) has_new_schema: bool,
+    shards: Vec<ShardView>,
+    /// For each shard. Its source keeps the same, and a new source is handed these.
+    subscriptions: Vec<Subscriptions>,
+    pub(crate) unsubscribe_policy: UnsubscribePolicy,
+    /// For each shard, the versions that it streamed before it fell back and that are known to be of its present history.
+    before_fallback: Vec<StreamedVersions>,
+}
+
+/// The versions above `after`, up to and including `through`.
+#[derive(Clone, Copy, Default)]
+struct StreamedVersions {
+    after: Version,
+    through: Version,
+}
+
+/// The state of a shard that a session needs to answer a cache hit.
+#[derive(Clone, Default)]
+pub(crate) struct ShardView {
+    pub watermark: Watermark,
+    /// Connections [record](crate::record) only the versions above this.
+    pub stable: Version,
+    /// The watermark is lower than it has been, so a connection may have seen newer than the cache holds.
+    pub has_fallen_back: bool,
+    /// See [`Source::reads_held`].
+    pub reads_held: Range<Millis>,
+}
+
+impl View {
+    pub fn new(
+        topology: Arc<Topology>,
+        me: NodeId,
+        cache_bytes: usize,
+        unsubscribe_policy: UnsubscribePolicy,
+        seed: u64,
+    ) -> View {
+        let shards = topology.shards().len();
+        let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
+        View {
+            me,
+            topology,
+            cache,
+            catalog,
+            has_new_schema: false,
+            shards: vec![ShardView::default(); shards],
+            subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
+            unsubscribe_policy,
+            before_fallback: vec![StreamedVersions::default(); shards],
+        }
+    }
+
+    pub(crate) fn adopt(&mut self, topology: Arc<Topology>) {
+        (self.topology, self.has_new_schema) = (topology, true);
+    }
+
+    /// A new history may have other link types.
+    pub(crate) fn forget_catalog(&mut self) {
+        (self.catalog, self.has_new_schema) = (Catalog::default(), true);
+    }
+
+    #[inline]
+    pub fn watermark(&self, shard: ShardId) -> Watermark {
+        self.shard(shard).watermark
+    }
+
+    #[inline]
+    pub(crate) fn shard(&self, shard: ShardId) -> &ShardView {
+        &self.shards[usize::from(shard)]
+    }
+
+    /// To be called whenever a stream or a heartbeat has told the shard's source something.
+    pub(crate) fn follow(&mut self, shard: ShardId, source: &Source) {
+        let view = &mut self.shards[usize::from(shard)];
+        view.stable = source.stable();
+        view.has_fallen_back = view.watermark.version < source.furthest().version;
+        view.reads_held = source.reads_held();
+    }
+
+    /// `changes` are all those since the last watermark.
+    pub(crate) fn advance(&mut self, shard: ShardId, watermark: Watermark, changes: &[Change], now: Now) {
+        for change in changes {
+            self.cache.apply(shard, change);
+            if let Effect::State(state) = &change.effect {
+                self.note_catalog(change.key, state);
+            }
+        }
+        // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
+        self.shards[usize::from(shard)].watermark =
+            Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
+    }
+
+    pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
+        if !self.shard(shard).has_fallen_back || self.newer_state(shard, key).is_none() {
+            self.cache.insert(shard, key, state);
+        }
+        self.note_catalog(key, state);
+    }
+
+    /// Must come with every fill of an item that the cache lacks.
+    pub(crate) fn hold(&mut self, shard: ShardId, key: Key) {
+        self.subscriptions[usize::from(shard)].insert(key);
+    }
+
+    pub(crate) fn release(&mut self, shard: ShardId, subscription: Subscription) {
+        self.cache.release(subscription);
+        self.subscriptions[usize::from(shard)].remove(subscription);
+    }
+
+    /// Nothing that the cache holds of the shard is used again.
+    pub(crate) fn distrust(&mut self, shard: ShardId) {
+        self.fall_back(shard);
+        let versions = &mut self.before_fallback[usize::from(shard)];
+        versions.after = versions.through;
+    }
+
+    /// The watermark is about to fall within one history. The shard's entries are of use only to [`View::newer_state`].
+    pub(crate) fn fall_back(&mut self, shard: ShardId) {
+        let watermark = self.watermark(shard).version;
+        let versions = &mut self.before_fallback[usize::from(shard)];
+        versions.through = versions.through.max(watermark);
+        self.cache.distrust(shard);
+        self.subscriptions[usize::from(shard)].clear();
+    }
+
+    /// The item's entry from before the shard fell back, if that is newer than the watermark. No stream keeps it up to date,
+    /// but it was committed, and it is newer than anything that the present source has.
+    pub(crate) fn newer_state(&self, shard: ShardId, key: Key) -> Option<State<'_>> {
+        let bytes = self.cache.get_even_if_distrusted(key)?;
+        // An absent object has no version, so nothing shows how new its entry is.
+        let version = Seen::in_state(shard, key, bytes, 0).version;
+        let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];
+        let is_newer = version > after.max(self.watermark(shard).version) && version <= through;
+        is_newer.then_some(State { bytes, true_at: version })
+    }
+
+    pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {
+        &self.subscriptions[usize::from(shard)]
+    }
+
+    /// A follower that falls back keeps the newer catalog, since the link types of one history only grow.
+    fn note_catalog(&mut self, key: Key, state: &[u8]) {
+        if key == Key::CATALOG {
+            let catalog = Catalog::decode(state);
+            if catalog.version >= self.catalog.version {
+                (self.catalog, self.has_new_schema) = (catalog, true);
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! How many writes a follower keeps in flight.
+//!
+//! A write that is sent and not answered in time ends in `UNKNOWN`, and still costs every replica its work.
+//! One that waits here can be refused, which is a clear answer and costs nothing. So when writes grow slow, fewer
+//! are sent.
+//!
+//! A miss waits behind the writes that its leader has been sent and has not yet taken. So fewer are sent when misses grow slow too.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use liana_model::Millis;
+
+/// Slower than any write on an idle cluster, however far its two shards are.
+const SLOW: Millis = 1800;
+const SLOW_MISS: Millis = 25;
+const LEAST: usize = 2048;
+const MOST: usize = 65_536;
+/// The size is counted in this fraction of a write.
+const QUARTERS: usize = 4;
+
+/// All partitions share one.
+pub struct Window {
+    size: AtomicUsize,
+    narrowed_at: AtomicU64,
+}
+
+impl Default for Window {
+    /// Wide enough from the start for a deep pipeline to cross the world in one trip.
+    fn default() -> Window {
+        Window { size: AtomicUsize::new(MOST / 4 * QUARTERS), narrowed_at: AtomicU64::new(0) }
+    }
+}
+
+impl Window {
+    /// A whole window of slow writes halves it, and one of quick writes adds a quarter, if it was in use.
+    pub fn note(&self, took: Millis, waiting: usize) {
+        _ = self.size.fetch_update(Relaxed, Relaxed, |size| match took > SLOW {
+            true => Some((size - 2).max(LEAST * QUARTERS)),
+            false => (waiting * QUARTERS >= size).then_some((size + 1).min(MOST * QUARTERS)),
+        });
+    }
+
+    /// A miss has waited this long for a near leader. A slow one halves the writes in flight, if it was asked for after the
+    /// last time that they were halved.
+    #[inline]
+    pub fn note_miss(&self, wait: Millis, in_flight: impl FnOnce() -> usize, now: Millis) {
+        if wait <= SLOW_MISS || now - wait <= self.narrowed_at.load(Relaxed) {
+            return;
+        }
+        let in_flight = in_flight();
+        if in_flight > LEAST {
+            self.narrowed_at.store(now, Relaxed);
+            self.size.fetch_min((in_flight / 2).max(LEAST) * QUARTERS, Relaxed);
+        }
+    }
+
+    /// How many writes a lane may have in flight, beside `others`: its equal share, or all that they leave.
+    /// Traffic is uneven, and one hot list can put half of it on one lane.
+    pub fn room(&self, lanes: usize, others: usize) -> usize {
+        let size = self.size.load(Relaxed) / QUARTERS;
+        size.div_ceil(lanes.max(1)).max(size.saturating_sub(others))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_miss_halves_the_writes_in_flight_once_and_only_if_they_are_many() {
+        let window = Window::default();
+        window.note_miss(100, || LEAST, 1000);
+        assert_eq!(window.room(1, 0), MOST / 4);
+        window.note_miss(100, || 16_000, 1000);
+        window.note_miss(100, || 8000, 1001);
+        assert_eq!(window.room(1, 0), 8000);
+    }
+}

@@ -1,0 +1,84 @@
+//! Slows down a connection whose writes cost far more than their size.
+//!
+//! A merge of a few bytes can rewrite a megabyte, and only the shard can tell. It refuses such writes once a log entry has
+//! had its share of them. Were they all sent again at once, the leader would do little else. So after such a refusal the
+//! connection may send only a few writes to that shard in each tick. The number grows until the next refusal halves it.
+
+use liana_model::Map;
+
+use crate::job::ClientId;
+
+const FEWEST: usize = 1;
+/// A connection is free again after this many ticks in which it asked for no more than its rate.
+const CALM_TICKS: u32 = 20;
+
+#[derive(Default)]
+pub struct Throttle(Map<ClientId, Rate>);
+
+struct Rate {
+    each_tick: usize,
+    calm_ticks: u32,
+    /// These three are of the present tick.
+    sent: usize,
+    was_refused: bool,
+    was_held_back: bool,
+}
+
+impl Throttle {
+    /// Returns whether the client may send a write now.
+    #[inline]
+    pub fn admits(&mut self, client: ClientId) -> bool {
+        let Some(rate) = self.0.get_mut(&client) else { return true };
+        rate.was_held_back = rate.sent >= rate.each_tick;
+        rate.sent += usize::from(!rate.was_held_back);
+        !rate.was_held_back
+    }
+
+    pub fn note_refusal(&mut self, client: ClientId) {
+        let first =
+            Rate { each_tick: FEWEST, calm_ticks: 0, sent: FEWEST, was_refused: true, was_held_back: false };
+        self.0.entry(client).or_insert(first).was_refused = true;
+    }
+
+    pub fn tick(&mut self) {
+        self.0.retain(|_, rate| {
+            let (each_tick, calm_ticks) = match (rate.was_refused, rate.was_held_back) {
+                (true, _) => ((rate.each_tick / 2).max(FEWEST), 0),
+                (false, true) => (rate.each_tick + rate.each_tick.div_ceil(2), 0),
+                (false, false) => (rate.each_tick, rate.calm_ticks + 1),
+            };
+            *rate = Rate { each_tick, calm_ticks, sent: 0, was_refused: false, was_held_back: false };
+            calm_ticks < CALM_TICKS
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sent_in_a_tick(throttle: &mut Throttle, client: ClientId) -> usize {
+        throttle.tick();
+        (0..1000).filter(|_| throttle.admits(client)).count()
+    }
+
+    #[test]
+    fn only_the_refused_connection_is_slowed_and_it_speeds_up_until_the_next_refusal() {
+        let mut throttle = Throttle::default();
+        throttle.note_refusal(1);
+        assert_eq!([(); 5].map(|()| sent_in_a_tick(&mut throttle, 1)), [1, 2, 3, 5, 8]);
+        throttle.note_refusal(1);
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 4);
+        assert_eq!(sent_in_a_tick(&mut throttle, 2), 1000);
+    }
+
+    #[test]
+    fn a_connection_stays_slowed_while_its_writes_are_in_flight_and_is_free_after_a_calm() {
+        let mut throttle = Throttle::default();
+        throttle.note_refusal(1);
+        (0..5).for_each(|_| throttle.tick());
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 1);
+        (0..=CALM_TICKS).for_each(|_| throttle.tick());
+        assert_eq!(sent_in_a_tick(&mut throttle, 1), 1000);
+    }
+}

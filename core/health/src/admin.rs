@@ -1,0 +1,70 @@
+//! What `liana bootstrap` and `liana recover` ask of a node over HTTP, and the orders that they give it.
+
+use liana_model::ShardId;
+use liana_model::history::{HistoryId, Position};
+use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use serde::{Deserialize, Serialize};
+
+/// A GET returns one [`Inventory`] for each node that the process holds.
+pub const INVENTORY_PATH: &str = "/v1/admin/inventory";
+/// A POST of an [`Order`] returns its [`Outcome`].
+pub const ORDERS_PATH: &str = "/v1/admin/orders";
+
+/// Everything on one node that bears on a shard's history.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    pub node: String,
+    /// A random number that a leader draws each time it opens its store. Every [`Order`] must repeat it.
+    pub boot_nonce: u64,
+    /// The shards in which a leader is meant to vote.
+    pub votes_in: Vec<ShardId>,
+    /// A leader's copies, the ones that it has set aside included.
+    pub copies: Vec<CopyReport>,
+    /// How far a follower has seen each shard. A shard that it has never seen is left out.
+    pub seen: Vec<Seen>,
+    /// The paths of the folders in which a leader keeps the originals of damaged files.
+    pub damaged_folders: Vec<String>,
+}
+
+/// The furthest point of a shard's history that a follower has been shown.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    pub shard: ShardId,
+    pub position: Position,
+    /// The Unix time, in microseconds, of the entry at that position.
+    pub wall_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    /// The nonce in the inventory on which the order is based. An order that is delayed or replayed therefore
+    /// cannot act on a node that has been restarted or wiped since.
+    pub boot_nonce: u64,
+    pub action: Action,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Bootstrap(HistoryId),
+    Recover(Recovery),
+    Discard { shard: ShardId, copy: CopyNumber },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// The order has been carried out, and synced to the disk.
+    Done,
+    /// The order has another boot nonce than the node. Nothing has changed.
+    Restarted,
+    Declined(Declined),
+}
+
+impl Inventory {
+    /// Where each copy stands, and how far each shard has been seen.
+    pub fn positions(&self) -> impl Iterator<Item = &Position> {
+        self.copies.iter().map(|copy| &copy.position).chain(self.seen.iter().map(|seen| &seen.position))
+    }
+}

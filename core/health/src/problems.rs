@@ -1,0 +1,116 @@
+//! What counts as unwell, in words for an operator.
+
+use liana_model::recovery::Loss;
+use liana_model::{Millis, ShardId};
+
+use crate::report::{Condition, Report};
+use crate::shards::{ShardState, ShardStatus};
+
+/// With no fault, writes are seen everywhere within a second. Followers look elsewhere after two.
+const TOO_FAR_BEHIND: Millis = 2000;
+const EXAMPLES: usize = 3;
+
+/// The one problem of a cluster whose nodes are all empty. Its shards' other troubles only follow from it.
+pub const NO_HISTORY: &str = "no node has a history, so every shard refuses: run `liana bootstrap` if the cluster is new; \
+    if it is not, its disks are missing";
+
+/// The worst one. Figures are left out, so that nodes with the same trouble can be named together.
+pub fn of_node(report: &Report) -> Option<String> {
+    let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
+    let follower = report.follower.clone().unwrap_or_default();
+    let problems = [
+        (report.is_stuck(), "stuck"),
+        (any(Condition::ReadOnly), "cannot write to disk"),
+        (!report.has_history && !report.replicas.is_empty(), "has no history"),
+        (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
+        (follower.audit_mismatches > 0, "the auditor has found wrong entries"),
+        (follower.unreadable > 0, "cannot read some shards"),
+        (follower.unwritable > 0, "cannot write to some shards"),
+        (report.damage.rebuilding > 0, "some replicas are being rebuilt"),
+        (report.replicas.iter().any(|replica| !replica.may_answer), "has restarted, and has not caught up"),
+        (any(Condition::CatchingUp), "some replicas are not current"),
+        (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
+        (follower.remote > 0, "misses go to another region"),
+        (report.traffic.failures > 0.0, "requests are failing"),
+    ];
+    problems.into_iter().find(|problem| problem.0).map(|problem| problem.1.into())
+}
+
+/// A few lines, however many nodes there are. `troubled` names nodes, each with its problem.
+pub fn of_cluster<'a>(
+    shards: &[ShardStatus],
+    troubled: impl Iterator<Item = (&'a str, &'a str)>,
+) -> Vec<String> {
+    let mut lines = of_lost_shards(shards);
+    lines.extend(of_restarted_shards(shards));
+    for (state, problem) in [
+        (ShardState::Leaderless, "no leader"),
+        (ShardState::Recovering, "recovered, but no writes until its voters are rebuilt"),
+        (ShardState::UnderReplicated, "under-replicated"),
+    ] {
+        let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());
+        lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
+    }
+    let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
+    for (name, problem) in troubled {
+        match groups.iter_mut().find(|group| group.0 == problem) {
+            Some(group) => group.1.push(name.into()),
+            None => groups.push((problem, vec![name.into()])),
+        }
+    }
+    lines.extend(groups.iter().filter_map(|(problem, names)| line(problem, "node", names)));
+    lines
+}
+
+/// One line for each reason. Unlike other problems, these name every shard.
+pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
+    let line = |loss| {
+        let lost: Vec<_> = shards.iter().filter(|it| it.loss == Some(loss)).map(|it| it.shard).collect();
+        let (names, reason) =
+            (name_shards(&lost), explain_loss(loss, shards.iter().all(|it| it.replicas == 1)));
+        (!lost.is_empty()).then(|| format!("{names}: lost, because {reason}; run `liana recover`"))
+    };
+    [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
+}
+
+/// The shards whose running replicas have all restarted, and cannot show that their disks are not old copies.
+fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
+    let is_waiting = |it: &&ShardStatus| it.home.is_some() && it.answering == 0 && it.loss.is_none();
+    let waiting: Vec<_> = shards.iter().filter(is_waiting).map(|it| it.shard).collect();
+    (!waiting.is_empty()).then(|| {
+        format!(
+            "{}: no replica may answer, because each that runs has restarted and has not caught up; start the missing \
+             voters, or restart the running ones with `liana serve --trust-disk` if their disks are not old copies",
+            name_shards(&waiting)
+        )
+    })
+}
+
+/// The owner of a lone server need not know what a voter is.
+pub fn explain_loss(loss: Loss, is_only_replica: bool) -> &'static str {
+    match loss {
+        _ if is_only_replica => "the data on disk is damaged, missing or out of date",
+        Loss::Majority => "a majority of the voters are empty, damaged or rolled back",
+        Loss::Divergence => "a node has seen committed writes that the voters no longer have",
+    }
+}
+
+/// Names shards that are in ascending order, such as "shard 3" or "shards 0-4, 7, 8".
+pub fn name_shards(shards: &[ShardId]) -> String {
+    let runs = shards.chunk_by(|before, after| after - before == 1).map(|run| match run {
+        [first, _, .., last] => format!("{first}-{last}"),
+        short => short.iter().map(ShardId::to_string).collect::<Vec<_>>().join(", "),
+    });
+    let noun = if shards.len() == 1 { "shard" } else { "shards" };
+    format!("{noun} {}", runs.collect::<Vec<_>>().join(", "))
+}
+
+fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {
+    let examples = names[..names.len().min(EXAMPLES)].join(", ");
+    match names.len() {
+        0 => None,
+        1 => Some(format!("{noun} {examples}: {problem}")),
+        count @ ..=EXAMPLES => Some(format!("{count} {noun}s ({examples}): {problem}")),
+        count => Some(format!("{count} {noun}s ({examples}, ...): {problem}")),
+    }
+}

@@ -1,0 +1,137 @@
+use liana_model::Key;
+use liana_model::cluster::Role;
+use liana_model::recovery::Loss;
+
+use super::*;
+
+/// One leader in each of three regions. The one shard is at home in the first, and led from there.
+fn cluster() -> Vec<(Member, Result<Report, String>)> {
+    let leader = |region: &str| {
+        let (name, http) = (format!("{region}-leader"), String::new());
+        let leads = (region == "east").then_some(1);
+        let replica = ReplicaReport {
+            shard: 0,
+            home: "east".into(),
+            group: 3,
+            condition: Condition::Current,
+            may_answer: true,
+            leads,
+            awaits_voters: false,
+            lag_ms: 90,
+        };
+        let report = Report { shards: 1, replicas: vec![replica], has_history: true, ..Report::default() };
+        (Member { name, role: Role::Leader, region: region.into(), client: None, http }, Ok(report))
+    };
+    ["east", "west", "south"].map(leader).into()
+}
+
+fn report(answer: &mut (Member, Result<Report, String>)) -> &mut Report {
+    answer.1.as_mut().unwrap()
+}
+
+#[test]
+fn a_silent_leader_leaves_its_shards_under_replicated() {
+    let mut cluster = cluster();
+    assert_eq!(Status::new(&cluster).problems, [""; 0]);
+    cluster[2].1 = Err("no answer".into());
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: under-replicated", "node south-leader: no answer"]);
+}
+
+#[test]
+fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
+    let mut cluster = cluster();
+    report(&mut cluster[1]).replicas[0].leads = Some(2);
+    let status = Status::new(&cluster);
+    assert_eq!(status.shards[0].leader.as_deref(), Some("west-leader"));
+    assert_eq!((status.shards[0].state, status.problems.len()), (ShardState::Away, 0));
+}
+
+#[test]
+fn a_stuck_node_is_not_believed_when_it_says_that_it_leads() {
+    let mut cluster = cluster();
+    report(&mut cluster[0]).age_ms = 60_000;
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: no leader", "node east-leader: stuck"]);
+}
+
+#[test]
+fn one_replica_that_refuses_makes_its_shard_lost_even_while_another_claims_to_lead() {
+    let mut cluster = cluster();
+    report(&mut cluster[2]).replicas[0].condition = Condition::Lost(Loss::Divergence);
+    let status = Status::new(&cluster);
+    assert_eq!(status.shards[0].state, ShardState::Lost);
+    assert!(status.problems[0].starts_with("shard 0: lost, because a node has seen committed writes"));
+}
+
+#[test]
+fn empty_voters_await_a_bootstrap_only_if_no_node_has_a_history() {
+    let mut cluster = cluster();
+    for answer in &mut cluster {
+        report(answer).replicas[0].condition = Condition::Lost(Loss::Majority);
+        report(answer).has_history = false;
+    }
+    let problems = Status::new(&cluster).problems;
+    assert!(problems.len() == 1 && problems[0].contains("liana bootstrap"));
+
+    report(&mut cluster[1]).has_history = true;
+    assert!(Status::new(&cluster).problems[0].contains("liana recover"));
+}
+
+#[test]
+fn a_recovered_shard_is_a_problem_until_it_takes_writes() {
+    let mut cluster = cluster();
+    report(&mut cluster[0]).replicas[0].awaits_voters = true;
+    assert_eq!(
+        Status::new(&cluster).problems,
+        ["shard 0: recovered, but no writes until its voters are rebuilt"]
+    );
+}
+
+#[test]
+fn lost_shards_are_all_named_in_few_words() {
+    assert_eq!(name_shards(&[3]), "shard 3");
+    assert_eq!(name_shards(&[0, 1, 2, 3, 4, 7, 8, 11]), "shards 0-4, 7, 8, 11");
+}
+
+#[test]
+fn a_shard_whose_running_replicas_have_all_restarted_says_what_ends_the_wait() {
+    let mut cluster = cluster();
+    cluster[2].1 = Err("no answer".into());
+    for answer in &mut cluster[..2] {
+        let replica = &mut report(answer).replicas[0];
+        (replica.condition, replica.may_answer) = (Condition::CatchingUp, false);
+    }
+    let problem = &Status::new(&cluster).problems[0];
+    assert!(problem.starts_with("shard 0: no replica may answer") && problem.contains("--trust-disk"));
+
+    report(&mut cluster[0]).replicas[0].may_answer = true;
+    assert_eq!(Status::new(&cluster).problems[0], "shard 0: no leader");
+}
+
+#[test]
+fn hundreds_of_nodes_with_one_trouble_make_one_line() {
+    let mut cluster = cluster();
+    cluster.extend(vec![(cluster[1].0.clone(), Err("no answer".into())); 500]);
+    let problems = Status::new(&cluster).problems;
+    assert!(problems.len() == 1 && problems[0].starts_with("500 nodes"));
+}
+
+#[test]
+fn one_slow_read_in_fifty_shows_at_p99_and_not_at_the_median() {
+    let mut latencies = Latencies::default();
+    assert_eq!(latencies.quantile_ms(0.5), None);
+    latencies.record(80, 980);
+    latencies.record(60_000, 20);
+    assert!(latencies.quantile_ms(0.5).unwrap() <= 0.1);
+    assert!((50.0..=100.0).contains(&latencies.quantile_ms(0.99).unwrap()));
+}
+
+#[test]
+fn an_item_is_hot_when_it_is_seen_again_and_again_and_cools_when_it_is_not() {
+    let mut heat = Heat::default();
+    for second in 0..5 {
+        heat.add(second * 1000, Key::object(1), 100);
+        heat.add(second * 1000, Key::object(100 + second), 1000);
+    }
+    assert_eq!(heat.hottest(5000, 10), [(Key::object(1), 100.0)]);
+    assert_eq!(heat.hottest(20_000, 10), []);
+}

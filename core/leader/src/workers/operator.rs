@@ -1,0 +1,48 @@
+//! An operator's orders, each given all of a node's workers. An order is durable after the engine's next sync. The
+//! store carries it out, and its events tell the rest of the worker at the next flush.
+
+use liana_model::history::HistoryId;
+use liana_model::recovery::{CopyNumber, CopyReport, Recovery};
+use liana_model::{Now, ShardId};
+use liana_store::OrderResult;
+use liana_store::disk::Result;
+
+use crate::Leader;
+
+/// See [`liana_store::Store::bootstrap`]. If any worker declines, none is changed.
+pub fn bootstrap(workers: &mut [&mut Leader], history: HistoryId) -> OrderResult {
+    if let Err(declined) = workers.iter().try_for_each(|worker| worker.store().may_bootstrap(history)) {
+        return Ok(Err(declined));
+    }
+    workers.iter_mut().try_for_each(|worker| worker.store_mut().bootstrap(history)).map(Ok)
+}
+
+/// See [`liana_store::Store::copies`].
+pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
+    let mut copies = Vec::new();
+    for worker in workers {
+        copies.extend(worker.store().copies()?);
+    }
+    copies.sort_by_key(|copy| copy.shard);
+    Ok(copies)
+}
+
+/// Starts a new history of a shard from one of this node's copies.
+pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OrderResult {
+    worker_of(workers, order.shard).store_mut().recover(order, now)
+}
+
+/// Deletes a copy that was set aside, and with the last one a replica that has moved away.
+pub fn discard(workers: &mut [&mut Leader], shard: ShardId, copy: CopyNumber) -> OrderResult {
+    let worker = worker_of(workers, shard);
+    let result = worker.store_mut().discard(shard, copy)?;
+    if result.is_ok() && worker.store().replica(shard).is_none() {
+        worker.stop_serving(shard);
+    }
+    Ok(result)
+}
+
+fn worker_of<'a>(workers: &'a mut [&mut Leader], shard: ShardId) -> &'a mut Leader {
+    let worker = workers.iter_mut().find(|worker| worker.store().shards().contains(shard));
+    worker.expect("every shard has a worker")
+}

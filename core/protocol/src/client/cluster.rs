@@ -1,0 +1,153 @@
+//! The grammar of the commands with which a Redis Cluster client discovers the nodes: `CLUSTER` and `COMMAND`.
+
+use liana_model::RegionId;
+use liana_model::slot::{Slot, slot_of_key};
+
+use super::arguments::{Arguments, Keyword, Parsed};
+use super::error::{invalid, quoted};
+use super::write;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterRequest {
+    Slots,
+    /// `CLUSTER SLOTS region` is our own, for clients that watch the followers' health themselves.
+    SlotsOfRegion(RegionId),
+    Shards,
+    Nodes,
+    Info,
+    MyId,
+    KeySlot(Slot),
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum CommandRequest {
+    /// It has `None` for each name that is not a command.
+    Info(Vec<Option<&'static CommandInfo>>),
+    Count,
+    Docs,
+}
+
+/// What `COMMAND` says of one command.
+#[derive(Debug, PartialEq, Eq)]
+pub struct CommandInfo {
+    pub name: &'static str,
+    /// The fewest words that it takes, counting its name.
+    pub least_words: u64,
+    pub flags: &'static [&'static str],
+    /// The position of the word by which a client should route it, or 0 if there is none.
+    pub key: u64,
+}
+
+const fn command(name: &'static str, least_words: u64, flags: &'static [&str], key: u64) -> CommandInfo {
+    CommandInfo { name, least_words, flags, key }
+}
+
+const READ: &[&str] = &["readonly"];
+const WRITE: &[&str] = &["write"];
+const ADMIN: &[&str] = &["admin"];
+const OTHER: &[&str] = &["fast"];
+
+/// `OBJ.ADD` and `LINK.DEFINE` name no id, but some clients refuse a write that has no key.
+pub static COMMANDS: &[CommandInfo] = &[
+    command("read", 3, READ, 2),
+    command("obj.get", 2, READ, 1),
+    command("link.count", 3, READ, 1),
+    command("link.range", 5, READ, 1),
+    command("link.timerange", 6, READ, 1),
+    command("link.page", 6, READ, 1),
+    command("link.get", 4, READ, 1),
+    command("obj.add", 3, WRITE, 1),
+    command("obj.put", 4, WRITE, 1),
+    command("obj.update", 3, WRITE, 1),
+    command("obj.merge", 3, WRITE, 1),
+    command("obj.del", 2, WRITE, 1),
+    command("link.add", 4, WRITE, 1),
+    command("link.del", 4, WRITE, 1),
+    command("link.retype", 5, WRITE, 1),
+    command("link.define", 2, WRITE, 1),
+    command("link.types", 1, READ, 0),
+    command("locate", 2, READ, 1),
+    command("topology", 1, READ, 0),
+    command("shape.get", 1, ADMIN, 0),
+    command("shape.set", 2, ADMIN, 0),
+    command("shard.arrived", 3, ADMIN, 0),
+    command("shard.drain", 3, ADMIN, 0),
+    command("shard.pin", 2, ADMIN, 0),
+    command("shard.replicas", 2, ADMIN, 0),
+    command("shard.reserve", 3, ADMIN, 0),
+    command("shard.scan", 4, ADMIN, 0),
+    command("auth", 2, OTHER, 0),
+    command("client", 2, OTHER, 0),
+    command("cluster", 2, OTHER, 0),
+    command("command", 1, OTHER, 0),
+    command("discard", 1, OTHER, 0),
+    command("echo", 2, OTHER, 0),
+    command("exec", 1, OTHER, 0),
+    command("hello", 1, OTHER, 0),
+    command("info", 1, OTHER, 0),
+    command("multi", 1, OTHER, 0),
+    command("ping", 1, OTHER, 0),
+    command("quit", 1, OTHER, 0),
+    command("readonly", 1, OTHER, 0),
+    command("readwrite", 1, OTHER, 0),
+    command("select", 2, OTHER, 0),
+];
+
+/// Keeps the reply to `COMMAND INFO` small, whatever is asked.
+const MAX_NAMES: usize = 1000;
+
+pub(super) fn cluster(arguments: &mut Arguments) -> Parsed<ClusterRequest> {
+    let word = arguments.word("the subcommand")?;
+    Ok(match Keyword::new(word).as_bytes() {
+        b"SLOTS" if arguments.words.is_empty() => ClusterRequest::Slots,
+        b"SLOTS" => ClusterRequest::SlotsOfRegion(write::region(arguments)?),
+        b"SHARDS" => ClusterRequest::Shards,
+        b"NODES" => ClusterRequest::Nodes,
+        b"INFO" => ClusterRequest::Info,
+        b"MYID" => ClusterRequest::MyId,
+        b"KEYSLOT" => ClusterRequest::KeySlot(slot_of_key(arguments.word("the key")?)),
+        _ => return Err(invalid(format!("unknown subcommand {} of CLUSTER", quoted(word)))),
+    })
+}
+
+pub(super) fn command_request(arguments: &mut Arguments) -> Parsed<CommandRequest> {
+    let word = arguments.next().unwrap_or(b"INFO");
+    let find = |name: &&[u8]| COMMANDS.iter().find(|it| name.eq_ignore_ascii_case(it.name.as_bytes()));
+    Ok(match (Keyword::new(word).as_bytes(), std::mem::take(&mut arguments.words)) {
+        (b"INFO", []) => CommandRequest::Info(COMMANDS.iter().map(Some).collect()),
+        (b"INFO", names) if names.len() <= MAX_NAMES => {
+            CommandRequest::Info(names.iter().map(find).collect())
+        }
+        (b"INFO", _) => return Err(invalid(format!("COMMAND INFO takes at most {MAX_NAMES} names"))),
+        (b"COUNT", []) => CommandRequest::Count,
+        (b"DOCS", _) => CommandRequest::Docs,
+        _ => return Err(invalid("COMMAND takes INFO [name ...], COUNT, DOCS or nothing")),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::catalog::Catalog;
+    use liana_model::cluster::{ClusterSpec, Survive, Topology};
+
+    use super::*;
+    use crate::client::{ParseError, ReadRequest, Request};
+
+    #[test]
+    fn the_parser_knows_every_listed_command_and_needs_arguments_exactly_where_the_list_says_so() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        for CommandInfo { name, least_words, .. } in COMMANDS {
+            match Request::parse(
+                &[name.as_bytes()],
+                &Catalog::default(),
+                &topology,
+                &mut ReadRequest::default(),
+            ) {
+                Err(ParseError::Invalid(error)) => {
+                    assert!(*least_words > 1 && !error.message.contains("unknown command"), "{name}")
+                }
+                _ => assert_eq!(*least_words, 1, "{name}"),
+            }
+        }
+    }
+}

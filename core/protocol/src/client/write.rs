@@ -1,0 +1,141 @@
+//! The grammar of writes.
+
+use bytes::Bytes;
+use liana_model::command::{Digest, LinkEdit, ObjectEdit, Operation};
+use liana_model::list::Link;
+use liana_model::token::Token;
+use liana_model::{Id, RegionId, json, object};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
+use super::error::{invalid, quoted};
+use super::shard;
+
+#[derive(Debug)]
+pub struct WriteRequest {
+    pub operation: Operation,
+    pub place: Option<Place>,
+    pub once: Option<Digest>,
+    pub session: Option<Token>,
+    pub priority: Option<Priority>,
+}
+
+/// Where `OBJ.ADD` should put the object.
+#[derive(Clone, Copy, Debug, serde::Serialize)]
+pub enum Place {
+    Home(RegionId),
+    Near(Id),
+}
+
+/// Returns `None` if the command is not a write.
+pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<WriteRequest>> {
+    let operation = match name {
+        b"OBJ.ADD" => {
+            Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
+        }
+        b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
+        b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
+        b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
+        b"SHARD.PIN" | b"SHARD.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
+            shard::admin_command(name, arguments)?
+        }
+        b"SHAPE.SET" => shard::reshape(arguments)?,
+        _ => return Ok(None),
+    };
+    with_options(operation, arguments).map(Some)
+}
+
+fn object_data(arguments: &mut Arguments) -> Parsed<Bytes> {
+    arguments.data("the data", object::MAX_DATA)
+}
+
+fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
+    let id = arguments.number("the id")?;
+    let edit = match name {
+        b"OBJ.PUT" => {
+            let kind = arguments.name("the type")?.into();
+            ObjectEdit::Put { kind, data: object_data(arguments)?, keep_type: false }
+        }
+        b"OBJ.UPDATE" => ObjectEdit::Update(object_data(arguments)?),
+        b"OBJ.MERGE" => match arguments.data("the patch", 2 * object::MAX_DATA)? {
+            patch if json::is_json(&patch) => ObjectEdit::Merge(patch),
+            _ => return Err(invalid(json::MergeError::Patch.to_string())),
+        },
+        _ => ObjectEdit::Delete,
+    };
+    Ok(Operation::Object { id, if_version: None, edit })
+}
+
+fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
+    let (id1, kind, id2) = (arguments.number("id1")?, arguments.link_type()?, arguments.number("id2")?);
+    let edit = match name {
+        b"LINK.ADD" => LinkEdit::Add { time: None, data: Bytes::new() },
+        b"LINK.DEL" => LinkEdit::Delete,
+        _ => match arguments.link_type()? {
+            new if new == kind => return Err(invalid("the new type must differ from the old")),
+            new if new.inverse.is_some() != kind.inverse.is_some() => {
+                return Err(invalid("both types must have an inverse, or neither"));
+            }
+            new if id1 == id2 && kind.inverse == Some(new.id) => {
+                return Err(invalid("a link from an id to itself is already in the inverse list"));
+            }
+            new => LinkEdit::Retype(new),
+        },
+    };
+    Ok(Operation::Link { id1, kind, id2, edit })
+}
+
+fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {
+    let (mut place, mut key, mut session, mut data_given, mut priority) = (None, None, None, None, None);
+    while let Some(word) = arguments.next() {
+        match (Keyword::new(word).as_bytes(), &mut operation) {
+            (b"INVERSE", Operation::Define { inverse, .. }) => {
+                set_once(inverse, arguments.name("the inverse type")?.into(), word)?;
+            }
+            (_, Operation::Define { .. }) => return Err(unexpected(word)),
+            (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
+            (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
+            (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
+            (b"HOME" | b"NEAR", Operation::Add { .. }) if place.is_some() => {
+                return Err(invalid("give one of HOME and NEAR, once"));
+            }
+            (b"HOME", Operation::Add { .. }) => place = Some(Place::Home(region(arguments)?)),
+            (b"NEAR", Operation::Add { .. }) => place = Some(Place::Near(arguments.number("the id")?)),
+            (b"IFVERSION", Operation::Object { if_version, .. }) => {
+                set_once(if_version, arguments.number("the version")?, word)?;
+            }
+            (b"KEEPTYPE", Operation::Object { edit: ObjectEdit::Put { keep_type, .. }, .. })
+                if !*keep_type =>
+            {
+                *keep_type = true;
+            }
+            (b"TIME", Operation::Link { edit: LinkEdit::Add { time, .. }, .. }) => {
+                set_once(time, arguments.number("the time")?, word)?;
+            }
+            (b"DATA", Operation::Link { edit: LinkEdit::Add { data, .. }, .. }) => {
+                set_once(&mut data_given, (), word)?;
+                *data = arguments.data("the data", Link::MAX_DATA)?;
+            }
+            _ => return Err(unexpected(word)),
+        }
+    }
+    let once = key.map(|key| digest(key, &operation, place)).transpose()?;
+    Ok(WriteRequest { operation, place, once, session, priority })
+}
+
+pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
+    let (word, topology) = (arguments.word("the region")?, arguments.topology);
+    let regions = || topology.regions().join(", ");
+    topology
+        .find_region(word)
+        .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))
+}
+
+/// Hashes the parsed command, so that neither case nor the order of options makes a retry differ.
+fn digest(key: &[u8], operation: &Operation, place: Option<Place>) -> Parsed<Digest> {
+    if !(1..=64).contains(&key.len()) {
+        return Err(invalid("a ONCE key is 1 to 64 bytes"));
+    }
+    let bytes = postcard::to_stdvec(&(key, operation, place)).expect("an operation always encodes");
+    Ok(xxh3_128(&bytes).to_le_bytes())
+}

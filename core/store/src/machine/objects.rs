@@ -1,0 +1,101 @@
+//! Writes to objects. A deleted object leaves no trace: versions rise across the whole shard, so the
+//! next write to it needs no memory of the last.
+
+use bytes::Bytes;
+use liana_model::catalog::Catalog;
+use liana_model::change::{Change, Effect};
+use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
+use liana_model::object::{MAX_DATA, Object};
+use liana_model::{Id, Key, Version, json};
+
+use super::MAX_EFFORT;
+use super::writer::Writer;
+use crate::disk::Result;
+
+/// A merge takes about as long as reading its object this many times.
+const READS_PER_REWRITE: usize = 8;
+/// A command that costs no more than this is never refused for what others cost.
+const LITTLE_EFFORT: usize = 1 << 10;
+/// One that costs no more than this is refused only at many times the usual limit. A refusal makes a write fail if a later
+/// one overtakes it, and long pipelines of merges into objects of this size are common.
+const MODEST_EFFORT: usize = 16 << 10;
+const MODEST_LIMIT: usize = 16 * MAX_EFFORT;
+
+impl Writer<'_> {
+    pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
+        let id = self.allocate_id()?;
+        let version = self.set_object(Key::object(id), Some((kind.as_bytes(), data)));
+        Ok(self.receipt(id, version))
+    }
+
+    pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
+        let key = Key::object(id);
+        let state = self.rows.get(self.area.item(key))?.unwrap_or_default();
+        let rewritten =
+            if matches!(edit, ObjectEdit::Merge(_)) { state.len() } else { state.len() / READS_PER_REWRITE };
+        if !self.spend_effort(rewritten) {
+            return Ok(Outcome::Refused(Refusal::Costly));
+        }
+        let old = Object::decode(&state);
+        let present = old.map_or(0, |object| object.version);
+        if if_version.is_some_and(|expected| expected != present) {
+            return Ok(Outcome::Conflict(present));
+        }
+        let (result, version) = match (edit, old) {
+            (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
+                return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
+            }
+            (ObjectEdit::Put { kind, data, .. }, _) => {
+                (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
+            }
+            (_, None) => (false, 0),
+            (ObjectEdit::Delete, Some(_)) => (true, self.set_object(key, None)),
+            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, Some((old.kind, &data)))),
+            (ObjectEdit::Merge(patch), Some(old)) => match json::merge(old.data, &patch) {
+                Ok(data) if data.len() <= MAX_DATA => {
+                    (true, self.set_object(key, Some((old.kind, data.as_bytes()))))
+                }
+                Ok(_) => return Ok(Outcome::Invalid("the merged data would be over 1 MiB".into())),
+                Err(error) => return Ok(Outcome::Invalid(error.to_string())),
+            },
+        };
+        Ok(Outcome::Done(self.receipt(result.into(), version)))
+    }
+
+    pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
+        let state = self.rows.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
+        if !self.spend_effort(state.len() / READS_PER_REWRITE) {
+            return Ok(Outcome::Refused(Refusal::Costly));
+        }
+        let mut catalog = Catalog::decode(&state);
+        match catalog.define(name, inverse) {
+            Ok(true) => _ = self.set_object(Key::CATALOG, Some((b"catalog", &catalog.data()))),
+            Ok(false) => {}
+            Err(reason) => return Ok(Outcome::Invalid(reason)),
+        }
+        Ok(Outcome::Done(self.receipt(0, 0)))
+    }
+
+    /// Returns false if the command must be left for a later entry.
+    fn spend_effort(&mut self, bytes: usize) -> bool {
+        let limit = if bytes <= MODEST_EFFORT { MODEST_LIMIT } else { MAX_EFFORT };
+        let is_allowed = *self.effort <= limit || bytes <= LITTLE_EFFORT;
+        if is_allowed {
+            *self.effort += bytes;
+        }
+        is_allowed
+    }
+
+    /// `value` is a type and data, or `None` to delete.
+    fn set_object(&mut self, key: Key, value: Option<(&[u8], &[u8])>) -> Version {
+        let version = self.next_version();
+        let state =
+            value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
+        match value {
+            Some(_) => self.rows.put(self.area.item(key), state.clone()),
+            None => self.rows.delete(self.area.item(key)),
+        }
+        self.changes.push(Change { key, version, effect: Effect::State(state) });
+        version
+    }
+}

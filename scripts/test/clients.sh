@@ -1,0 +1,84 @@
+#!/usr/bin/env bash
+# Tests the clients, the examples and the tutorial against real clusters. Name suites to run only those.
+# PORT moves the ports that they use, which reach to 1,010 above it.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/lib/server.sh
+. scripts/lib/venv.sh
+
+suites=${*:-python typescript go threadleaf tutorial cluster}
+port=${PORT:-14000}
+export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev PYTHONDONTWRITEBYTECODE=1
+LIANA_BIN=$(realpath "$liana")
+
+need_cluster() {
+    [ -n "$server" ] || start_server dev --dir "$LIANA_DIR" --port "$port" --regions virginia,oregon,frankfurt
+}
+
+# check_python FOLDER TYPED_SOURCE
+check_python() {
+    use_venv clients scripts/test/requirements.txt
+    "$venv/bin/ruff" format --quiet --no-cache --diff "$1"
+    "$venv/bin/ruff" check --quiet --no-cache "$1"
+    "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" "$2"
+    need_cluster
+    "$venv/bin/pytest" -q -p no:cacheprovider "$1"
+}
+
+test_python() {
+    check_python clients/python clients/python/src
+}
+
+test_typescript() {
+    scripts/install.sh node
+    need_cluster
+    (cd clients/typescript && npm ci --ignore-scripts --no-audit --no-fund && npm test)
+}
+
+test_go() {
+    scripts/install.sh go
+    need_cluster
+    (cd examples/go && CGO_ENABLED=0 go test -count=1 .)
+}
+
+test_threadleaf() {
+    scripts/install.sh browser
+    check_python examples/threadleaf examples/threadleaf/app.py
+}
+
+# It starts a cluster of its own, as the reader would.
+test_tutorial() {
+    use_venv clients scripts/test/requirements.txt
+    stop_server
+    PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_tutorial.py
+}
+
+# Stock Redis Cluster clients, each against a cluster of its own. CLIENTS names them; `make test-cluster-clients` has all.
+test_cluster() {
+    local clients=${CLIENTS:-redis_py ioredis go_redis} here=examples/cluster-clients libraries
+    use_venv clients scripts/test/requirements.txt
+    libraries=$(realpath "$venv")/cluster-clients
+    mkdir -p "$libraries"
+    if [[ $clients == *ioredis* ]]; then
+        scripts/install.sh node
+        (cd $here/node && npm ci --ignore-scripts --no-audit --no-fund)
+    fi
+    if [[ $clients == *go_redis* ]]; then
+        scripts/install.sh go
+        (cd examples/go && CGO_ENABLED=0 go build -o "$libraries/go-example" ./cluster)
+    fi
+    if [[ $clients =~ jedis|lettuce ]]; then
+        scripts/install.sh java
+        mvn --batch-mode --quiet --file $here/java dependency:copy-dependencies -DoutputDirectory="$libraries/java"
+    fi
+    "$venv/bin/ruff" format --quiet --no-cache --diff $here
+    "$venv/bin/ruff" check --quiet --no-cache $here
+    stop_server
+    LIBRARIES=$libraries PORT=$port "$venv/bin/pytest" -v -s -p no:cacheprovider $here -k "${clients// / or } or document"
+}
+
+for suite in $suites; do
+    declare -F "test_$suite" >/dev/null || { echo "error: there is no suite called $suite" >&2 && exit 2; }
+    echo "Testing $suite:"
+    "test_$suite"
+done

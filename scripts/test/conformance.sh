@@ -1,0 +1,26 @@
+#!/usr/bin/env bash
+# Runs the outside conformance suite, if there is one beside this checkout, against `liana serve` and against
+# `liana dev`. PORT moves the ports that they use.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+
+suite=../shared/conformance
+port=${PORT:-14000}
+if [ ! -d "$suite" ]; then
+    echo "Skipping the conformance suite, since there is no $suite."
+    exit 0
+fi
+
+. scripts/lib/venv.sh
+. scripts/lib/server.sh
+use_venv conformance "$suite/requirements.txt"
+
+conforms() {
+    echo "Conformance of liana $1:"
+    start_server "$@" --port "$port"
+    LIANA_ADDR=127.0.0.1:$port "$venv/bin/python" -B -m pytest -q "$suite"
+    stop_server
+}
+
+conforms serve --data "$scratch/serve"
+conforms dev --dir "$scratch/dev"

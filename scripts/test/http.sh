@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Tests what nodes serve over HTTP, from outside. Arguments go to pytest, and PORT moves the ports.
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/lib/venv.sh
+
+use_venv web server/http/tests/requirements.txt
+scripts/install.sh browser
+
+# Debian's promtool comes with a server that would start at once, so the package is only unpacked. Without
+# promtool, one test is skipped.
+tools=$(realpath "$venv")/prometheus
+export PATH=$PATH:$tools/usr/bin
+if ! command -v promtool >/dev/null && command -v apt-get >/dev/null; then
+    (mkdir -p "$tools" && cd "$tools" && apt-get download -qq prometheus && dpkg -x prometheus_*.deb .) || true
+fi
+
+LIANA=$(realpath "${CARGO_TARGET_DIR:-target}/release/liana") PORT=${PORT:-14000} \
+    "$venv/bin/python" -B -m pytest -q -rs -p no:cacheprovider server/http/tests "$@"

@@ -1,0 +1,67 @@
+//! The roles of the Redis protocol, over HTTP.
+//!
+//! A program sends its password as a bearer token. A browser is asked for Basic credentials, so the console
+//! needs no login page, cookie or stored password of its own.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use liana_protocol::client::{Access, Code, Error, Login, Users};
+
+use crate::failure::Failure;
+use crate::guard::needed;
+
+/// Load balancers ask these, and learn only yes or no.
+const OPEN: [&str; 3] = ["/health", "/ready", "/serving"];
+
+/// Marks a request whose connection has a role from its certificate: a node's may read, and an
+/// operator's may do everything.
+#[derive(Clone, Copy)]
+pub struct Certified(pub Access);
+
+/// Puts every route that the router has behind a password.
+pub fn protect(router: Router, users: Users) -> Router {
+    router.layer(middleware::from_fn_with_state(Arc::new(users), admit))
+}
+
+async fn admit(State(users): State<Arc<Users>>, request: Request, next: Next) -> Response {
+    let Err(error) = check(&users, &request) else { return next.run(request).await };
+    let mut response = Failure::new(error.code.as_str(), error.message).into_response();
+    if response.status() == StatusCode::UNAUTHORIZED {
+        response
+            .headers_mut()
+            .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Liana\""));
+    }
+    response
+}
+
+fn check(users: &Users, request: &Request) -> Result<(), Error> {
+    if OPEN.contains(&request.uri().path()) {
+        Ok(())
+    } else {
+        access(users, request)?.allows(needed(request))
+    }
+}
+
+fn access(users: &Users, request: &Request) -> Result<Access, Error> {
+    let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match given.and_then(|value| value.split_once(' ')) {
+        Some((scheme, password)) if scheme.eq_ignore_ascii_case("Bearer") => {
+            users.admit(Login { user: None, password: password.as_bytes() })
+        }
+        Some((scheme, pair)) if scheme.eq_ignore_ascii_case("Basic") => {
+            let pair = BASE64_STANDARD.decode(pair).unwrap_or_default();
+            let mut parts = pair.splitn(2, |&byte| byte == b':');
+            users.admit(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
+        }
+        _ => match request.extensions().get() {
+            Some(&Certified(access)) => Ok(access),
+            None => Err(Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")),
+        },
+    }
+}

@@ -1,0 +1,311 @@
+//! One thread's clients, and its turn.
+
+use std::io::{self, IoSlice};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use liana_follower::{Allowance, Answer, Desk, NodeView, Session, Sizes, TICK, Terms};
+use liana_health::Latencies;
+use liana_model::Now;
+use mio::event::Event;
+use mio::{Events, Registry, Token};
+use slab::Slab;
+use smallvec::SmallVec;
+
+use super::Node;
+use super::budget::Budget;
+use super::client::Client;
+use super::client_id;
+use super::mail::{Mailbox, NewClient, Origin};
+use super::partitions::Runner;
+use super::quota::Quota;
+use crate::clock::{self, Ticker};
+use crate::net::{SCRATCH, Socket, Tls};
+use crate::plan::Plan;
+
+/// As many as one system call takes.
+const PIECES: usize = 1024;
+/// A client is sent about this much in a turn at most, however fast it reads.
+const SENT_IN_A_TURN: usize = 2 << 20;
+/// Smaller answers are weighed together, at the end of the turn.
+const LARGE_ANSWER: usize = 64 << 10;
+/// This many sockets are read before any of their commands is taken. A system call in between would push the
+/// commands' code and data out of the processor's caches.
+const TOGETHER: usize = 32;
+
+pub struct Worker<'a> {
+    plan: &'a Plan,
+    node: &'a Node<'a>,
+    number: usize,
+    pub runner: Runner<'a>,
+    mailbox: &'a Mailbox,
+    /// An empty buffer.
+    answers: Vec<Answer>,
+    ticker: Ticker,
+    clients: Slab<Client>,
+    admitted: u64,
+    terms: Arc<Terms>,
+    budget: Budget<'a>,
+    quota: Quota,
+    /// The clients that may have something to read or to write.
+    stirred: Vec<usize>,
+    scratch: Vec<u8>,
+    /// The input of the clients that were read together.
+    gathered: Vec<u8>,
+    /// Of the hits since the last tick.
+    latencies: Latencies,
+    pub desk: Desk,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(node: &'a Node<'a>, number: usize) -> Self {
+        let plan = node.plan;
+        let (ticker, scratch) = (Ticker::new(TICK), vec![0; SCRATCH]);
+        let (clients, stirred, mut desk): (_, _, Desk) = Default::default();
+        desk.added = rand::random();
+        let (limits, users) =
+            (plan.options.limits, plan.options.identity.as_ref().map(|it| it.users.clone()));
+        let sizes = Sizes { request: limits.request, replies: limits.replies };
+        Worker {
+            plan,
+            number,
+            node,
+            runner: Runner::new(node, number),
+            mailbox: &node.mailboxes[number],
+            answers: Vec::new(),
+            ticker,
+            clients,
+            admitted: 0,
+            terms: Arc::new(Terms { users, sizes, ..Terms::default() }),
+            budget: Budget::new(limits.memory, node.serving.len(), &node.client_bytes),
+            quota: Quota::default(),
+            stirred,
+            scratch,
+            gathered: Vec::new(),
+            latencies: Latencies::default(),
+            desk,
+        }
+    }
+
+    pub fn until_tick(&self) -> Duration {
+        self.ticker.timeout(false)
+    }
+
+    /// Whether the next turn has work already.
+    pub fn is_busy(&self) -> bool {
+        !self.stirred.is_empty() || !self.desk.jobs.is_empty() || self.runner.is_busy()
+    }
+
+    /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
+    pub fn begin_turn(
+        &mut self,
+        events: &Events,
+        registry: &Registry,
+        mut claims: impl FnMut(&Event, Now) -> bool,
+    ) -> bool {
+        self.desk.now = clock::now();
+        for event in events.iter().filter(|event| !claims(event, self.desk.now)) {
+            if let Some(client) = self.clients.get_mut(event.token().0) {
+                client.socket.note(event);
+                client.active_at = self.desk.now.steady;
+                client.stir(event.token().0, &mut self.stirred);
+            }
+        }
+        self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client, registry));
+        let ticking = self.ticker.fires(self.desk.now);
+        if ticking {
+            self.report();
+            self.budget.enforce(&mut self.clients);
+            let leaving = self.plan.life.is_leaving();
+            for (place, client) in &mut self.clients {
+                if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
+                    client.expel();
+                }
+                if leaving {
+                    client.session.end_input();
+                }
+                if client.session.is_paused() || client.is_finished() {
+                    client.stir(place, &mut self.stirred);
+                }
+            }
+        }
+        ticking
+    }
+
+    fn admit(&mut self, NewClient { stream, origin }: NewClient, registry: &Registry) {
+        let is_from_outside = origin != Origin::Inside;
+        let place = self.clients.vacant_entry();
+        let tls = self.plan.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
+        let register = |tls| Socket::register(stream, tls, registry, Token(place.key()));
+        let Ok(socket) = tls.transpose().and_then(register) else {
+            return self.plan.metrics.connections.dec();
+        };
+        self.admitted += 1;
+        let id = client_id::new(self.admitted, self.number, place.key());
+        let terms = match origin {
+            Origin::ClientPort => self.terms.clone(),
+            Origin::ClusterPort => Terms { is_cluster_port: true, ..Terms::clone(&self.terms) }.into(),
+            Origin::Inside => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
+        };
+        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now)).is_inside =
+            !is_from_outside;
+    }
+
+    /// The middle of a turn: takes commands, passes their jobs on, runs the thread's own partition, and takes answers.
+    pub fn work(&mut self, ticking: bool) {
+        self.runner.update_own(self.desk.now);
+        self.read();
+        self.runner.send_jobs(&mut self.desk.jobs);
+        self.runner.run_own(ticking);
+        let mut answers = std::mem::take(&mut self.answers);
+        self.mailbox.answers.take_all(&mut answers).for_each(|answer| self.deliver(answer));
+        self.answers = answers;
+    }
+
+    fn open_view(&self) -> NodeView<'a> {
+        NodeView::open(&self.node.shared, self.number)
+    }
+
+    /// Takes commands from the clients that have sent any, a share from each.
+    fn read(&mut self) {
+        self.quota.renew();
+        let mut served = 0;
+        for first in (0..self.stirred.len()).step_by(TOGETHER) {
+            let group = first..self.stirred.len().min(first + TOGETHER);
+            self.desk.allowance = Allowance::within(self.budget.allowance());
+            let ends = self.gather(group.clone());
+            let mut view = self.open_view();
+            for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
+                let Client { session, intake, .. } = &mut self.clients[place];
+                let new = &self.gathered[ends[0]..ends[1]];
+                served += usize::from(!self.quota.is_spent());
+                let waited = intake.feed(new, (session, &mut self.quota), &mut view, &mut self.desk);
+                self.desk.note_backlog(session, waited);
+                self.budget.weigh(&mut self.clients, place);
+            }
+        }
+        self.stirred.rotate_left(served);
+    }
+
+    /// Reads those of the stirred clients' sockets. Returns where each one's input starts and ends.
+    fn gather(&mut self, group: Range<usize>) -> [usize; TOGETHER + 1] {
+        let (now, mut ends) = (self.desk.now, [0; TOGETHER + 1]);
+        let allowance = self.budget.allowance();
+        self.gathered.clear();
+        for (&place, end) in self.stirred[group].iter().zip(&mut ends[1..]) {
+            let Client { socket, session, intake, .. } = &mut self.clients[place];
+            match session.wants_input() {
+                true => self.gathered.extend_from_slice(intake.read(
+                    socket,
+                    &mut self.scratch,
+                    (session, allowance),
+                    now,
+                )),
+                false => intake.hold(now),
+            }
+            *end = self.gathered.len();
+        }
+        ends
+    }
+
+    /// An answer for a client that has gone is dropped.
+    fn deliver(&mut self, mut answer: Answer) {
+        let place = client_id::place_of(answer.client);
+        if let Some(client) = self.clients.get_mut(place).filter(|client| client.id == answer.client) {
+            let is_large = answer.read_bytes() > LARGE_ANSWER;
+            if is_large && !self.budget.has_room_for_reply(client, answer.read_bytes()) {
+                answer.refuse_read();
+            }
+            client.session.deliver(answer, &mut self.desk);
+            client.stir(place, &mut self.stirred);
+            if is_large {
+                self.budget.weigh(&mut self.clients, place);
+            }
+        }
+    }
+
+    /// Ends a turn.
+    pub fn write(&mut self) {
+        // Counted first, so that a client that has its reply finds the read in the metrics.
+        let tally = std::mem::take(&mut self.desk.tally);
+        self.node.count(tally);
+        self.stirred.retain(|&place| {
+            let client = &mut self.clients[place];
+            match client.write(
+                || NodeView::open(&self.node.shared, self.number),
+                &mut self.quota,
+                &mut self.desk,
+            ) {
+                Ok(more) if !client.is_finished() => {
+                    client.stirred = more;
+                    self.budget.weigh(&mut self.clients, place);
+                    more
+                }
+                _ => {
+                    self.budget.release(&mut self.clients.remove(place));
+                    self.plan.metrics.connections.dec();
+                    false
+                }
+            }
+        });
+        let ended = clock::now();
+        self.desk.note_turn(ended.since(self.desk.now.steady), &self.node.shared);
+        if tally.hits > 0 {
+            // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
+            self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
+        }
+    }
+
+    fn report(&mut self) {
+        let requests = &self.plan.metrics.requests;
+        requests.reads.add(&std::mem::take(&mut self.latencies));
+        requests.add(&std::mem::take(&mut self.desk.refusals));
+        // While a report is being made of it, the samples can wait.
+        if let Ok(mut heat) = requests.heat.try_lock() {
+            self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
+        }
+    }
+}
+
+impl Client {
+    /// Returns whether there is more to do without waiting for an event.
+    fn write<'a>(
+        &mut self,
+        open_view: impl Fn() -> NodeView<'a>,
+        quota: &mut Quota,
+        desk: &mut Desk,
+    ) -> io::Result<bool> {
+        let sent_all = self.send()?;
+        if self.session.is_paused() && !self.intake.resume((&mut self.session, quota), &mut open_view(), desk)
+        {
+            return Ok(true);
+        }
+        let more_to_send = sent_all && self.session.sendable().next().is_some();
+        let more_to_take = self.socket.is_readable() || self.intake.bytes() > 0;
+        Ok(more_to_send || self.session.has_yielded() || (more_to_take && self.session.wants_input()))
+    }
+
+    /// Returns whether the socket took all that it was given.
+    fn send(&mut self) -> io::Result<bool> {
+        let mut room = SENT_IN_A_TURN;
+        loop {
+            let (mut pieces, before) = (SmallVec::<[_; 16]>::new(), room);
+            for piece in self.session.sendable().take(PIECES) {
+                let length = piece.len().min(room);
+                pieces.push(IoSlice::new(&piece[..length]));
+                room -= length;
+                if room == 0 {
+                    break;
+                }
+            }
+            let (is_last, length) = (pieces.len() < PIECES || room == 0, before - room);
+            let sent = self.socket.write_vectored(&mut pieces)?;
+            drop(pieces);
+            self.session.consume(sent);
+            if is_last || sent < length {
+                return Ok(sent == length);
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! A leader node. When its disk refuses a write it starts afresh within the process, as it would after a crash, and
+//! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
+
+mod assembly;
+mod backlog;
+mod disk_queues;
+mod disk_threads;
+mod mailbox;
+mod network;
+mod node;
+mod orders;
+mod scheduler;
+mod supervisor;
+mod worker;
+
+use std::net::TcpListener;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use liana_model::cluster::Role;
+use liana_store::Start;
+use liana_store::disk::DiskError;
+
+use self::node::Stop;
+use crate::disk::DataFolder;
+use crate::plan::Plan;
+
+pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
+    let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::Recovering };
+    if start == Start::Trusted {
+        tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
+    }
+    while !plan.is_stopping() {
+        plan.metrics.disk_failed.set((start == Start::ReadOnly).into());
+        let stop = assembly::run(plan, folder, listener, start);
+        plan.metrics.tier(Role::Leader).ready.set(0);
+        start = match stop {
+            Ok(()) => Start::Recovering,
+            Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
+                bail!(
+                    "{error}. Nothing was changed; run the release that wrote {}",
+                    plan.options.data.display()
+                )
+            }
+            Err(Stop::Network(error)) => return Err(error.into()),
+            Err(Stop::Disk(error @ DiskError::Failed(_))) if start == Start::ReadOnly => {
+                return Err(error.into());
+            }
+            Err(Stop::Disk(error @ DiskError::Failed(_))) => {
+                tracing::error!(
+                    "{error}. This node takes no writes until {} has room and works",
+                    plan.options.data.display()
+                );
+                Start::ReadOnly
+            }
+            // The store is new or needs a repair, and either way must be written to before it can be read.
+            Err(Stop::Disk(DiskError::Damaged(_))) if start == Start::ReadOnly => {
+                std::thread::sleep(Duration::from_secs(1));
+                if folder.takes_writes() { Start::Recovering } else { Start::ReadOnly }
+            }
+            Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
+                bail!("{error}. Nothing was deleted from {}", plan.options.data.display())
+            }
+        };
+    }
+    Ok(())
+}

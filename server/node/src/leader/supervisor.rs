@@ -1,0 +1,111 @@
+//! Does what concerns all of a leader's workers at once: reports, an operator's orders, and stopping. It locks each
+//! worker between two of its turns, so a worker that is stuck stops the reports, and the node shows as falling behind.
+
+use std::time::Duration;
+
+use liana_health::{DamageReport, Report};
+use liana_leader::Stats;
+use liana_model::cluster::Role;
+use liana_model::history::HistoryId;
+use liana_model::{Millis, Now};
+use liana_store::TICK;
+
+use super::disk_queues::{DiskThreads, Upkeep};
+use super::node::{Node, Stop};
+use super::orders::Orders;
+use crate::clock::{self, Ticker};
+use crate::disk::DataFolder;
+use crate::metrics::POST_EVERY;
+
+const TRY_DISK_EVERY: Millis = 3000;
+
+pub struct Supervisor<'a> {
+    node: &'a Node<'a>,
+    folder: &'a DataFolder,
+    disk: DiskThreads,
+    is_stopping: bool,
+    posting: Ticker,
+    reported: Stats,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(node: &'a Node, folder: &'a DataFolder, disk: DiskThreads) -> Self {
+        let (posting, reported) = (Ticker::new(POST_EVERY), Stats::default());
+        Supervisor { node, folder, disk, is_stopping: false, posting, reported }
+    }
+
+    /// Returns when the node is stopping, or when a disk that had failed works again.
+    pub fn run(mut self, read_only: bool) -> Result<(), Stop> {
+        let orders = Orders::new(self.node, self.folder, self.disk.clone());
+        let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
+        disk_trial.fires(clock::now());
+        while self.node.is_running() {
+            self.attend_to_life();
+            self.report(clock::now());
+            if read_only && disk_trial.fires(clock::now()) && self.folder.takes_writes() {
+                tracing::info!("the disk works again");
+                break;
+            }
+            if let Some(request) = self.node.plan.admin.next_request(Duration::from_millis(TICK)) {
+                orders.serve(request)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn attend_to_life(&mut self) {
+        let (life, leaders) = (&self.node.plan.life, &self.node.leaders);
+        if life.is_leaving() && !self.is_stopping {
+            self.is_stopping = true;
+            leaders.iter().for_each(|leader| leader.lock().begin_stopping());
+            self.disk.see_to(Upkeep::Flush);
+        }
+        life.note_leader(leaders.iter().all(|leader| leader.lock().has_parted()));
+        life.note_shape(&self.node.topology());
+    }
+
+    fn report(&mut self, now: Now) {
+        let metrics = &self.node.plan.metrics;
+        let stats: Stats = self.node.leaders.iter().map(|leader| leader.lock().stats(clock::now())).sum();
+        let before = std::mem::replace(&mut self.reported, stats);
+        metrics.fills.inc_by(stats.fills - before.fills);
+        metrics.store_reads.inc_by(stats.store_reads - before.store_reads);
+        metrics.blocking_reads.inc_by(stats.blocking_reads.saturating_sub(before.blocking_reads));
+        metrics.replicas.set(stats.replicas as i64);
+        metrics.replicas_current.set(stats.replicas_current as i64);
+        metrics.replicas_leading.set(stats.replicas_leading as i64);
+        metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
+        metrics.snapshots_sending.set(stats.snapshots_sending as i64);
+        metrics.damage.update(&stats, &before);
+        let tier = metrics.tier(Role::Leader);
+        tier.cache_bytes.set(stats.cache_bytes as i64);
+        tier.cache_entries.set(stats.cache_entries as i64);
+        tier.ready.set((stats.replicas_current == stats.replicas).into());
+        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_leading, stats.replicas_lost);
+        if self.posting.fires(now) || standing(stats) != standing(before) {
+            self.post(&stats);
+        }
+    }
+
+    fn post(&self, stats: &Stats) {
+        let plan = self.node.plan;
+        // A lone server answers nobody before its first history, so if it has none, it has lost it.
+        let mut has_history = plan.is_lone_server || stats.copies_set_aside > 0;
+        let mut replicas = Vec::new();
+        for leader in &self.node.leaders {
+            let leader = leader.lock();
+            has_history |= leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
+            replicas.extend(leader.report(clock::now()));
+        }
+        replicas.sort_by_key(|replica| replica.shard);
+        let damage = DamageReport {
+            found: plan.metrics.damage.found.get(),
+            repaired: plan.metrics.damage.repaired.get(),
+            rebuilding: stats.replicas_rebuilding,
+            copies_set_aside: stats.copies_set_aside,
+        };
+        let cache_bytes = stats.cache_bytes as u64;
+        let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };
+        plan.metrics.board.post_report(&self.node.topology(), plan.me, report);
+    }
+}

@@ -1,0 +1,176 @@
+//! Makes commands from the protocol's grammar, and spoils them word by word.
+
+use liana_model::cluster::{Edit, NodeSpec, Topology};
+use liana_model::token::Token;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::bytes::{damage, number, pick};
+
+pub type Words = Vec<Vec<u8>>;
+
+/// The types that [`word`] names, but for one that stays undefined.
+pub const TYPES: &[u8] = b"LINK.DEFINE a\nLINK.DEFINE b\nLINK.DEFINE f INVERSE f\nLINK.DEFINE l INVERSE m\n";
+
+/// Words in lower case stand for something; see [`word`].
+pub const DATA: &[&str] = &[
+    "OBJ.GET id read",
+    "LINK.COUNT id type read",
+    "LINK.RANGE id type n n read",
+    "LINK.TIMERANGE id type n n n read",
+    "LINK.PAGE id type n id n read",
+    "LINK.GET id type id id id read",
+    "READ items read",
+    "OBJ.ADD name data write",
+    "OBJ.ADD name data HOME r0 write",
+    "OBJ.ADD name data NEAR id write",
+    "OBJ.PUT id name data write",
+    "OBJ.PUT id name data IFVERSION n write",
+    "OBJ.UPDATE id data write",
+    "OBJ.MERGE id data write",
+    "OBJ.DEL id write",
+    "LINK.ADD id type id write",
+    "LINK.ADD id type n TIME n DATA data write",
+    "LINK.DEL id type id write",
+    "LINK.RETYPE id type id type write",
+];
+pub const OTHERS: &[&str] = &[
+    "LINK.DEFINE name",
+    "LINK.DEFINE name INVERSE type",
+    "LINK.TYPES",
+    "PING",
+    "ECHO data",
+    "HELLO n AUTH name data SETNAME name",
+    "HELLO n",
+    "HELLO 3",
+    "CLIENT TICKETS",
+    "AUTH data",
+    "AUTH name data",
+    "AUTH name",
+    "CLIENT SETINFO name data",
+    "SELECT n",
+    "COMMAND DOCS",
+    "INFO",
+    "TOPOLOGY",
+    "CLUSTER SLOTS r0",
+    "CLUSTER SLOTS",
+    "CLUSTER SHARDS",
+    "CLUSTER NODES",
+    "CLUSTER KEYSLOT {1}x",
+    "COMMAND INFO read",
+    "LOCATE id",
+    "SHAPE.GET",
+    "SHAPE.SET shape",
+    "SHARD.ARRIVED n n",
+    "SHARD.PIN n",
+    "SHARD.DRAIN n n",
+    "SHARD.RESERVE n id",
+    "SHARD.REPLICAS n",
+    "SHARD.SCAN n pin cursor",
+    "SHARD.SCAN n pin cursor REPLICA r0-leader-1 DIGEST",
+];
+const ITEMS: &[&str] = &[
+    "OBJ id",
+    "COUNT id type",
+    "RANGE id type n n",
+    "TIMERANGE id type n n n",
+    "PAGE id type n id n",
+    "LINK id type id",
+];
+const READ: &[&str] =
+    &["", "", "", "SESSION token", "MAXAGE n", "PRIORITY n", "FRESH", "FRESH MAXAGE n SESSION token"];
+const WRITE: &[&str] = &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
+const JSON: &[&str] =
+    &["{}", "null", "[1,2]", r#"{"a":1e400}"#, r#"{"a":{"b":null},"a":2}"#, r#"{"\ud800":1}"#];
+
+pub fn command(random: &mut SmallRng, forms: &[&str], topology: &Topology) -> Words {
+    let mut words = Words::new();
+    for part in pick(random, forms).split_whitespace() {
+        match part {
+            "read" => words.extend(command(random, READ, topology)),
+            "write" => words.extend(command(random, WRITE, topology)),
+            "items" => {
+                let most = if random.random_ratio(1, 200) { 1100 } else { 8 };
+                (0..random.random_range(1..most)).for_each(|_| words.extend(command(random, ITEMS, topology)))
+            }
+            _ => words.push(word(random, part, topology)),
+        }
+    }
+    words
+}
+
+fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
+    let text = match part {
+        "id" if random.random_ratio(9, 10) => random.random_range(0..4).to_string(),
+        "id" | "n" => number(random).to_string(),
+        "type" if random.random_ratio(1, 50) => "undefined".into(),
+        "type" => pick(random, &["a", "b", "f", "l", "m"]).into(),
+        "name" => format!("n{}", random.random_range(0..5)),
+        "shape" => return next_shape(random, topology),
+        "pin" => random.random_range(0..60).to_string(),
+        "cursor" if random.random() => "0".into(),
+        "cursor" => [(); 4].map(|()| number(random).to_string()).join(":"),
+        "token" => forged_token(random).encode(topology),
+        "data" => match random.random_range(0..200) {
+            0 => "x".repeat(pick(random, &[65_536, 65_537, 300_000])),
+            1 => r#"{"a":"#.repeat(70) + "1" + &"}".repeat(70),
+            2 => "[".repeat(20_000),
+            3..60 => "x".repeat(random.random_range(0..3000)),
+            _ => pick(random, JSON).into(),
+        },
+        keyword => keyword.into(),
+    };
+    text.into_bytes()
+}
+
+/// With a node more or less, and perhaps with nonsense in its placement.
+fn next_shape(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
+    let like = pick(random, topology.nodes());
+    let own = |address: Option<String>| address.map(|_| "new:1".into());
+    let new = NodeSpec {
+        name: "new".into(),
+        http: "new:2".into(),
+        peer: own(like.peer),
+        client: own(like.client),
+        ..like
+    };
+    let edits = [Edit::Add(new), Edit::Remove(random.random_range(0..topology.nodes().len()) as u16)];
+    let edited = topology.edited(&edits[..random.random_range(1..3)]).ok().flatten();
+    let mut shape = edited.as_ref().unwrap_or(topology).encode();
+    for _ in 0..random.random_range(0..3) {
+        let numbers: Vec<_> = (1..shape.len())
+            .filter(|&at| shape[at].is_ascii_digit() && b":[,".contains(&shape[at - 1]))
+            .collect();
+        let at = pick(random, &numbers);
+        shape.splice(at..=at, number(random).to_string().into_bytes());
+    }
+    shape
+}
+
+/// Anyone can make one with the right checksum, for shards and versions that never were.
+pub fn forged_token(random: &mut SmallRng) -> Token {
+    let mut token = Token::default();
+    let most = pick(random, &[3, 3, 3, 80]);
+    (0..random.random_range(0..most)).for_each(|_| token.cover(number(random) as u16, number(random)));
+    token
+}
+
+pub fn spoil(random: &mut SmallRng, words: &mut Words, topology: &Topology) {
+    let (at, other) = (random.random_range(0..words.len()), random.random_range(0..words.len()));
+    match random.random_range(0..6) {
+        0 => words.truncate(at + 1),
+        1 if words.len() > 1 => _ = words.remove(at),
+        2 => words.swap(at, other),
+        3 => words.insert(at, words[other].clone()),
+        4 => _ = words.splice(at..=at, command(random, DATA, topology).into_iter().skip(1)),
+        _ => damage(random, &mut words[at]),
+    }
+}
+
+pub fn frame(words: &Words) -> Vec<u8> {
+    let mut bytes = format!("*{}\r\n", words.len()).into_bytes();
+    for word in words {
+        bytes.extend([format!("${}\r\n", word.len()).as_bytes(), word, b"\r\n"].concat());
+    }
+    bytes
+}

@@ -1,0 +1,237 @@
+//! Holds the reply to a read against the history.
+
+use liana_model::{Key, NodeId, ShardId, Version};
+
+use super::command::{Options, Question, Read};
+use super::knowledge::{Floors, Knowledge};
+use super::resp::Reply;
+use crate::history::{Items, Link, Model, State, Value};
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, broken, demand};
+use crate::world::World;
+
+/// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
+const VISIBLE_WITHIN: Micros = SECOND;
+
+pub struct SentRead {
+    pub read: Read,
+    /// For each item, the least version that it may show, and the promise that says so.
+    floors: Vec<(Version, Promise)>,
+    knows_own_writes: bool,
+    sent_at: Micros,
+    /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when it was sent.
+    pub unproven: Vec<ShardId>,
+}
+
+/// What a connection has been told.
+#[derive(Default)]
+pub struct Memory {
+    /// By its writes without `SESSION`.
+    pub written: Floors,
+    /// By its reads without options.
+    pub seen: Floors,
+}
+
+/// The moment at which a read is sent.
+pub struct Moment {
+    pub now: Micros,
+    pub converged: bool,
+}
+
+impl SentRead {
+    pub fn new(
+        read: Read,
+        moment: &Moment,
+        memory: &Memory,
+        knowledge: &Knowledge,
+        model: &Model,
+    ) -> SentRead {
+        let Options { session, fresh, .. } = read.options;
+        let floor = |&(key, _): &(Key, Question)| {
+            let settled = |state: &State| state.committed_at <= moment.now.saturating_sub(VISIBLE_WITHIN);
+            let floors = [
+                session.map(|user| (knowledge.sessions[user].floors.of(key), Promise::OwnWrites)),
+                fresh.then(|| (knowledge.fresh.of(key), Promise::Fresh)),
+                (read.options == Options::default()).then(|| (memory.seen.of(key), Promise::NoGoingBack)),
+                (moment.converged && !model.losses.excused.contains(&model.shard_of(key)))
+                    .then(|| (model.items.last_where(key, settled).version, Promise::Convergence)),
+            ];
+            floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
+        };
+        SentRead {
+            floors: read.items.iter().map(floor).collect(),
+            read,
+            knows_own_writes: false,
+            sent_at: moment.now,
+            unproven: Vec::new(),
+        }
+    }
+
+    /// The first call counts. It must come when the writes pipelined before it have had their replies, and no later one has.
+    pub fn note_own_writes(&mut self, memory: &Memory) {
+        if !std::mem::replace(&mut self.knows_own_writes, true) && self.read.options.session.is_none() {
+            for ((key, _), floor) in self.read.items.iter().zip(&mut self.floors) {
+                *floor = (memory.written.of(*key), Promise::OwnWrites).max(*floor);
+            }
+        }
+    }
+
+    /// Returns whether every item was answered. `skew` is the most that clocks have disagreed by now, since one
+    /// may have jumped while the read was on its way.
+    pub fn check(
+        &self,
+        reply: &Reply,
+        skew: Micros,
+        memory: &mut Memory,
+        knowledge: &mut Knowledge,
+        model: &Model,
+    ) -> Checked<bool> {
+        let Read { items, options } = &self.read;
+        let whole = items.len() == 1 || reply.code().is_some();
+        let replies = if whole { std::slice::from_ref(reply) } else { reply.parts() };
+        demand!(whole || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
+        let mut shown: Vec<(Key, Version)> = Vec::new();
+        for (((key, question), &floor), reply) in items.iter().zip(&self.floors).zip(replies) {
+            if let Some(code) = reply.code() {
+                demand!(
+                    matches!(code, "UNAVAILABLE" | "OVERLOADED"),
+                    Promise::Answers,
+                    "{key:?} got {reply:?}"
+                );
+                continue;
+            }
+            let by_age =
+                |age| knowledge.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
+            let floor = floor.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
+            let Some(version) = identify_despite_loss(*key, question, reply, floor, model)? else { continue };
+            let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
+            demand!(
+                other.is_none(),
+                Promise::CountAndRange,
+                "one READ shows {other:?}, and version {version}"
+            );
+            shown.push((*key, version));
+        }
+        if options.fresh {
+            knowledge.fresh.raise(&shown);
+        } else if *options == Options::default() {
+            memory.seen.raise(&shown);
+        }
+        Ok(shown.len() == items.len())
+    }
+
+    /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a version which
+    /// no replica in the region has reached. Promises 2 and 8 forbid an answer from those.
+    pub fn is_refused_only_where_ahead(&self, reply: &Reply, follower: NodeId, world: &World) -> bool {
+        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
+        let region = world.region(world.topology().region_of(follower));
+        self.read.items.iter().zip(&self.floors).enumerate().all(|(place, ((key, _), &(floor, _)))| {
+            let shard = world.topology().shard_of(key.id);
+            let replicas = region.iter().filter_map(|&node| world.store(node)?.replica(shard));
+            let newest = replicas.map(|replica| replica.watermark().version).max();
+            let code = if is_whole { reply.code() } else { reply.parts()[place].code() };
+            code.is_none_or(|code| code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < floor))
+        })
+    }
+
+    /// Demands a refusal of each item that only a restarted replica could have answered. Returns whether there are no
+    /// other refusals than those for which the region has had to wait for such a replica.
+    pub fn check_restarts(&self, reply: &Reply, follower: NodeId, world: &World) -> Checked<bool> {
+        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
+        let mut is_excused = true;
+        for (place, (key, _)) in self.read.items.iter().enumerate() {
+            let shard = world.topology().shard_of(key.id);
+            match if is_whole { reply.code() } else { reply.parts()[place].code() } {
+                None => demand!(
+                    world.has_heard_from_caught_up_replica(follower, shard),
+                    Promise::CatchesUpFirst,
+                    "{follower} answered {key:?}, though no replica that has caught up has spoken to it"
+                ),
+                Some(code) => {
+                    is_excused &= code == "UNAVAILABLE"
+                        && (self.unproven.contains(&shard)
+                            || world.has_only_unproven_replicas(follower, shard))
+                }
+            }
+        }
+        Ok(is_excused)
+    }
+}
+
+/// Returns `None` for a reply that is not of the shard's present history, while a loss allows that.
+fn identify_despite_loss(
+    key: Key,
+    question: &Question,
+    reply: &Reply,
+    floor: (Version, Promise),
+    model: &Model,
+) -> Checked<Option<Version>> {
+    let (shard, losses) = (model.shard_of(key), &model.losses);
+    demand!(!losses.refusing.contains(&shard), Promise::NoSilentLoss, "{key:?} is lost, but got {reply:?}");
+    let shows = |items| identify(key, question, reply, (0, Promise::OneOrder), items, model).is_ok();
+    let is_former = || model.former.iter().any(|((of, _), items)| *of == shard && shows(items));
+    match identify(key, question, reply, floor, &model.items, model) {
+        Err(_) if losses.may_show_fork(shard) => Ok(None),
+        Err(_) if losses.recovering.contains(&shard) && is_former() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Finds the state that the reply shows. Nil could be any absence, so it is taken for the first one allowed.
+fn identify(
+    key: Key,
+    question: &Question,
+    reply: &Reply,
+    (floor, promise): (Version, Promise),
+    items: &Items,
+    model: &Model,
+) -> Checked<Version> {
+    let mut states = items.states(key).iter();
+    let state = match (reply, reply.parts()) {
+        (Reply::Nil, _) => {
+            states.find(|state| state.version >= floor && matches!(state.value, Value::Nothing))
+        }
+        (_, [Reply::Integer(version), ..]) => match states.rfind(|state| state.version == *version) {
+            None => broken!(Promise::OneOrder, "{key:?} never had the version in {reply:?}"),
+            found => found.filter(|state| state.version >= floor),
+        },
+        _ => broken!(Promise::Answers, "{question:?} of {key:?} got {reply:?}"),
+    };
+    let Some(state) = state else {
+        broken!(promise, "{key:?} must be at {floor} or later, but got {reply:?}")
+    };
+    let truth = answer(question, state, model);
+    let miscounted = !key.is_object() && truth.parts().get(1) != reply.parts().get(1);
+    let promise = if miscounted { Promise::CountAndRange } else { Promise::OneOrder };
+    demand!(truth == *reply, promise, "{question:?} of {key:?} should get {truth:?}, but got {reply:?}");
+    Ok(state.version)
+}
+
+fn answer(question: &Question, state: &State, model: &Model) -> Reply {
+    let (version, links) = (Reply::Integer(state.version), state.links());
+    let count = Reply::Integer(links.len() as u64);
+    let those = |wanted: &dyn Fn(&Link) -> bool, offset: u64, limit: u64| {
+        let show = |link: &Link| {
+            let data = Reply::Bulk(model.ledger.link_data(link.data).to_vec());
+            Reply::Array(vec![Reply::Integer(link.id2), Reply::Integer(link.time), data])
+        };
+        let links = links.iter().filter(|link| wanted(link)).skip(offset as usize).take(limit as usize);
+        Reply::Array(links.map(show).collect())
+    };
+    let links = match (question, &state.value) {
+        (Question::Object, Value::Object { kind, data }) => {
+            return Reply::Array(vec![version, Reply::Bulk(kind.clone().into()), Reply::Bulk(data.to_vec())]);
+        }
+        (Question::Object, _) => return Reply::Nil,
+        (Question::Count, _) => return Reply::Array(vec![version, count]),
+        (&Question::Range { offset, limit }, _) => those(&|_| true, offset, limit),
+        (&Question::TimeRange { high, low, limit }, _) => {
+            those(&|link| (low..=high).contains(&link.time), 0, limit)
+        }
+        (&Question::Page { time, id2, limit }, _) => {
+            those(&|link| (link.time, link.id2) < (time, id2), 0, limit)
+        }
+        (Question::Links(ids), _) => those(&|link| ids.contains(&link.id2), 0, u64::MAX),
+    };
+    Reply::Array(vec![version, count, links])
+}

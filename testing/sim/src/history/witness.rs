@@ -1,0 +1,204 @@
+//! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
+
+use liana_model::cluster::LogPosition;
+use liana_model::history::{HistoryId, Position};
+use liana_model::list::List;
+use liana_model::object::Object;
+use liana_model::query::{MAX_LIMIT, Query};
+use liana_model::recovery::Loss;
+use liana_model::{Key, Map, NodeId, Now, ShardId, Version};
+use liana_protocol::peer::Lead;
+use liana_store::{Reader, Replica, Store};
+
+use super::items::Value;
+use super::model::Model;
+use crate::time::Micros;
+use crate::violation::{Checked, Promise, broken, demand};
+
+/// An entry of a true history, and the shard's version and nonce after it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Committed {
+    pub term: u64,
+    pub version: Version,
+    pub nonce: u32,
+    pub at: Micros,
+}
+
+impl Committed {
+    pub fn is_at(&self, position: &Position) -> bool {
+        (self.term, self.version, self.nonce) == (position.entry.term, position.version, position.nonce)
+    }
+}
+
+/// By index.
+pub(super) type Log = Vec<Committed>;
+
+pub struct Witness {
+    /// For each shard, its present history and that history's log.
+    pub(super) histories: Vec<HistoryId>,
+    pub(super) logs: Vec<Log>,
+    /// The logs of the histories that a recovery has replaced.
+    pub(super) former: Map<(ShardId, HistoryId), Log>,
+    /// By shard, history and term.
+    leaders: Map<(ShardId, HistoryId, u64), NodeId>,
+}
+
+impl Witness {
+    pub fn new(shards: usize) -> Witness {
+        let (histories, logs) = (vec![HistoryId::NONE; shards], vec![vec![Committed::default()]; shards]);
+        Witness { histories, logs, former: Map::default(), leaders: Map::default() }
+    }
+
+    pub fn elections(&self) -> usize {
+        self.leaders.len()
+    }
+
+    /// Whether the replica has applied all that was committed before that time.
+    pub fn has_reached(&self, replica: &Replica, time: Micros) -> bool {
+        let next = self.logs[usize::from(replica.shard())].get(replica.applied().index as usize + 1);
+        next.is_none_or(|next| next.at >= time)
+    }
+
+    /// To be called after each of a leader's turns.
+    pub fn watch(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
+        for replica in store.replicas() {
+            let (shard, history) = (replica.shard(), replica.history());
+            let present = self.histories[usize::from(shard)];
+            self.check_history(node, replica)?;
+            if history < present || self.has_forked(replica, model) {
+                continue;
+            }
+            self.histories[usize::from(shard)] = history;
+            self.watch_log(node, replica, model, now)?;
+            if let Some(Lead { term, .. }) = replica.lead().filter(|_| replica.leads()) {
+                // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
+                let first = self.leaders.insert((shard, history, term), node).unwrap_or(node);
+                demand!(
+                    first == node || model.losses.may_fork.contains(&shard),
+                    Promise::OneLeader,
+                    "{first} and {node} both lead term {term} of shard {shard}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// A replica of another history is not held to the log, so each such history must be one that an operator began.
+    fn check_history(&self, node: NodeId, replica: &Replica) -> Checked {
+        let (shard, history) = (replica.shard(), replica.history());
+        let present = self.histories[usize::from(shard)];
+        let is_accounted_for = if history == HistoryId::NONE {
+            replica.watermark().version == 0 && !replica.leads()
+        } else {
+            present == HistoryId::NONE || history == present || self.former.contains_key(&(shard, history))
+        };
+        demand!(
+            is_accounted_for,
+            Promise::Saved,
+            "{node} has {history:?} of shard {shard}, and not {present:?}"
+        );
+        Ok(())
+    }
+
+    /// Whether the replica has left the true history, in a shard that was allowed to. The shard's answers can still be
+    /// judged if the replica has noticed in the same turn, or has so far applied only the empty entry of a new term.
+    fn has_forked(&self, replica: &Replica, model: &mut Model) -> bool {
+        let (shard, position) = (replica.shard(), replica.position());
+        if !model.losses.may_fork.contains(&shard) || model.losses.forked.contains_key(&shard) {
+            return model.losses.forked.contains_key(&shard);
+        }
+        let log = &self.logs[usize::from(shard)];
+        let index = position.entry.index.min(log.len() as u64 - 1);
+        let truth = log[index as usize];
+        let has_left = match index == position.entry.index {
+            true => !truth.is_at(&position),
+            false => {
+                replica.term_at(index).is_some_and(|term| term != truth.term)
+                    || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
+            }
+        };
+        let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
+        let has_true_state =
+            || log.iter().any(|it| (it.version, it.nonce) == (position.version, position.nonce));
+        if has_left && !has_noticed && !has_true_state() {
+            model.fork(shard, index);
+        }
+        has_left
+    }
+
+    fn watch_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {
+        let (shard, LogPosition { term, index: applied }) = (replica.shard(), replica.applied());
+        let log = &mut self.logs[usize::from(shard)];
+        for index in log.len() as u64..=applied {
+            let Some((term, entry)) = replica.applied_entry(index) else {
+                broken!(
+                    Promise::OneOrder,
+                    "{node} is past entry {index} of shard {shard}, which nobody applied"
+                );
+            };
+            let nonce = entry.as_ref().map_or(log[log.len() - 1].nonce, |entry| entry.nonce);
+            entry.map_or(Ok(()), |entry| model.apply(shard, entry, now))?;
+            log.push(Committed { term, version: model.shards[usize::from(shard)].version, nonce, at: now });
+        }
+        let (truth, version) = (log[applied as usize], replica.watermark().version);
+        demand!(
+            term == truth.term,
+            Promise::Saved,
+            "entry {applied} of shard {shard} was committed in term {}, but {node} has applied one of term {term}",
+            truth.term
+        );
+        demand!(
+            version == truth.version,
+            Promise::OneOrder,
+            "after entry {applied}, shard {shard} should be at version {}, but on {node} it is at {version}",
+            truth.version
+        );
+        Ok(())
+    }
+
+    /// Reads every item from each of the node's replicas. Each must be as it was at the replica's watermark.
+    pub fn audit(node: NodeId, store: &Store, model: &Model) -> Checked {
+        let reader = store.reader();
+        for key in model.items.keys() {
+            let Some(replica) = store.replica(model.topology.shard_of(key.id)) else { continue };
+            demand!(
+                is_true(&reader, replica, key, model) == Some(true),
+                Promise::OneOrder,
+                "the store of {node} is wrong about {key:?}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The nonce that the replica had after the entry at `index`, or `None` if its log no longer shows that. The empty
+/// entry that opens a term has no nonce, but the next entry with data names the nonce that it follows.
+fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
+    for later in index + 1..=replica.applied().index {
+        if let (_, Some(entry)) = replica.applied_entry(later)? {
+            return Some(entry.follows);
+        }
+    }
+    Some(replica.position().nonce)
+}
+
+fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
+    let truth = model.items.last_where(key, |state| state.version <= replica.watermark().version);
+    let item = reader.items(std::iter::once((replica.area(), key))).ok()?.pop()?;
+    if key.is_object() {
+        let expected = match &truth.value {
+            Value::Object { kind, data } => {
+                Some(Object { version: truth.version, kind: kind.as_bytes(), data })
+            }
+            _ => None,
+        };
+        return Some(Object::decode(&item.fill(0).ok()?) == expected);
+    }
+    let everything = [Query::Range { offset: 0, limit: MAX_LIMIT }];
+    let state = item.answer(&everything, usize::MAX).ok()?.pop()?;
+    let list = List::decode(&state);
+    let expected =
+        truth.links().iter().map(|link| (link.time, link.id2, &model.ledger.link_data(link.data)[..]));
+    let same = list.links.map(|link| (link.position.time, link.position.id2, link.data)).eq(expected);
+    Some(same && (list.version, list.count) == (truth.version, truth.links().len() as u64))
+}

@@ -1,0 +1,121 @@
+//! What an operator does about a lost shard, with the checks that go with it.
+
+use std::sync::Arc;
+
+use liana_health::ShardState;
+use liana_model::history::Position;
+use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
+use liana_model::{Key, NodeId, ShardId};
+use liana_store::Store;
+
+use crate::cluster::Cluster;
+use crate::violation::{Checked, Promise, broken, demand};
+
+impl Cluster {
+    /// The shards that `liana status` names as lost, if it can reach these nodes.
+    pub fn lost_shards(&self, nodes: &[NodeId]) -> Vec<ShardId> {
+        let shards = self.world.status(nodes).shards.into_iter();
+        shards.filter(|shard| shard.state == ShardState::Lost).map(|shard| shard.shard).collect()
+    }
+
+    /// Every copy of the shard that these nodes report, each after its node.
+    pub fn survey(&self, shard: ShardId, nodes: &[NodeId]) -> Checked<Vec<(NodeId, CopyReport)>> {
+        let mut copies = Vec::new();
+        for &node in nodes {
+            copies.extend(self.world.copies(node, shard)?.into_iter().map(|copy| (node, copy)));
+        }
+        Ok(copies)
+    }
+
+    /// Every copy that is safely on the node's disk, as the node would list it if it started now.
+    pub fn copies_on_disk(&self, node: NodeId) -> Vec<CopyReport> {
+        let (disk, shape) = (Arc::new(self.world.back_up(node)), self.world.topology().clone());
+        let store =
+            Store::open(disk, shape, (node, liana_store::ShardSet::all()), 0, self.world.plan().leader.store);
+        store.and_then(|store| store.copies()).expect("no damage keeps a store from opening")
+    }
+
+    /// Does what `liana recover` does if it can reach the nodes in `reachable`, and checks the new history's first
+    /// state. All clients connect again, and are owed nothing of the old history.
+    pub fn recover(
+        &mut self,
+        shard: ShardId,
+        (node, copy): (NodeId, CopyNumber),
+        reachable: &[NodeId],
+    ) -> Checked {
+        let copies: Vec<_> = self.survey(shard, reachable)?.into_iter().map(|(_, copy)| copy).collect();
+        let seen = reachable.iter().filter_map(|&node| self.world.seen(node, shard));
+        let positions: Vec<_> = copies.iter().map(|copy| copy.position).chain(seen).collect();
+        let terms = copies.iter().map(|copy| copy.term).chain(positions.iter().map(|it| it.entry.term));
+        let mut order = Recovery {
+            shard,
+            copy,
+            above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
+            above_term: terms.max().unwrap_or(0),
+            above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
+            accepted_damage: 0,
+        };
+        let true_position =
+            self.world.disk(node).ignoring_damage(|| self.find_copy(node, shard, copy))?.position;
+        let report = loop {
+            let report = self.find_copy(node, shard, copy)?;
+            order.accepted_damage = Unreadable::digest(&report.unreadable);
+            match self.world.recover(node, order)? {
+                Ok(()) => break report,
+                Err(Declined::MoreDamage) if self.find_copy(node, shard, copy)? != report => {}
+                Err(declined) => broken!(Promise::NoSilentLoss, "{node} declines {order:?}: {declined}"),
+            }
+        };
+        self.check_counters(node, order)?;
+
+        let (store, now) =
+            (self.world.store(node).and_then(|it| it.of(shard)).expect("it has obeyed"), self.world.now());
+        self.world.disk(node).ignoring_damage(|| {
+            self.witness.begin_history((&report, true_position), store, &mut self.model, now)
+        })?;
+        self.clients.hang_up_all(&mut self.world);
+        self.clients.knowledge.forget(|key| self.model.shard_of(key) == shard);
+        Ok(())
+    }
+
+    pub fn discard(&mut self, node: NodeId, copy: &CopyReport) -> Checked {
+        let order = self.world.discard(node, copy.shard, copy.number)?;
+        order.or_else(|declined| {
+            broken!(Promise::NoSilentLoss, "{node} does not discard {copy:?}: {declined}")
+        })
+    }
+
+    /// Whether the node's replica of the catalog holds any link type.
+    pub fn has_link_types(&self, node: NodeId) -> bool {
+        let shard = self.world.topology().catalog_shard();
+        let store = self.world.store(node).and_then(|it| it.of(shard)).expect("the node holds the catalog");
+        let catalog = store.replica(shard).expect("the store was chosen for it");
+        catalog.count_rows(&store.reader()).is_ok_and(|rows| rows.contains_key(&Key::CATALOG))
+    }
+
+    fn find_copy(&self, node: NodeId, shard: ShardId, number: CopyNumber) -> Checked<CopyReport> {
+        let copies = self.world.copies(node, shard)?;
+        Ok(copies.into_iter().find(|copy| copy.number == number).expect("the operator chose from the list"))
+    }
+
+    /// The new history must be above all that the operator was told of. If the clocks agree, its versions and ids
+    /// must also be above those that nobody remembers.
+    fn check_counters(&self, node: NodeId, order: Recovery) -> Checked {
+        let replica = self.world.store(node).and_then(|store| store.replica(order.shard));
+        let replica = replica.expect("it has obeyed");
+        let (Position { history, entry, version, .. }, last_id) = (replica.position(), replica.last_id());
+        let (old_version, old_id) = self.model.counters(order.shard);
+        demand!(
+            history > order.above_history && entry.term > order.above_term && version > order.above_version,
+            Promise::NoSilentLoss,
+            "{order:?} starts a history at {:?}",
+            replica.position()
+        );
+        demand!(
+            self.world.skew() > 0 || (version > old_version && last_id >= old_id),
+            Promise::NoSilentLoss,
+            "version {old_version} and id {old_id} are followed by {version} and {last_id} after {order:?}"
+        );
+        Ok(())
+    }
+}

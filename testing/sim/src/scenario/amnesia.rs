@@ -1,0 +1,58 @@
+//! Old and empty disks. The promises hold while only a minority of each shard's voters has forgotten
+//! anything, and a node counts among those until it has caught up.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::cluster::Role;
+use liana_model::{NodeId, ShardId};
+use liana_protocol::peer::Health;
+use liana_store::disk::MemoryEngine;
+
+use crate::cluster::Cluster;
+
+pub struct Amnesia {
+    backups: BTreeMap<NodeId, MemoryEngine>,
+    forgetful: BTreeSet<NodeId>,
+}
+
+impl Amnesia {
+    /// Backs up every leader.
+    pub fn new(cluster: &Cluster) -> Amnesia {
+        let leaders = cluster.world.tier(Role::Leader).into_iter();
+        let backups = leaders.map(|node| (node, cluster.world.back_up(node))).collect();
+        Amnesia { backups, forgetful: BTreeSet::new() }
+    }
+
+    /// The node loses power, and also its disk if that is allowed. Returns whether it was.
+    pub fn strike(&mut self, node: NodeId, empty: bool, cluster: &mut Cluster) -> bool {
+        if !self.may_forget(node, cluster) {
+            cluster.world.cut_power(node);
+            return false;
+        }
+        let old = self.backups.insert(node, cluster.world.back_up(node)).filter(|_| !empty);
+        cluster.world.swap_disk(node, old.unwrap_or_default());
+        self.forgetful.insert(node);
+        true
+    }
+
+    fn may_forget(&mut self, node: NodeId, cluster: &Cluster) -> bool {
+        let (world, topology) = (&cluster.world, cluster.world.topology());
+        let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
+        // A former voter has caught up once it knows that it is one, and has deleted its replica.
+        let is_unsure = |node, shard| match cluster.health(node, shard) {
+            Some(health) => health <= Health::Recovering,
+            // A node with an empty disk that is also full runs without any replica.
+            None if topology.group(shard).has(node) => true,
+            None => world.shape_at(node).is_none_or(|shape| shape.epoch() < topology.epoch()),
+        };
+        self.forgetful.retain(|&node| {
+            topology.shards().any(|shard| voters(shard).contains(&node) && is_unsure(node, shard))
+        });
+        let is_safe = |shard| {
+            let forgetful =
+                voters(shard).iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter));
+            2 * forgetful.count() < topology.group(shard).voters.len()
+        };
+        self.backups.contains_key(&node) && topology.shards().all(is_safe)
+    }
+}

@@ -1,0 +1,164 @@
+//! Draws commands. They crowd onto a few items, so that they race, and onto one list that is long.
+
+use bytes::Bytes;
+use liana_model::catalog::LinkType;
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::{Id, Key};
+
+use crate::clients::{FRIEND, LIKED_BY, LIKES, Options, PIN, Question, Read, TAG, USERS};
+use crate::dice::Dice;
+use crate::history::{Link, Model};
+
+const KINDS: [LinkType; 5] = [LIKES, LIKED_BY, FRIEND, TAG, PIN];
+/// Times collide often, so that the order among equal times matters.
+const TIMES: u64 = 40;
+
+pub struct Commands {
+    pub dice: Dice,
+    ids: Id,
+    long_list: (Id, LinkType),
+    /// How long that list starts out.
+    pub length: u64,
+    /// The most bytes of data in a write.
+    padding: u64,
+    drawn: u64,
+}
+
+impl Commands {
+    /// A list leaves its head at 64 links or 4 KiB, is no longer fetched whole at 128, and outgrows a cache at 1,280.
+    pub fn new(mut dice: Dice) -> Commands {
+        let length = if dice.one_in(60) { 1300 } else { dice.pick(&[0, 8, 8, 62, 66, 135]) };
+        let padding = if length > 8 { 8 } else { dice.pick(&[8, 100, 2000]) };
+        let long_list = (1, if length > 70 { TAG } else { dice.pick(&KINDS) });
+        Commands { ids: dice.pick(&[2, 4, 8]), long_list, length, padding, drawn: 0, dice }
+    }
+
+    pub fn lengthen_list(&mut self, id2: Id) -> Operation {
+        let (id1, kind) = self.long_list;
+        Operation::Link { id1, kind, id2, edit: self.add_link() }
+    }
+
+    pub fn put(&mut self, id: Id) -> Operation {
+        Operation::Object {
+            id,
+            if_version: None,
+            edit: ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
+        }
+    }
+
+    pub fn write(&mut self, model: &Model) -> Operation {
+        match self.dice.roll(..16) {
+            0 => Operation::Add { kind: "user".into(), data: self.data() },
+            1..=5 => {
+                let id = self.id();
+                self.edit_object(id, model)
+            }
+            _ => {
+                let (id1, kind) = self.list();
+                let id2 = self.link_in(Key::list(id1, kind.id), model).id2;
+                self.edit_link(id1, kind, id2)
+            }
+        }
+    }
+
+    /// Another write to the same object or link.
+    pub fn write_like(&mut self, operation: &Operation, model: &Model) -> Operation {
+        match *operation {
+            Operation::Object { id, .. } => self.edit_object(id, model),
+            Operation::Link { id1, kind, id2, .. } => self.edit_link(id1, kind, id2),
+            _ => self.write(model),
+        }
+    }
+
+    /// `recent` are items that were just written, which a read is most likely to get wrong.
+    pub fn read(&mut self, recent: &[Key], model: &Model) -> Read {
+        let (count, mut items) = (self.dice.pick(&[1, 1, 2, 4]), Vec::<(Key, Question)>::new());
+        for _ in 0..count {
+            let key = match (self.dice.roll(..8), items.last()) {
+                (0..=1, Some(last)) => last.0,
+                (0..=3, _) if !recent.is_empty() => self.dice.pick(recent),
+                (4, _) => Key::object(self.id()),
+                _ => {
+                    let (id1, kind) = self.list();
+                    Key::list(id1, kind.id)
+                }
+            };
+            items.push((key, self.question(key, count == 1, model)));
+        }
+        let options = Options {
+            session: self.dice.one_in(4).then(|| self.dice.roll(..USERS as u64) as usize),
+            max_age: self.dice.one_in(12).then(|| self.dice.pick(&[0, 50, 400, 2000])),
+            fresh: self.dice.one_in(12),
+        };
+        Read { items, options }
+    }
+
+    fn question(&mut self, key: Key, alone: bool, model: &Model) -> Question {
+        if key.is_object() {
+            return Question::Object;
+        }
+        let (Link { time, id2, .. }, length) =
+            (self.link_in(key, model), model.items.latest(key).links().len() as u64);
+        let limit = if self.dice.one_in(16) { 10_000 } else { self.dice.skewed(40) };
+        match self.dice.roll(..7) {
+            0 => Question::Count,
+            1..=2 => Question::Range { offset: 0, limit },
+            3 => Question::Range { offset: self.dice.roll(..length + 2), limit },
+            4 => Question::TimeRange { high: time, low: self.dice.roll(..=time + 1), limit },
+            5 => Question::Page { time, id2, limit },
+            _ if alone => Question::Links(vec![id2, self.link_in(key, model).id2, self.id()]),
+            _ => Question::Links(vec![id2]),
+        }
+    }
+
+    fn edit_object(&mut self, id: Id, model: &Model) -> Operation {
+        let present = model.items.latest(Key::object(id)).version;
+        let if_version = self.dice.one_in(3).then(|| self.dice.pick(&[0, present, present]));
+        let edit = match self.dice.roll(..6) {
+            0 => ObjectEdit::Delete,
+            1 => ObjectEdit::Update(self.data()),
+            2 => ObjectEdit::Merge(self.data()),
+            _ => ObjectEdit::Put { kind: "post".into(), data: self.data(), keep_type: false },
+        };
+        Operation::Object { id, if_version, edit }
+    }
+
+    fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id) -> Operation {
+        let new = self.dice.pick(&KINDS);
+        let may_move = new != kind
+            && new.inverse.is_some() == kind.inverse.is_some()
+            && (id1 != id2 || kind.inverse != Some(new.id));
+        let edit = match self.dice.roll(..8) {
+            0..=1 => LinkEdit::Delete,
+            2..=3 if may_move => LinkEdit::Retype(new),
+            _ => self.add_link(),
+        };
+        Operation::Link { id1, kind, id2, edit }
+    }
+
+    fn add_link(&mut self) -> LinkEdit {
+        LinkEdit::Add { time: (!self.dice.one_in(8)).then(|| self.dice.roll(..TIMES)), data: self.data() }
+    }
+
+    fn id(&mut self) -> Id {
+        self.dice.roll(1..=self.ids)
+    }
+
+    fn list(&mut self) -> (Id, LinkType) {
+        if self.dice.one_in(3) { self.long_list } else { (self.id(), self.dice.pick(&KINDS)) }
+    }
+
+    /// One that is there, or one that may not be.
+    fn link_in(&mut self, list: Key, model: &Model) -> Link {
+        match model.items.latest(list).links() {
+            links @ [_, ..] if self.dice.one_in(2) => self.dice.pick(links),
+            _ => Link { time: self.dice.roll(..TIMES), id2: self.dice.roll(1..=2 * self.ids), data: 0 },
+        }
+    }
+
+    /// JSON with one member, whose name is new.
+    fn data(&mut self) -> Bytes {
+        self.drawn += 1;
+        format!(r#"{{"{}":"{}"}}"#, self.drawn, "x".repeat(self.dice.skewed(self.padding) as usize)).into()
+    }
+}

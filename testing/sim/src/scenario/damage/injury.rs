@@ -1,0 +1,74 @@
+//! What can happen to one disk.
+
+use std::collections::BTreeMap;
+
+use liana_model::{NodeId, ShardId};
+use liana_store::disk::{MemoryEngine, RawKey, Space, keys_of_inventory, keys_of_replica};
+
+use crate::dice::Dice;
+use crate::violation::Checked;
+use crate::world::{BadBlock, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Injury {
+    BadBlock,
+    /// The disk goes back to a backup, and the engine notices.
+    LostWrites,
+    LostManifest,
+    /// The disk goes back to a backup, and nothing on the node shows it.
+    OldDisk,
+    EmptyDisk,
+}
+
+impl Injury {
+    /// Does one of the injuries that concern the whole disk. The node loses power, and starts again.
+    pub fn strike(self, node: NodeId, backup: &MemoryEngine, world: &mut World, dice: &mut Dice) -> Checked {
+        match self {
+            Injury::BadBlock => unreachable!("a bad block concerns a range of keys"),
+            Injury::LostWrites => world.lose_writes(node, backup.after_power_cut()),
+            Injury::OldDisk => world.swap_disk(node, backup.after_power_cut()),
+            Injury::EmptyDisk => world.swap_disk(node, MemoryEngine::default()),
+            Injury::LostManifest => {
+                let blocks = (0..dice.roll(..6)).filter_map(|_| draw_block(world.disk(node), |_| true, dice));
+                world.lose_manifest(node, &blocks.collect::<Vec<_>>())
+            }
+        }
+        world.start(node)
+    }
+}
+
+/// Draws a block that covers one of the wanted keys. Each table is as likely as any other, so that single rows
+/// such as an inventory, a log's header or a copy's progress are hit often.
+pub fn draw_block(
+    disk: &MemoryEngine,
+    is_wanted: impl Fn(&RawKey) -> bool,
+    dice: &mut Dice,
+) -> Option<BadBlock> {
+    let space = dice.pick(&[Space::Graph, Space::Graph, Space::Log]);
+    let keys = disk.keys(space);
+    let mut tables = BTreeMap::<_, Vec<usize>>::new();
+    for (place, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
+        tables.entry(&key[..key.len().min(4)]).or_default().push(place);
+    }
+    let table = tables.values().nth(dice.roll(..tables.len().max(1) as u64) as usize)?;
+    let (place, reach) = (dice.pick(table), dice.pick(&[0, 0, 4, 30, keys.len() as u64]));
+    let first = place.saturating_sub(dice.skewed(reach) as usize);
+    let last = (place + dice.skewed(reach) as usize).min(keys.len() - 1);
+    Some(BadBlock::between(space, &keys[first], &keys[last]))
+}
+
+/// Draws a block that lies in one shard, and covers some of the node's live copy of it, or its inventory.
+pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, dice: &mut Dice) -> Option<BadBlock> {
+    let (live, all) = (world.store(node)?.replica(shard)?.area().all(), keys_of_replica(shard));
+    let is_live = |key: &RawKey| live.contains(key) || keys_of_inventory(shard).contains(key);
+    Some(draw_block(world.disk(node), is_live, dice)?.within(&all))
+}
+
+/// Whether a bad block, found or not, covers some of the node's replica of the shard.
+pub fn is_damaged(shard: ShardId, node: NodeId, world: &World) -> bool {
+    let (disk, replica) = (world.disk(node), world.store(node).and_then(|store| store.replica(shard)));
+    let rows = replica.map_or(keys_of_replica(shard), |replica| replica.area().all());
+    disk.is_damaged(Space::Graph, &rows)
+        || disk.is_damaged(Space::Log, &rows)
+        || disk.is_damaged(Space::Log, &keys_of_inventory(shard))
+}

@@ -1,0 +1,86 @@
+//! What `liana status` and `liana recover` ask of the running nodes.
+
+use liana_health::{Member, Report, Status};
+use liana_leader::{Leader, operator};
+use liana_model::history::Position;
+use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::{NodeId, ShardId};
+use liana_store::{OrderResult, Store};
+
+use super::machine::Process;
+use super::state::World;
+use crate::violation::{Checked, Promise, broken};
+
+impl World {
+    /// The status as an operator who can reach these nodes would see it.
+    pub fn status(&self, nodes: &[NodeId]) -> Status {
+        let answers: Vec<_> = nodes.iter().map(|&node| (self.member(node), self.report(node))).collect();
+        Status::new(&answers)
+    }
+
+    /// The node's copies of the shard. A node that is not a running leader has none.
+    pub fn copies(&self, node: NodeId, shard: ShardId) -> Checked<Vec<CopyReport>> {
+        match self.store(node).and_then(|stores| stores.of(shard)).map_or(Ok(Vec::new()), Store::copies) {
+            Ok(copies) => Ok(copies.into_iter().filter(|copy| copy.shard == shard).collect()),
+            Err(error) => broken!(Promise::NoCrash, "node {node} cannot list its copies: {error}"),
+        }
+    }
+
+    /// The furthest position that a running follower has been shown.
+    pub fn seen(&self, node: NodeId, shard: ShardId) -> Option<Position> {
+        let Some(Process::Follower(process)) = &self.machine(node).process else { return None };
+        let seen = process.status(self.clocks(node)).seen;
+        seen.into_iter().find(|seen| seen.shard == shard).map(|it| it.position)
+    }
+
+    pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
+        let now = self.clocks(node);
+        self.give_order(node, &format!("is given {order:?}"), |workers| {
+            operator::recover(workers, order, now)
+        })
+    }
+
+    pub fn discard(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        copy: CopyNumber,
+    ) -> Checked<Result<(), Declined>> {
+        let what = format!("is told to discard copy {copy} of shard {shard}");
+        self.give_order(node, &what, |workers| operator::discard(workers, shard, copy))
+    }
+
+    fn give_order(
+        &mut self,
+        node: NodeId,
+        what: &str,
+        order: impl FnOnce(&mut [&mut Leader]) -> OrderResult,
+    ) -> Checked<Result<(), Declined>> {
+        let (machine, outside) = self.strike(node, what);
+        machine.wake(outside);
+        let Some(Process::Leader(process)) = &mut machine.process else {
+            panic!("only a running leader takes orders")
+        };
+        order(&mut process.leaders_mut())
+            .or_else(|error| broken!(Promise::NoCrash, "node {node} {what}: {error}"))
+    }
+
+    fn member(&self, node: NodeId) -> Member {
+        let spec = self.topology().node(node).clone();
+        Member { name: spec.name, role: spec.role, region: spec.region, client: spec.client, http: spec.http }
+    }
+
+    fn report(&self, node: NodeId) -> Result<Report, String> {
+        let (now, shards) = (self.clocks(node), self.topology().shards().len());
+        let report = Report { shards, has_history: true, ..Report::default() };
+        match self.machine(node).process.as_ref().ok_or("does not answer")? {
+            Process::Leader(process) => Ok(Report {
+                replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),
+                ..report
+            }),
+            Process::Follower(it) => {
+                Ok(Report { follower: Some(it.status(now).report(it.dispatcher.mux.topology())), ..report })
+            }
+        }
+    }
+}

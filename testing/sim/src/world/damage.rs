@@ -1,0 +1,84 @@
+//! Damage to a disk, as the engine shows it to the store.
+//!
+//! | On a real disk | Here |
+//! |---|---|
+//! | A flipped bit, or a missing table | A range of keys that cannot be read: a [`BadBlock`] |
+//! | Synced writes that are lost | An earlier image of the disk, and the engine's report of a rollback |
+//! | A lost manifest | An image that lacks some rows, and the engine's report of a salvage |
+//! | A torn end of the write-ahead log | A power cut |
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_model::NodeId;
+use liana_store::disk::{Batch, Engine, MemoryEngine, RawKey, Space, StoreDamage};
+
+use super::state::World;
+
+#[derive(Clone, Debug)]
+pub struct BadBlock {
+    pub space: Space,
+    pub range: Range<RawKey>,
+}
+
+impl BadBlock {
+    /// Covers these keys and all that lie between them.
+    pub fn between(space: Space, first: &RawKey, last: &RawKey) -> BadBlock {
+        let end = last.iter().copied().chain([0]).collect();
+        BadBlock { space, range: first.clone()..end }
+    }
+
+    pub fn within(self, keys: &Range<RawKey>) -> BadBlock {
+        let range = self.range.start.max(keys.start.clone())..self.range.end.min(keys.end.clone());
+        BadBlock { range, ..self }
+    }
+}
+
+impl World {
+    pub fn disk(&self, node: NodeId) -> &MemoryEngine {
+        &self.machine(node).disk
+    }
+
+    /// The node learns of the damage only when it reads there, or scrubs.
+    pub fn damage(&mut self, node: NodeId, block: BadBlock) {
+        let disk = self.strike(node, &format!("has {block:?}")).0.disk.clone();
+        let hides = |damage: StoreDamage| {
+            let (space, key) = damage.row();
+            space == block.space && block.range.contains(&key) && disk.keys(space).contains(&key)
+        };
+        let hides_report = hides(StoreDamage::RolledBack) || hides(StoreDamage::Salvaged);
+        disk.damage(block.space, block.range);
+        // The real engine reads its own reports when it starts. If one is unreadable, it trusts nothing, and salvages.
+        if hides_report {
+            self.report_damage(node, StoreDamage::Salvaged, Batch::default());
+        }
+    }
+
+    pub fn scrub(&mut self, node: NodeId) {
+        self.strike(node, "finishes a scrub").0.disk.scrub();
+    }
+
+    /// The node loses power, and all that it has written since `old` was copied. Its engine will notice.
+    pub fn lose_writes(&mut self, node: NodeId, old: MemoryEngine) {
+        self.swap_disk(node, old);
+        self.report_damage(node, StoreDamage::RolledBack, Batch::default());
+    }
+
+    /// The node loses power and its manifest. Its engine will salvage all rows but these.
+    pub fn lose_manifest(&mut self, node: NodeId, missing: &[BadBlock]) {
+        self.cut_power(node);
+        let cleared = missing.iter().map(|block| (block.space, block.range.clone())).collect();
+        self.report_damage(node, StoreDamage::Salvaged, Batch { cleared, ..Batch::default() });
+    }
+
+    fn report_damage(&mut self, node: NodeId, damage: StoreDamage, mut batch: Batch) {
+        let disk = &self.strike(node, &format!("will find its store {damage:?}, with {batch:?}")).0.disk;
+        // The engine writes its report to a new file, so no bad block can hide the report.
+        let (space, key) = damage.row();
+        batch.cleared.push((space, BadBlock::between(space, &key, &key).range));
+        batch.values.insert((space, key), Some(Bytes::new()));
+        disk.write(Arc::new(batch)).expect("a disk has room after a power cut");
+        disk.sync(usize::MAX);
+    }
+}

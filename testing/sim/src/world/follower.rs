@@ -1,0 +1,221 @@
+//! A follower's process: the real node's dispatcher and partitions, with threads that work in virtual time.
+//!
+//! Real threads run out of step. So here a partition may miss a turn of the machine, its output and its answers may wait for
+//! another, and sessions may run while its view is withdrawn. Sessions with odd numbers act as if on a thread that owns no
+//! partition, so their jobs and answers each take a turn to cross.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use liana_follower::{
+    Answer, ClientId, Desk, Dispatcher, Input, Job, Layout, NodeView, Output, Partition, Session, Settings,
+    Shared, Status,
+};
+use liana_model::cluster::Topology;
+use liana_model::{NodeId, Now};
+
+use super::mesh::Mesh;
+use super::outside::Outside;
+use super::plan::Plan;
+use crate::dice::Dice;
+
+const LATE_ONE_IN: u64 = 4;
+const WITHDRAWN_ONE_IN: u64 = 2;
+
+pub struct FollowerProcess {
+    pub shared: Arc<Shared>,
+    pub dispatcher: Dispatcher,
+    owners: Vec<Owner>,
+    sessions: BTreeMap<ClientId, Session>,
+    /// The hub's, and the other thread's.
+    desks: [Desk; 2],
+    crossing: (Vec<Job>, Vec<Answer>),
+    /// Decides what is late.
+    dice: Dice,
+    pub input: Vec<(ClientId, Vec<u8>)>,
+    pub output: Vec<(ClientId, Vec<u8>)>,
+}
+
+/// A partition, with the queues into it and out of it.
+struct Owner {
+    partition: Partition,
+    inputs: Vec<Input>,
+    jobs: Vec<Job>,
+    tick_due: bool,
+    /// It misses this turn.
+    is_late: bool,
+    outputs: Vec<Output>,
+    answers: Vec<Answer>,
+}
+
+impl FollowerProcess {
+    /// Each start divides the shards anew, at random, among at most `plan.workers` partitions.
+    pub fn new(topology: Arc<Topology>, me: NodeId, plan: &Plan, nonce: u64, now: Now) -> FollowerProcess {
+        let mut dice = Dice::new(nonce);
+        let table: Vec<_> = topology.shards().map(|_| dice.roll(..plan.workers) as u16).collect();
+        let settings = Settings {
+            interest: plan.interest,
+            unsubscribe_policy: plan.unsubscribe_policy,
+            window_bytes: plan.follower_window_bytes,
+            page_bytes: plan.follower_page_bytes,
+            ..Settings::for_one_thread(plan.follower_cache_bytes)
+        };
+        let shared = Shared::new(topology, me, Layout::from_table(&table), settings);
+        let nonces = std::iter::once(nonce).chain(std::iter::repeat_with(|| dice.roll(..)));
+        let start = |(number, nonce)| Owner::new(Partition::new(&shared, number, nonce, now));
+        let owners = (0..shared.partitions()).zip(nonces).map(start).collect();
+        let (sessions, mut desks, crossing, input, output): (_, [Desk; 2], _, _, _) = Default::default();
+        desks.iter_mut().for_each(|desk| desk.added = nonce);
+        let dispatcher = Dispatcher::new(&shared);
+        FollowerProcess { shared, dispatcher, owners, sessions, desks, crossing, dice, input, output }
+    }
+
+    pub fn status(&self, now: Now) -> Status {
+        Status::sum(self.owners.iter().map(|owner| owner.partition.status(now)))
+    }
+
+    pub fn hang_up(&mut self, client: ClientId) {
+        self.sessions.remove(&client);
+        self.input.retain(|input| input.0 != client);
+    }
+
+    /// Returns whether there is more to do at once.
+    pub fn turn(&mut self, ticking: bool, now: Now, mesh: &mut Mesh, outside: &mut Outside) -> bool {
+        self.desks.iter_mut().for_each(|desk| desk.now = now);
+        mesh.receive(self.dispatcher.mux.topology(), outside);
+        if ticking {
+            mesh.tick(self.dispatcher.mux.links(), outside);
+        }
+        mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        self.update_views(ticking, now);
+        let (jobs, answers) = std::mem::take(&mut self.crossing);
+        answers.into_iter().for_each(|answer| self.deliver(answer));
+        self.read();
+        for job in self.desks[0].jobs.drain(..).chain(jobs) {
+            self.owners[self.shared.partition_for(&job)].jobs.push(job);
+        }
+        self.run_partitions(now);
+        mesh.send(self.dispatcher.mux.links(), outside);
+        self.dispatcher.mux.note_sent();
+        let resumed = self.write();
+        self.crossing.0.append(&mut self.desks[1].jobs);
+        resumed
+            || !(self.input.is_empty() || self.sessions.values().any(Session::is_paused))
+            || !(self.desks[0].jobs.is_empty() && self.crossing.0.is_empty() && self.crossing.1.is_empty())
+            || self.dispatcher.mux.has_inputs()
+            || self.owners.iter().any(|owner| owner.has_work() || owner.has_results())
+    }
+
+    fn update_views(&mut self, ticking: bool, now: Now) {
+        let has_threads = self.owners.len() > 1;
+        for (number, owner) in self.owners.iter_mut().enumerate() {
+            owner.inputs.append(self.dispatcher.mux.inputs(number));
+            owner.tick_due |= ticking;
+            owner.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
+            if !owner.is_late {
+                owner.partition.handle(owner.inputs.drain(..), now);
+                if !(has_threads && self.dice.one_in(WITHDRAWN_ONE_IN)) {
+                    owner.partition.publish();
+                }
+            }
+        }
+    }
+
+    fn run_partitions(&mut self, now: Now) {
+        let (has_threads, mut answers) = (self.owners.len() > 1, Vec::new());
+        for owner in &mut self.owners {
+            if !owner.is_late {
+                owner.finish_turn(now);
+                self.crossing.0.extend(owner.partition.take_jobs());
+            }
+            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
+                owner.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
+            }
+            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
+                answers.append(&mut owner.answers);
+            }
+        }
+        for answer in answers {
+            match thread(answer.client) {
+                0 => self.deliver(answer),
+                _ => self.crossing.1.push(answer),
+            }
+        }
+    }
+
+    /// A session that has paused leaves its bytes in the socket.
+    fn read(&mut self) {
+        self.input.retain(|(client, bytes)| {
+            let session = self.sessions.entry(*client).or_insert_with(|| Session::new(*client));
+            let wanted = session.wants_input();
+            if wanted {
+                session.receive(
+                    bytes,
+                    &mut NodeView::open(&self.shared, 0),
+                    &mut self.desks[thread(*client)],
+                );
+            }
+            !wanted
+        });
+    }
+
+    fn deliver(&mut self, answer: Answer) {
+        if let Some(session) = self.sessions.get_mut(&answer.client) {
+            let desk = &mut self.desks[thread(answer.client)];
+            session.deliver(answer, desk);
+        }
+    }
+
+    /// Returns whether a paused session has gone on.
+    fn write(&mut self) -> bool {
+        let mut resumed = false;
+        for (&client, session) in &mut self.sessions {
+            if session.is_paused() {
+                session.resume(&mut NodeView::open(&self.shared, 0), &mut self.desks[thread(client)]);
+                resumed |= !session.is_paused();
+            }
+            let bytes = session.sendable().collect::<Vec<_>>().concat();
+            session.consume(bytes.len());
+            if !bytes.is_empty() {
+                self.output.push((client, bytes));
+            }
+        }
+        resumed
+    }
+}
+
+impl Owner {
+    fn new(partition: Partition) -> Owner {
+        let (inputs, jobs, outputs, answers) = Default::default();
+        Owner { partition, inputs, jobs, tick_due: false, is_late: false, outputs, answers }
+    }
+
+    fn has_work(&self) -> bool {
+        self.tick_due || self.partition.is_busy() || !self.inputs.is_empty() || !self.jobs.is_empty()
+    }
+
+    fn has_results(&self) -> bool {
+        !self.outputs.is_empty() || !self.answers.is_empty()
+    }
+
+    fn finish_turn(&mut self, now: Now) {
+        self.partition.publish();
+        self.jobs.drain(..).for_each(|job| self.partition.submit(job, now));
+        if std::mem::take(&mut self.tick_due) {
+            self.partition.tick(now);
+            assert_eq!(self.partition.take_activity().mismatches, 0, "the auditor found a wrong entry");
+        }
+        if !self.partition.needs_flush() {
+            return;
+        }
+        self.answers.extend(self.partition.flush(now));
+        let output = self.partition.take_output();
+        if !output.is_empty() {
+            self.outputs.push(output);
+        }
+    }
+}
+
+fn thread(client: ClientId) -> usize {
+    client as usize % 2
+}

@@ -1,0 +1,237 @@
+//! A leader's process: the real node's dispatcher and workers, with threads and a disk that work in virtual time.
+//!
+//! Real workers run out of step. So here a worker may miss a turn of the machine, and its output may wait for another.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use liana_leader::{Dispatcher, Input, Leader, Output, ReadResults, Settings};
+use liana_model::cluster::Topology;
+use liana_model::{NodeId, Now, ShardId};
+use liana_store::disk::{MemoryEngine, Result};
+use liana_store::{Assignment, Replica, Store};
+
+use super::mesh::Mesh;
+use super::outside::{DiskWork, Event, Outside};
+use super::plan::Pace;
+use crate::dice::Dice;
+
+/// One time in this many, a worker or its output is late.
+const LATE_ONE_IN: u64 = 4;
+/// One turn in this many finds the engine behind with its writes.
+const STALLED_ONE_IN: u64 = 8;
+
+enum Finished {
+    Sync(u64),
+    Read(ReadResults),
+}
+
+pub struct LeaderProcess {
+    pub dispatcher: Dispatcher,
+    workers: Vec<Worker>,
+    syncing: bool,
+    /// Decides what is late.
+    dice: Dice,
+}
+
+struct Worker {
+    leader: Leader,
+    inputs: Vec<Input>,
+    finished: Vec<Finished>,
+    tick_due: bool,
+    /// It missed the last turn.
+    is_late: bool,
+    outputs: VecDeque<Output>,
+    /// The last sync that was begun.
+    last_sync: u64,
+}
+
+/// The stores of all of a leader's workers.
+#[derive(Clone, Copy)]
+pub struct Stores<'a>(&'a [Worker]);
+
+impl LeaderProcess {
+    /// Each start divides the shards anew, at random, among at most `workers` workers.
+    pub fn open(
+        disk: &Arc<MemoryEngine>,
+        topology: Arc<Topology>,
+        (me, workers): (NodeId, u64),
+        nonce: u64,
+        settings: Settings,
+    ) -> Result<LeaderProcess> {
+        let mut dice = Dice::new(nonce);
+        let table: Vec<_> = topology.shards().map(|_| dice.roll(..workers) as u16).collect();
+        let (assignment, mut workers) = (Assignment::from_table(&table), Vec::new());
+        for shards in assignment.sets() {
+            let nonce = if workers.is_empty() { nonce } else { dice.roll(..) };
+            workers.push(Worker::new(Leader::open(
+                disk.clone(),
+                topology.clone(),
+                (me, shards),
+                nonce,
+                settings,
+            )?));
+        }
+        let dispatcher = Dispatcher::new(me, workers[0].leader.topology().clone(), assignment);
+        Ok(LeaderProcess { dispatcher, workers, syncing: false, dice })
+    }
+
+    pub fn leaders(&self) -> impl Iterator<Item = &Leader> {
+        self.workers.iter().map(|worker| &worker.leader)
+    }
+
+    pub fn leaders_mut(&mut self) -> Vec<&mut Leader> {
+        self.workers.iter_mut().map(|worker| &mut worker.leader).collect()
+    }
+
+    pub fn stores(&self) -> Stores<'_> {
+        Stores(&self.workers)
+    }
+
+    /// Whether another turn would find work, with no further event.
+    pub fn is_busy(&self) -> bool {
+        let is_busy =
+            |worker: &Worker| worker.is_late || !worker.outputs.is_empty() || worker.leader.store().is_busy();
+        self.dispatcher.mux.has_inputs() || self.workers.iter().any(is_busy)
+    }
+
+    /// Returns the work that it has for the disk.
+    pub fn turn(
+        &mut self,
+        ticking: bool,
+        now: Now,
+        mesh: &mut Mesh,
+        disk: &MemoryEngine,
+        outside: &mut Outside,
+    ) -> Result<Vec<DiskWork>> {
+        mesh.receive(self.dispatcher.mux.topology(), outside);
+        if ticking {
+            mesh.tick(self.dispatcher.mux.links(), outside);
+        }
+        mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        let mut work = self.run_workers(ticking, now)?;
+        work.extend(self.begin_sync(disk));
+        mesh.send(self.dispatcher.mux.links(), outside);
+        self.dispatcher.mux.note_sent();
+        Ok(work)
+    }
+
+    fn run_workers(&mut self, ticking: bool, now: Now) -> Result<Vec<DiskWork>> {
+        let (mut work, has_threads) = (Vec::new(), self.workers.len() > 1);
+        for (number, worker) in self.workers.iter_mut().enumerate() {
+            worker.inputs.extend(self.dispatcher.mux.take_inputs(number));
+            worker.tick_due |= ticking;
+            if !worker.has_work() && worker.outputs.is_empty() && has_threads {
+                continue;
+            }
+            worker.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
+            if !worker.is_late {
+                worker.leader.set_engine_is_behind(has_threads && self.dice.one_in(STALLED_ONE_IN));
+                worker.turn(number, now, &mut work)?;
+            }
+            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
+                worker.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
+            }
+        }
+        Ok(work)
+    }
+
+    /// One sync serves all workers.
+    fn begin_sync(&mut self, disk: &MemoryEngine) -> Option<DiskWork> {
+        if self.syncing {
+            return None;
+        }
+        let mut numbers = Vec::new();
+        for (number, worker) in self.workers.iter_mut().enumerate() {
+            if worker.leader.store().sync_wanted() > worker.last_sync {
+                worker.last_sync = worker.leader.store().sync_wanted();
+                numbers.push((number, worker.last_sync));
+            }
+        }
+        self.syncing = !numbers.is_empty();
+        self.syncing.then(|| DiskWork::Sync { numbers, batches: disk.unsynced() })
+    }
+
+    pub fn finish(&mut self, work: DiskWork, disk: &MemoryEngine) -> Result<()> {
+        match work {
+            DiskWork::Read { worker, batch } => {
+                self.workers[worker].finished.push(Finished::Read(batch.run()?))
+            }
+            DiskWork::Sync { numbers, batches } => {
+                disk.sync(batches);
+                self.syncing = false;
+                for (worker, number) in numbers {
+                    self.workers[worker].finished.push(Finished::Sync(number));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Worker {
+    fn new(leader: Leader) -> Worker {
+        let (inputs, finished, outputs) = Default::default();
+        Worker { leader, inputs, finished, tick_due: false, is_late: false, outputs, last_sync: 0 }
+    }
+
+    fn has_work(&self) -> bool {
+        let has_mail = self.tick_due || !self.inputs.is_empty() || !self.finished.is_empty();
+        has_mail || self.is_late || self.leader.store().is_busy() || self.leader.is_pausing()
+    }
+
+    fn turn(&mut self, worker: usize, now: Now, work: &mut Vec<DiskWork>) -> Result<()> {
+        let leader = &mut self.leader;
+        self.inputs.drain(..).try_for_each(|input| leader.handle(input, now))?;
+        for finished in self.finished.drain(..) {
+            match finished {
+                Finished::Sync(number) => leader.synced(number),
+                Finished::Read(results) => leader.read_done(results),
+            }
+        }
+        if std::mem::take(&mut self.tick_due) {
+            leader.tick(now);
+        }
+        work.extend(leader.flush(now)?.into_iter().map(|batch| DiskWork::Read { worker, batch }));
+        let output = leader.take_output();
+        if !output.is_empty() {
+            self.outputs.push_back(output);
+        }
+        Ok(())
+    }
+}
+
+impl<'a> Stores<'a> {
+    pub fn iter(self) -> impl Iterator<Item = &'a Store> {
+        self.0.iter().map(|worker| worker.leader.store())
+    }
+
+    /// The store that has a replica of the shard.
+    pub fn of(self, shard: ShardId) -> Option<&'a Store> {
+        self.iter().find(|store| store.replica(shard).is_some())
+    }
+
+    pub fn replica(self, shard: ShardId) -> Option<&'a Replica> {
+        self.iter().find_map(|store| store.replica(shard))
+    }
+
+    pub fn replicas(self) -> impl Iterator<Item = &'a Replica> {
+        self.iter().flat_map(Store::replicas)
+    }
+
+    /// How many replicas have been found damaged, and how many of them have been repaired.
+    pub fn damage(self) -> (u64, u64) {
+        let counts = self.iter().map(Store::damage);
+        counts.fold((0, 0), |(found, repaired), count| (found + count.found, repaired + count.repaired))
+    }
+
+    pub fn has_lead_to_pass(self) -> bool {
+        self.iter().any(Store::has_lead_to_pass)
+    }
+}
+
+pub fn schedule(work: DiskWork, node: NodeId, life: u32, pace: Pace, outside: &mut Outside) {
+    let longest = if matches!(work, DiskWork::Read { .. }) { pace.read } else { pace.sync };
+    let delay = outside.dice.roll(longest / 4..=longest);
+    outside.agenda.after(delay, Event::Disk { node, life, work: Box::new(work) });
+}

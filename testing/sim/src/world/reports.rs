@@ -1,0 +1,111 @@
+//! What replicas have reported to followers, taken from the wire. Promise 7 lets a restarted replica answer once it has
+//! caught up, or has shown a follower that knew it before the restart that it still holds all that it had reported.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::{NodeId, ShardId, Version};
+use liana_protocol::peer::{Health, Message, StreamEvent};
+
+use super::state::World;
+
+/// A replica's node and shard, and a follower.
+type Pair = (NodeId, ShardId, NodeId);
+
+#[derive(Default)]
+pub struct Reports {
+    /// The highest watermark that the follower has been told since it started, by a replica that said it may answer.
+    told: BTreeMap<Pair, Version>,
+    /// What followers knew when they were restarted. They may have used it, if the replica had restarted before them.
+    forgotten: Vec<(Pair, Version)>,
+    /// The followers that knew each replica when its node last started, or when it last said that it may not answer.
+    /// A replica that is rebuilt starts again without its node.
+    knew_before_restart: BTreeSet<Pair>,
+}
+
+impl Reports {
+    pub fn note(&mut self, from: NodeId, to: NodeId, message: &Message) {
+        match message {
+            Message::Heartbeat { replicas, .. } => {
+                for status in replicas.iter().filter(|status| status.may_answer) {
+                    let told = self.told.entry((from, status.shard, to)).or_default();
+                    *told = status.position.version.max(*told);
+                }
+                for status in replicas.iter().filter(|status| !status.may_answer) {
+                    if self.told.contains_key(&(from, status.shard, to)) {
+                        self.knew_before_restart.insert((from, status.shard, to));
+                    }
+                }
+            }
+            Message::Stream {
+                shard,
+                event: StreamEvent::Opened { watermark, .. } | StreamEvent::Advance { watermark, .. },
+            } => {
+                _ = self
+                    .told
+                    .entry((from, *shard, to))
+                    .and_modify(|told| *told = watermark.version.max(*told))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn note_start(&mut self, node: NodeId) {
+        self.forgotten.retain(|((replica, ..), _)| *replica != node);
+        self.knew_before_restart.retain(|(replica, ..)| *replica != node);
+        self.knew_before_restart.extend(self.told.keys().filter(|(replica, ..)| *replica == node));
+        let is_own = |pair: &Pair| pair.2 == node;
+        self.forgotten
+            .extend(self.told.iter().filter(|(pair, _)| is_own(pair)).map(|(&pair, &told)| (pair, told)));
+        self.told.retain(|pair, _| !is_own(pair));
+    }
+
+    fn told_by(&self, node: NodeId, shard: ShardId) -> impl Iterator<Item = (NodeId, Version)> {
+        self.told
+            .range((node, shard, 0)..=(node, shard, NodeId::MAX))
+            .map(|(pair, &version)| (pair.2, version))
+    }
+}
+
+impl World {
+    /// A shard whose replica on that node says that it may answer, though nothing shows that its disk is not an old one.
+    pub fn answers_too_soon(&self, node: NodeId) -> Option<ShardId> {
+        let reports = &self.outside.reports;
+        let is_unproven = |shard: ShardId, version: Version| {
+            let forgotten = reports.forgotten.iter().filter(|(pair, _)| (pair.0, pair.1) == (node, shard));
+            let mut told = reports.told_by(node, shard).map(|it| it.1).chain(forgotten.map(|it| it.1));
+            let mut knew = reports.knew_before_restart.range((node, shard, 0)..=(node, shard, NodeId::MAX));
+            let was_known_nearby = knew.any(|&(.., follower)| self.topology().distance(follower, node) == 0);
+            !was_known_nearby || !told.any(|told| told <= version)
+        };
+        let mut restarted =
+            self.store(node)?.replicas().filter(|it| it.health(self.clocks(node)) <= Health::Recovering);
+        let found = restarted.find(|replica| {
+            let is_sole_voter = replica.members().is_quorum(|voter| voter == node);
+            replica.may_answer(self.clocks(node))
+                && !is_sole_voter
+                && is_unproven(replica.shard(), replica.watermark().version)
+        });
+        found.map(|replica| replica.shard())
+    }
+
+    /// If not, the follower must refuse every read of the shard.
+    pub fn has_heard_from_caught_up_replica(&self, follower: NodeId, shard: ShardId) -> bool {
+        let mut nodes = 0..self.machines.len() as NodeId;
+        nodes.any(|node| self.outside.reports.told.contains_key(&(node, shard, follower)))
+    }
+
+    /// Whether each replica of the shard in the follower's region has restarted and not caught up, and no follower there
+    /// knew it before. Promise 7 then owes the follower's clients no answer.
+    pub fn has_only_unproven_replicas(&self, follower: NodeId, shard: ShardId) -> bool {
+        let region = self.region(self.topology().region_of(follower));
+        let is_known = |node| {
+            let mut told = self.outside.reports.told_by(node, shard);
+            told.any(|(follower, _)| region.contains(&follower) && self.is_running(follower))
+        };
+        let is_unproven = |&node: &NodeId| {
+            let replica = self.store(node)?.replica(shard)?;
+            Some(replica.health(self.clocks(node)) == Health::Recovering && !is_known(node))
+        };
+        region.iter().filter_map(is_unproven).reduce(|all, this| all && this).unwrap_or(false)
+    }
+}

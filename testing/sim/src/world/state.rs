@@ -1,0 +1,229 @@
+//! The world's loop, and the ways to look at it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use liana_follower::ClientId;
+use liana_model::cluster::{Role, Topology};
+use liana_model::{NodeId, Now, RegionId, ShardId};
+use liana_protocol::peer::Message;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::follower::FollowerProcess;
+use super::leader::Stores;
+use super::machine::{Machine, Process};
+use super::outside::{Event, Outside, Payload};
+use super::plan::Plan;
+use crate::dice::Dice;
+use crate::time::Micros;
+use crate::violation::Checked;
+
+pub struct World {
+    pub(super) plan: Plan,
+    pub(super) outside: Outside,
+    pub(super) machines: Vec<Machine>,
+    /// For each shard, the nodes that any shape has had vote.
+    pub voters_ever: Vec<BTreeSet<NodeId>>,
+    /// The furthest that any wall clock has been behind, and ahead.
+    pub(super) skews: (i64, i64),
+    /// Sums up every packet's bytes and time, so two runs that differ at all differ in it.
+    pub fingerprint: u64,
+    pub turns: u64,
+}
+
+impl World {
+    /// No process runs yet.
+    pub fn new(plan: Plan, seed: u64) -> World {
+        let topology = Arc::new(Topology::new(plan.spec.clone()).expect("a plan's cluster is valid"));
+        let outside = Outside::new(topology.clone(), Dice::new(seed));
+        let (machines, voters_ever) = (Vec::new(), vec![BTreeSet::new(); topology.shards().len()]);
+        let mut world =
+            World { plan, outside, machines, voters_ever, skews: (0, 0), fingerprint: 0, turns: 0 };
+        world.take_shape(topology);
+        world
+    }
+
+    /// A node that is new gets a machine, which is not started.
+    fn take_shape(&mut self, topology: Arc<Topology>) {
+        let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
+        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.plan.pace)));
+        for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
+            voters.extend(&topology.group(shard).voters);
+        }
+        self.outside.topology = topology;
+    }
+
+    /// Runs until some node has taken a turn, and returns it; or else until `limit`.
+    pub fn step(&mut self, limit: Micros) -> Checked<Option<NodeId>> {
+        while let Some(event) = self.outside.agenda.next(limit) {
+            let is_turn = matches!(event, Event::Turn(_));
+            let Some(node) = self.deliver(event)? else { continue };
+            let machine = &mut self.machines[usize::from(node)];
+            if !is_turn && machine.pace.turn > 0 {
+                machine.wake(&mut self.outside);
+            } else if machine.turn(&self.plan, &mut self.outside)? {
+                self.turns += 1;
+                if let Some(shape) =
+                    self.shape_at(node).filter(|shape| shape.epoch() > self.topology().epoch())
+                {
+                    self.trace(node, format_args!("has the shape {:?}", shape.changes()));
+                    self.take_shape(shape.clone());
+                }
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the node that has something to do.
+    fn deliver(&mut self, event: Event) -> Checked<Option<NodeId>> {
+        Ok(Some(match event {
+            Event::Turn(node) => node,
+            Event::Packet(packet) if self.outside.is_lost(&packet) => return Ok(None),
+            Event::Packet(packet) => {
+                if let Payload::Data(bytes) = &packet.payload {
+                    self.fingerprint = xxh3_64_with_seed(bytes, self.fingerprint ^ self.now());
+                }
+                let node = packet.to;
+                self.machines[usize::from(node)].receive(packet, &mut self.outside);
+                node
+            }
+            Event::Tick { node, life } | Event::Disk { node, life, .. } if life != self.life(node) => {
+                return Ok(None);
+            }
+            Event::Tick { node, .. } => {
+                self.machines[usize::from(node)].tick();
+                node
+            }
+            Event::Disk { node, work, .. } => {
+                self.machines[usize::from(node)].finish(*work)?;
+                node
+            }
+        }))
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    pub fn shape_at(&self, node: NodeId) -> Option<&Arc<Topology>> {
+        self.machine(node).shape()
+    }
+
+    /// The latest shape that any node has had.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.outside.topology
+    }
+
+    pub fn now(&self) -> Micros {
+        self.outside.now()
+    }
+
+    pub fn clocks(&self, node: NodeId) -> Now {
+        self.machine(node).clocks(self.now())
+    }
+
+    /// The most that two wall clocks have ever disagreed.
+    pub fn skew(&self) -> Micros {
+        self.skews.1.abs_diff(self.skews.0)
+    }
+
+    /// A node that was removed is left out, but runs on, and must do no harm.
+    pub fn nodes(&self) -> Vec<NodeId> {
+        (0..self.machines.len() as NodeId).filter(|&node| !self.topology().is_removed(node)).collect()
+    }
+
+    pub fn tier(&self, role: Role) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|&node| self.topology().node(node).role == role).collect()
+    }
+
+    pub fn region(&self, region: RegionId) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|&node| self.topology().region_of(node) == region).collect()
+    }
+
+    /// Changes whenever the node's process starts or ends.
+    pub fn life(&self, node: NodeId) -> u32 {
+        self.machine(node).life
+    }
+
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.machine(node).process.is_some()
+    }
+
+    /// Whether the node is paused, or slower than it should be.
+    pub fn is_hindered(&self, node: NodeId) -> bool {
+        self.machine(node).paused || self.machine(node).pace.turn > self.plan.pace.turn
+    }
+
+    /// That of a running leader.
+    pub fn store(&self, node: NodeId) -> Option<Stores<'_>> {
+        let Some(Process::Leader(process)) = &self.machine(node).process else { return None };
+        Some(process.stores())
+    }
+
+    /// Whether a leader that was told to stop could do so now.
+    pub fn has_parted(&self, node: NodeId) -> bool {
+        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.has_parted()))
+    }
+
+    /// The node that believes it leads the shard, in the highest term if there are several.
+    pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
+        let replicas =
+            self.topology().placement(shard).holders().filter_map(|node| self.store(node)?.replica(shard));
+        let leads = replicas.filter(|replica| replica.leads()).filter_map(|replica| replica.lead());
+        leads.max_by_key(|lead| lead.term).map(|lead| lead.node)
+    }
+
+    /// Whether the follower streams every shard from the nearest replica, and knows it to be led from home.
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        let Some(Process::Follower(process)) = &self.machine(node).process else { return false };
+        process.status(self.clocks(node)).is_ready
+    }
+
+    /// Whether the follower has yet to learn any link type.
+    pub fn lacks_catalog(&self, node: NodeId) -> bool {
+        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.names().len() == 0)
+    }
+
+    /// A client's bytes reach a follower.
+    pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
+        if let Some(follower) = self.follower(node) {
+            follower.input.push((client, bytes));
+            self.machines[usize::from(node)].wake(&mut self.outside);
+        }
+    }
+
+    pub fn take_replies(&mut self, node: NodeId) -> Vec<(ClientId, Vec<u8>)> {
+        self.follower(node).map(|follower| std::mem::take(&mut follower.output)).unwrap_or_default()
+    }
+
+    pub fn hang_up(&mut self, node: NodeId, client: ClientId) {
+        self.follower(node).into_iter().for_each(|follower| follower.hang_up(client));
+    }
+
+    /// Prints all that happens from now on.
+    pub fn start_tracing(&mut self) {
+        self.outside.tracing = true;
+    }
+
+    pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
+        self.outside.trace(node, what);
+    }
+
+    /// Each message heard since the last call, after its sender and its receiver. The first call starts the tap.
+    pub fn wiretap(&mut self) -> Vec<(NodeId, NodeId, Message)> {
+        self.outside.wiretap.replace(Vec::new()).unwrap_or_default()
+    }
+
+    pub(super) fn machine(&self, node: NodeId) -> &Machine {
+        &self.machines[usize::from(node)]
+    }
+
+    fn follower(&mut self, node: NodeId) -> Option<&mut FollowerProcess> {
+        let Some(Process::Follower(process)) = &mut self.machines[usize::from(node)].process else {
+            return None;
+        };
+        Some(process)
+    }
+}

@@ -1,0 +1,76 @@
+//! The cluster that most stories share: three regions, each with one leader and one follower.
+
+use liana_model::cluster::{Edit, Survive};
+use liana_model::command::{ObjectEdit, Operation};
+use liana_model::{Id, Key, NodeId, ShardId};
+use liana_sim::clients::{Options, Read, Reply};
+use liana_sim::world::Plan;
+use liana_sim::{Checked, Cluster, MS, Micros, Operator};
+
+#[derive(Clone, Copy)]
+pub struct Region {
+    pub leader: NodeId,
+    pub follower: NodeId,
+}
+
+/// The shard that the stories are about, and its regions from home outwards.
+pub const SHARD: ShardId = 0;
+pub const HOME: Region = Region { leader: 0, follower: 1 };
+pub const NEAR: Region = Region { leader: 2, follower: 3 };
+pub const FAR: Region = Region { leader: 4, follower: 5 };
+
+impl Region {
+    pub fn nodes(self) -> [NodeId; 2] {
+        [self.leader, self.follower]
+    }
+}
+
+pub fn three_regions() -> Plan {
+    Plan::roomy(3, Survive::Region)
+}
+
+/// A cluster that is ready, and an id on [`SHARD`].
+pub fn begin(plan: Plan) -> Checked<(Cluster, Id)> {
+    let cluster = Cluster::ready(plan)?;
+    let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+    Ok((cluster, id))
+}
+
+pub fn put(id: Id, data: impl ToString) -> Operation {
+    let edit = ObjectEdit::Put { kind: "post".into(), data: data.to_string().into(), keep_type: false };
+    Operation::Object { id, if_version: None, edit }
+}
+
+pub fn get(id: Id) -> Read {
+    Read::whole(Key::object(id))
+}
+
+pub fn get_fresh(id: Id) -> Read {
+    Read { options: Options { fresh: true, ..Options::default() }, ..get(id) }
+}
+
+/// An object's data, or an error's code.
+pub fn gist(reply: Reply) -> String {
+    match reply.parts() {
+        [_, _, Reply::Bulk(data)] => String::from_utf8_lossy(data).into(),
+        _ => reply.code().unwrap_or("nil").into(),
+    }
+}
+
+/// Writes, and insists on an acknowledgment.
+pub fn save(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> Checked {
+    let reply = cluster.write(follower, operation)?;
+    assert_eq!(reply.code(), None, "{reply:?}");
+    Ok(())
+}
+
+/// The operator works at the edits for this long, and then walks away.
+pub fn reshape(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
+    let mut operator = Operator::new(0, cluster);
+    operator.orders = edits.to_vec();
+    for _ in 0..time / (10 * MS) {
+        operator.act(cluster)?;
+        cluster.run_for(10 * MS)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,267 @@
+use liana_model::ShardId;
+use liana_model::cluster::{Edit, Role};
+use liana_model::recovery::CopyState;
+use liana_protocol::peer::Health;
+use liana_sim::clients::Expectations;
+use liana_sim::world::BadBlock;
+use liana_sim::{Checked, Cluster, MS, Promise, SECOND, newcomer};
+use liana_store::disk::Space;
+
+use crate::cast::*;
+use crate::injuries::*;
+
+/// Sends a write, and does not wait for the reply.
+fn send(cluster: &mut Cluster, client: u64, id: u64) {
+    let write = cluster.model.ledger.enter(put(id, cluster.world.now()), false).expect("its data is new");
+    cluster.send_write(client, write, None);
+}
+
+#[test]
+fn a_flipped_bit_on_every_node_loses_nothing_if_each_is_in_another_shard() -> Checked {
+    let mut cluster = Cluster::ready(three_regions())?;
+    let ids = [0, 1, 2].map(|shard| cluster.ids_on(shard).next().expect("ids do not run out"));
+    ids.into_iter().try_for_each(|id| save(&mut cluster, HOME.follower, put(id, "saved")))?;
+    cluster.run_for(SECOND)?;
+
+    VOTERS.into_iter().zip(ids).for_each(|(node, id)| flip_bit_in_object(&mut cluster, node, id));
+    let others_leave = cluster.run_until(5 * SECOND, |cluster| {
+        let counts = |node, shard| cluster.health(node, shard) > Some(Health::Recovering);
+        (0..).zip(VOTERS).any(|(damaged, node)| (0..3).any(|it: ShardId| it != damaged && !counts(node, it)))
+    })?;
+    assert!(!others_leave);
+
+    cluster.await_well()?;
+    for (shard, node) in (0..).zip(VOTERS) {
+        let store = cluster.world.store(node).expect("it is running");
+        assert_eq!(store.damage(), (1, 1));
+        assert_eq!(find_copy(&cluster, node, shard, CopyState::Damaged), None);
+    }
+    cluster.audit()
+}
+
+#[test]
+fn a_read_that_meets_damage_is_answered_by_another_replica_and_never_as_absent() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(SECOND)?;
+
+    let key = rows(&cluster, FAR.leader, SHARD, Space::Graph).pop().expect("the object is the last row");
+    cluster.world.damage(FAR.leader, BadBlock::between(Space::Graph, &key, &key));
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "saved");
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+/// A replica that starts again empty forgets the term, so it accepts a deposed primary's uncommitted entries. The
+/// true primary's heartbeat then tells it to commit up to an index, without comparing logs.
+#[test]
+fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was_damaged() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    let client = cluster.connect(HOME.follower);
+    cluster.world.isolate(&HOME.nodes());
+    for _ in 0..20 {
+        send(&mut cluster, client, id);
+        cluster.run_for(9 * MS)?;
+    }
+    cluster.world.pause(HOME.leader);
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.leader_of(SHARD) == Some(NEAR.leader))?);
+    cluster.run_for(300 * MS)?;
+
+    cluster.world.cut(&[NEAR.leader], &[FAR.leader]);
+    flip_bit_in_object(&mut cluster, FAR.leader, id);
+    cluster.run_for(200 * MS)?;
+    cluster.world.reconnect(&[HOME.leader], &[FAR.leader]);
+    cluster.world.reconnect(&[FAR.leader], &[HOME.leader]);
+    cluster.world.resume(HOME.leader);
+    let log_end = |cluster: &Cluster, node| Some(cluster.world.store(node)?.replica(SHARD)?.log_span().end);
+    assert!(
+        cluster.run_until(SECOND, |cluster| log_end(cluster, FAR.leader) > log_end(cluster, NEAR.leader))?
+    );
+
+    cluster.world.reconnect(&[NEAR.leader], &[FAR.leader]);
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.reconnect_all();
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+#[test]
+fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.clients.expect(Expectations { reads: Some(Promise::Answers), ..Expectations::default() });
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(4 * SECOND)?;
+    let log = rows(&cluster, HOME.leader, SHARD, Space::Log);
+    cluster.world.damage(HOME.leader, BadBlock::between(Space::Log, &log[1], &log[log.len() - 3]));
+
+    // The peer that returns needs the old entries.
+    cluster.world.reconnect_all();
+    let (writer, reader) = (cluster.connect(HOME.follower), cluster.connect(HOME.follower));
+    for _ in 0..300 {
+        send(&mut cluster, writer, id);
+        cluster.send_read(reader, get(id));
+        cluster.run_for(10 * MS)?;
+    }
+    cluster.await_well()?;
+    assert_eq!(cluster.world.store(HOME.leader).expect("it is running").damage(), (1, 1));
+    Ok(())
+}
+
+#[test]
+fn a_shard_that_is_damaged_on_a_majority_refuses_and_the_other_shards_serve() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let elsewhere = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(SECOND)?;
+
+    flip_bit_in_object(&mut cluster, HOME.leader, id);
+    flip_bit_in_object(&mut cluster, NEAR.leader, id);
+    assert_refuses(&mut cluster, id)?;
+    assert_eq!(cluster.lost_shards(&cluster.world.nodes()), [SHARD]);
+    save(&mut cluster, HOME.follower, put(elsewhere, "unaffected"))?;
+    assert!(find_copy(&cluster, HOME.leader, SHARD, CopyState::Damaged).is_some());
+    Ok(())
+}
+
+/// The voter that is left lacks the last write, and all three would agree to elect it.
+#[test]
+fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_refusal() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    cluster.world.isolate(&FAR.nodes());
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.kill(NEAR.leader);
+    let right_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+
+    wipe(&mut cluster, &[HOME.leader, NEAR.leader])?;
+    cluster.world.reconnect_all();
+    assert_refuses(&mut cluster, id)?;
+
+    put_back(&mut cluster, right_disks)?;
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}
+
+#[test]
+fn a_lone_server_whose_engine_has_lost_synced_writes_refuses() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)
+}
+
+#[test]
+fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    assert_refuses(&mut cluster, id)?;
+    assert!(!cluster.model.losses.forked.contains_key(&SHARD), "the fork was shown to somebody");
+    Ok(())
+}
+
+/// The lost writes have higher terms and versions than the voters will reach for minutes.
+#[test]
+fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 600 * SECOND as i64));
+    for _ in 0..3 {
+        cluster.world.kill(HOME.leader);
+        cluster.run_for(5 * SECOND)?;
+        cluster.world.start(HOME.leader)?;
+        cluster.await_well()?;
+    }
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    assert_refuses(&mut cluster, id)
+}
+
+/// The two old disks are a majority that knows of no damage, and the third voter is rebuilt from them.
+#[test]
+fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+    let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(id, "only in the damaged copy"))?;
+    save(&mut cluster, HOME.follower, put(other, "unreadable"))?;
+    cluster.run_for(SECOND)?;
+
+    // The copy is set aside before the old disks start, so the replica has no other position to tell them of.
+    cluster.world.isolate(&[FAR.leader]);
+    flip_bit_in_object(&mut cluster, FAR.leader, other);
+    cluster.run_for(5 * SECOND)?;
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    restart_followers(&mut cluster)?;
+    cluster.world.reconnect_all();
+    assert_refuses(&mut cluster, id)?;
+
+    recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only in the damaged copy");
+    Ok(())
+}
+
+/// The node starts again from its cluster file, which is from before the shard moved to it.
+#[test]
+fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
+    let edits = [newcomer(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+    reshape(&mut cluster, &edits, 30 * SECOND)?;
+    let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
+
+    let shape = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
+    cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &shape, &shape)]);
+    cluster.world.start(node)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, node, CopyState::Damaged)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "the last copy");
+    Ok(())
+}
+
+/// This is a limit of promise 9. Until the learner is heard, nothing that the voter can see shows the loss.
+#[test]
+fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_refuses() -> Checked {
+    let (mut cluster, id) = begin(voter_and_learner())?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    save(&mut cluster, HOME.follower, put(id, "only on the learner"))?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.isolate(&NEAR.nodes());
+    go_back_unnoticed(&mut cluster, old_disk)?;
+    restart_followers(&mut cluster)?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "nil");
+    save(&mut cluster, HOME.follower, put(id, "on a fork"))?;
+
+    cluster.world.reconnect_all();
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only on the learner");
+    assert!(find_copy(&cluster, HOME.leader, SHARD, CopyState::Superseded).is_some());
+    Ok(())
+}
+
+/// This is the other limit. The cluster is exactly as it would be if the writes had never been made.
+#[test]
+fn a_loss_that_nothing_survives_to_show_goes_unnoticed() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+
+    go_back_unnoticed(&mut cluster, old_disks)?;
+    restart_followers(&mut cluster)?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "nil");
+    Ok(())
+}

@@ -1,0 +1,114 @@
+use liana_model::cluster::Survive;
+use liana_sim::clients::Reply;
+use liana_sim::world::{Pace, Plan};
+use liana_sim::{Checked, Cluster, SECOND};
+use liana_store::disk::MemoryEngine;
+
+use crate::cast::*;
+
+/// In plain Raft, the two voters that lack the write would elect one of themselves, and overwrite it.
+#[test]
+fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let old_disk = cluster.world.back_up(NEAR.leader);
+    cluster.world.isolate(&FAR.nodes());
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.swap_disk(NEAR.leader, old_disk);
+    cluster.world.start(NEAR.leader)?;
+    cluster.world.reconnect_all();
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.leader_of(SHARD), None);
+    assert_eq!(gist(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
+
+    cluster.world.start(HOME.leader)?;
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    cluster.audit()
+}
+
+#[test]
+fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
+    cluster.world.swap_disk(HOME.leader, MemoryEngine::default());
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+
+    for region in [HOME, NEAR, FAR] {
+        assert_eq!(gist(cluster.read(region.follower, get(id))?), "saved");
+    }
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+/// Its log has the write, but only the follower knows that it was committed.
+#[test]
+fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_follower() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let unread = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(unread, "a miss"))?;
+    save(&mut cluster, FAR.follower, put(id, "the last"))?;
+    let reader = cluster.connect(FAR.follower);
+    let applied = |cluster: &Cluster| cluster.world.store(FAR.leader)?.replica(SHARD).map(|it| it.applied());
+    // A sync may happen to end between the read and the cut, and then the leader forgets nothing.
+    for attempt in 1.. {
+        let receipt = cluster.send_read(reader, get_fresh(id));
+        assert_eq!(gist(cluster.reply(receipt)?), "the last");
+        let before = applied(&cluster);
+
+        cluster.world.isolate(&FAR.nodes());
+        cluster.world.cut_power(FAR.leader);
+        cluster.world.start(FAR.leader)?;
+        if applied(&cluster) < before {
+            break;
+        }
+        assert!(attempt < 5, "no power cut took the leader back");
+        cluster.world.heal()?;
+        cluster.await_well()?;
+    }
+    let receipt = cluster.send_read(reader, get(unread));
+    assert_eq!(gist(cluster.reply(receipt)?), "a miss");
+    cluster.audit()
+}
+
+#[test]
+fn a_full_disk_refuses_writes_says_why_and_still_answers_reads() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(1, Survive::Nothing))?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+
+    cluster.world.fill_disk(HOME.leader);
+    cluster.run_for(SECOND)?;
+    let refusal = cluster.write(HOME.follower, put(id, "refused"))?;
+    assert!(matches!(&refusal, Reply::Error(why) if why.contains("cannot write to its disk")), "{refusal:?}");
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "saved");
+
+    cluster.world.free_disk(HOME.leader)?;
+    cluster.await_well()?;
+    save(&mut cluster, HOME.follower, put(id, "saved again"))
+}
+
+#[test]
+fn a_sole_voter_that_loses_power_twice_does_not_lead_one_term_twice() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Nothing))?;
+    let quick = cluster.world.plan().pace;
+    cluster.world.cut_power(HOME.leader);
+    let synced = cluster.world.back_up(HOME.leader);
+
+    // It leads at once, and its learner is listening, but nothing reaches its disk before the power goes again.
+    cluster.world.set_pace(HOME.leader, Pace { sync: 1000 * SECOND, ..quick });
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.swap_disk(HOME.leader, synced);
+
+    cluster.world.set_pace(HOME.leader, quick);
+    cluster.world.start(HOME.leader)?;
+    cluster.await_well()?;
+    save(&mut cluster, HOME.follower, put(id, "the same everywhere"))?;
+    cluster.run_for(SECOND)?;
+    cluster.audit()
+}

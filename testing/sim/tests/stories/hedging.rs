@@ -1,0 +1,192 @@
+//! A client that runs the Rust client's hedging policy, among followers that stall and fall behind at random.
+
+use liana_client::hedging::{Budget, Known, Monitor, Progress, RETRIES_BEFORE_FRESH, TICK, Versions};
+use liana_follower::ClientId;
+use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::command::{ObjectEdit, Operation};
+use liana_model::{Id, Key, Map, NodeId, Version};
+use liana_sim::clients::{Options, Read, Receipt, Reply};
+use liana_sim::history::Value;
+use liana_sim::world::Plan;
+use liana_sim::{Checked, Cluster, Micros};
+
+use crate::cast::{get, put};
+
+const FOLLOWERS: usize = 3;
+const IDS: Id = 6;
+const USER: usize = 0;
+
+/// One read by the app, and the commands that are in flight for it.
+struct Call {
+    read: Read,
+    /// The true version of the newest answer that the client had returned when the call began, or of the user's last write.
+    floor: Version,
+    commands: Vec<(usize, Receipt)>,
+    discards: u8,
+    before_fresh: Known,
+}
+
+struct HedgingClient {
+    connections: Vec<ClientId>,
+    progress: [Progress; FOLLOWERS],
+    /// Every command that has no reply yet, with its follower.
+    owed: Vec<(usize, Receipt)>,
+    monitor: Monitor,
+    budget: Budget,
+    versions: Versions,
+    calls: Vec<Call>,
+    /// The true version of the newest answer that it has returned, of each id.
+    returned: Map<Id, Version>,
+    hedges: u32,
+    discards: u32,
+}
+
+impl HedgingClient {
+    fn new(connections: Vec<ClientId>) -> HedgingClient {
+        let (progress, owed, budget, versions, calls, returned) = Default::default();
+        let monitor = Monitor::new(FOLLOWERS);
+        HedgingClient {
+            connections,
+            progress,
+            owed,
+            monitor,
+            budget,
+            versions,
+            calls,
+            returned,
+            hedges: 0,
+            discards: 0,
+        }
+    }
+
+    fn healthy_from(&self, first: usize) -> usize {
+        let mut followers = (first..first + FOLLOWERS).map(|at| at % FOLLOWERS);
+        followers.find(|&at| !self.monitor.advice(at).avoid).expect("at most half are avoided")
+    }
+
+    fn send(&mut self, follower: usize, read: Read, cluster: &mut Cluster) -> (usize, Receipt) {
+        self.progress[follower].sent += 1;
+        let receipt = cluster.send_read(self.connections[follower], read);
+        self.owed.push((follower, cluster.keep(receipt)));
+        (follower, receipt)
+    }
+
+    fn begin(&mut self, id: Id, session: Option<usize>, cluster: &mut Cluster) {
+        let floor = match session {
+            Some(user) => cluster.clients.knowledge.sessions[user].floors.of(Key::object(id)),
+            None => self.returned.get(&id).copied().unwrap_or(0),
+        };
+        let read = Read { options: Options { session, ..Options::default() }, ..get(id) };
+        self.budget.note_reads(1);
+        let command = self.send(self.healthy_from(id as usize), read.clone(), cluster);
+        self.calls.push(Call {
+            read,
+            floor,
+            commands: vec![command],
+            discards: 0,
+            before_fresh: Known::default(),
+        });
+    }
+
+    fn tick(&mut self, cluster: &mut Cluster) {
+        for (follower, receipt) in std::mem::take(&mut self.owed) {
+            match cluster.clients.kept[&receipt].clone() {
+                Some(reply) => self.take_reply((follower, receipt), &reply, cluster),
+                None => self.owed.push((follower, receipt)),
+            }
+        }
+        self.monitor
+            .tick(|at| Progress { is_awaited: self.owed.iter().any(|it| it.0 == at), ..self.progress[at] });
+        for at in 0..self.calls.len() {
+            let (last, _) = *self.calls[at].commands.last().expect("a call has a command");
+            if self.monitor.advice(last).hedge && self.budget.try_hedge(1) {
+                let hedge = self.send(self.healthy_from(last), self.calls[at].read.clone(), cluster);
+                self.calls[at].commands.push(hedge);
+                self.hedges += 1;
+            }
+        }
+        for follower in 0..FOLLOWERS {
+            // Simulated clients have no `PING`, and any read shows the same.
+            if self.monitor.advice(follower).ping {
+                self.send(follower, get(1), cluster);
+            }
+        }
+    }
+
+    fn take_reply(&mut self, command: (usize, Receipt), reply: &Reply, cluster: &mut Cluster) {
+        self.progress[command.0].replied += 1;
+        let Some(at) = self.calls.iter().position(|call| call.commands.contains(&command)) else { return };
+        let mut call = self.calls.swap_remove(at);
+        let id = call.read.items[0].0.id;
+        let version = match (reply, reply.parts()) {
+            (Reply::Nil, _) => None,
+            (_, [Reply::Integer(version), ..]) => Some(*version),
+            _ => return,
+        };
+        let outcome = match call.read.options.fresh {
+            true => self.versions.admit_fresh(id, version, command.0 as u16, call.before_fresh),
+            false => self.versions.admit(id, version, command.0 as u16),
+        };
+        let Err(older) = outcome else { return self.check_returned(id, version, call.floor, cluster) };
+        (self.discards, call.discards) = (self.discards + 1, call.discards + 1);
+        (call.read.options.fresh, call.before_fresh) =
+            (call.discards > RETRIES_BEFORE_FRESH, self.versions.known(id));
+        call.commands = vec![self.send(self.healthy_from(older.follower.into()), call.read.clone(), cluster)];
+        self.calls.push(call);
+    }
+
+    /// An absent object is taken for the first absence that the floor allows.
+    fn check_returned(&mut self, id: Id, version: Option<Version>, floor: Version, cluster: &Cluster) {
+        let mut states =
+            cluster.model.items.states(Key::object(id)).iter().filter(|state| state.version >= floor);
+        let state = states
+            .find(|state| version.map_or(matches!(state.value, Value::Nothing), |it| it == state.version));
+        let state = state.unwrap_or_else(|| panic!("object {id} went back from {floor} to {version:?}"));
+        let newest = self.returned.entry(id).or_default();
+        *newest = state.version.max(*newest);
+    }
+}
+
+/// Returns how many reads were hedged, and how many answers were discarded.
+fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
+    let mut dice = fastrand::Rng::with_seed(seed);
+    let spec = ClusterSpec::uniform(1, 1, FOLLOWERS + 1, Survive::Nothing);
+    let mut cluster = Cluster::ready(Plan { spec, ..Plan::roomy(1, Survive::Nothing) })?;
+    let mut followers: Vec<NodeId> = cluster.world.tier(Role::Follower);
+    let writer = cluster.connect(followers.pop().expect("there is one more than the client uses"));
+    let mut client =
+        HedgingClient::new(followers.iter().map(|&follower| cluster.connect(follower)).collect());
+    for step in 0..2000 {
+        if step % 100 == 0 {
+            followers.iter().for_each(|&follower| cluster.world.resume(follower));
+            cluster.world.reconnect_all();
+            cluster.world.isolate(&[followers[dice.usize(..FOLLOWERS)]]);
+        } else if step % 100 == 50 {
+            cluster.world.pause(followers[dice.usize(..FOLLOWERS)]);
+        }
+        let id = dice.u64(1..=IDS);
+        let delete = Operation::Object { id, if_version: None, edit: ObjectEdit::Delete };
+        if step % 5 == 0
+            && let Some(write) =
+                cluster.model.ledger.enter(if dice.u8(..4) == 0 { delete } else { put(id, step) }, false)
+        {
+            cluster.send_write(writer, write, Some(USER));
+        }
+        client.begin(dice.u64(1..=IDS), (dice.u8(..50) == 0).then_some(USER), &mut cluster);
+        cluster.run_for(TICK.as_micros() as Micros)?;
+        client.tick(&mut cluster);
+    }
+    Ok((client.hedges, client.discards))
+}
+
+#[test]
+fn a_hedging_client_sees_its_own_writes_and_never_goes_back() -> Checked {
+    for seed in 0..30 {
+        let (hedges, discards) = read_among_faults(seed)?;
+        assert!(
+            hedges > 0 && discards > 0,
+            "seed {seed} hedged {hedges} reads, and discarded {discards} answers"
+        );
+    }
+    Ok(())
+}

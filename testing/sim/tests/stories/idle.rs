@@ -1,0 +1,73 @@
+use liana_model::Id;
+use liana_protocol::peer::raft::{HeartbeatStep, SharedHeartbeat};
+use liana_protocol::peer::{Health, Message};
+use liana_sim::clients::{Options, Read};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::cast::*;
+
+fn get_recent(id: Id, max_age: u64) -> Read {
+    Read { options: Options { max_age: Some(max_age), ..Options::default() }, ..get(id) }
+}
+
+fn last_index(cluster: &Cluster) -> u64 {
+    let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
+    replica.expect("the node has the shard").applied().index
+}
+
+#[test]
+fn an_idle_shard_stays_current_with_hardly_an_entry_and_then_takes_a_write() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    let before = last_index(&cluster);
+    for _ in 0..1000 {
+        cluster.run_for(100 * MS)?;
+        assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+        assert!(cluster.world.is_ready(FAR.follower));
+    }
+    assert!(last_index(&cluster) <= before + 6, "{before} became {}", last_index(&cluster));
+    save(&mut cluster, FAR.follower, put(id, "after"))
+}
+
+#[test]
+fn a_follower_of_an_idle_shard_meets_maxage_without_asking_the_primary() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.wiretap();
+    assert_eq!(gist(cluster.read(FAR.follower, get_recent(id, 1000))?), "saved");
+    assert!(!cluster.world.wiretap().iter().any(|heard| matches!(heard.2, Message::Propose(_))));
+    Ok(())
+}
+
+#[test]
+fn a_primary_that_is_paused_during_a_round_does_not_take_the_late_responses_for_recent() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "old");
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.wiretap();
+    let is_request = |(from, _, message): &(_, _, Message)| {
+        let step = if let Message::SharedHeartbeat(SharedHeartbeat { step, .. }) = message {
+            Some(step)
+        } else {
+            None
+        };
+        *from == HOME.leader && matches!(step, Some(HeartbeatStep::Request(_)))
+    };
+    while !cluster.world.wiretap().iter().any(is_request) {
+        cluster.run_for(MS)?;
+    }
+
+    // The responses reach the paused primary, and nothing after them does.
+    cluster.world.pause(HOME.leader);
+    cluster.run_for(200 * MS)?;
+    cluster.world.isolate(&HOME.nodes());
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, NEAR.follower, put(id, "new"))?;
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.resume(HOME.leader);
+    cluster.run_for(500 * MS)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get_recent(id, 2000))?), "UNAVAILABLE");
+    Ok(())
+}

@@ -1,0 +1,107 @@
+//! What the stories of damage and recovery do to disks, and ask of a lost shard.
+
+use liana_model::cluster::{Role, Survive};
+use liana_model::recovery::{CopyNumber, CopyState};
+use liana_model::{Id, Key, NodeId, ShardId};
+use liana_sim::world::{BadBlock, Plan};
+use liana_sim::{Checked, Cluster, SECOND};
+use liana_store::disk::{MemoryEngine, RawKey, Space};
+
+use crate::cast::*;
+
+pub const VOTERS: [NodeId; 3] = [HOME.leader, NEAR.leader, FAR.leader];
+
+/// One voter at [`HOME`], and one learner at [`NEAR`].
+pub fn voter_and_learner() -> Plan {
+    Plan::roomy(2, Survive::Nothing)
+}
+
+pub fn lone_server() -> Plan {
+    Plan::roomy(1, Survive::Nothing)
+}
+
+/// The keys of the node's live copy, in order. The first in the graph space records the copy's progress.
+pub fn rows(cluster: &Cluster, node: NodeId, shard: ShardId, space: Space) -> Vec<RawKey> {
+    let area = cluster.world.store(node).and_then(|store| store.replica(shard)).expect("it is there").area();
+    cluster.world.disk(node).keys(space).into_iter().filter(|key| area.all().contains(key)).collect()
+}
+
+/// Makes one row unreadable, and lets the scrub find it.
+pub fn flip_bit(cluster: &mut Cluster, node: NodeId, space: Space, key: &RawKey) {
+    cluster.world.damage(node, BadBlock::between(space, key, key));
+    cluster.world.scrub(node);
+}
+
+pub fn flip_bit_in_object(cluster: &mut Cluster, node: NodeId, id: Id) {
+    let rows = rows(cluster, node, cluster.world.topology().shard_of(id), Space::Graph);
+    let key = [&id.to_be_bytes()[..], &[0, 0]].concat();
+    flip_bit(cluster, node, Space::Graph, rows.iter().find(|row| row[4..] == key).expect("it was written"));
+}
+
+pub fn back_up(cluster: &Cluster, nodes: &[NodeId]) -> Vec<(NodeId, MemoryEngine)> {
+    nodes.iter().map(|&node| (node, cluster.world.back_up(node))).collect()
+}
+
+/// The nodes start again with these disks.
+pub fn put_back(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
+    for (node, disk) in disks {
+        cluster.world.swap_disk(node, disk);
+        cluster.world.start(node)?;
+    }
+    Ok(())
+}
+
+pub fn wipe(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
+    put_back(cluster, nodes.iter().map(|&node| (node, MemoryEngine::default())).collect())
+}
+
+/// Every shard goes back to these disks, and nothing on them shows it.
+pub fn go_back_unnoticed(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
+    cluster.model.losses.may_fork.extend(cluster.world.topology().shards());
+    put_back(cluster, disks)
+}
+
+/// The followers forget all that they have seen.
+pub fn restart_followers(cluster: &mut Cluster) -> Checked {
+    for follower in cluster.world.tier(Role::Follower) {
+        cluster.world.kill(follower);
+        cluster.world.start(follower)?;
+    }
+    Ok(())
+}
+
+/// Within five seconds the status names the id's shard as lost, and every follower refuses to read or write it.
+pub fn assert_refuses(cluster: &mut Cluster, id: Id) -> Checked {
+    cluster.run_for(5 * SECOND)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&cluster.world.topology().shard_of(id)));
+    for follower in cluster.world.tier(Role::Follower) {
+        assert_eq!(gist(cluster.read(follower, get(id))?), "UNAVAILABLE");
+        assert_eq!(gist(cluster.write(follower, put(id, cluster.world.now()))?), "UNAVAILABLE");
+    }
+    Ok(())
+}
+
+pub fn find_copy(cluster: &Cluster, node: NodeId, shard: ShardId, state: CopyState) -> Option<CopyNumber> {
+    let copies = cluster.world.copies(node, shard).expect("a node can list its copies");
+    copies.iter().find(|copy| copy.state == state).map(|copy| copy.number)
+}
+
+/// Recovers each lost shard from the node's copy in that state, and waits until the cluster is healthy. From then
+/// on, no answer may come from an old history.
+pub fn recover_all(cluster: &mut Cluster, node: NodeId, state: CopyState) -> Checked {
+    let nodes = cluster.world.nodes();
+    for shard in cluster.lost_shards(&nodes) {
+        let copy = find_copy(cluster, node, shard, state).expect("the node has such a copy");
+        cluster.recover(shard, (node, copy), &nodes)?;
+    }
+    cluster.await_well()?;
+    // A shard that lost only empty entries may have forked with no survivor to show it, and so was not recovered.
+    // No answer of a forked shard is checked, so it must be one that holds nothing.
+    let forked = std::mem::take(&mut cluster.model.losses.forked);
+    let is_in_fork = |key: &Key| forked.contains_key(&cluster.model.shard_of(*key));
+    assert!(!forked.contains_key(&SHARD), "the story's shard has forked, and was not named as lost");
+    assert_eq!(cluster.model.items.keys().find(is_in_fork), None, "it is in a fork that was not recovered");
+    cluster.model.losses = Default::default();
+    cluster.model.losses.forked = forked;
+    cluster.audit()
+}

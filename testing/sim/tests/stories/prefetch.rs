@@ -1,0 +1,57 @@
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_sim::clients::{FRIEND, Receipt};
+use liana_sim::world::Pace;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::Store;
+
+use crate::cast::*;
+
+fn send(cluster: &mut Cluster, operation: Operation) -> Receipt {
+    let (client, write) = (cluster.connect(HOME.follower), cluster.model.ledger.enter(operation, false));
+    let receipt = cluster.send_write(client, write.expect("it is new"), None);
+    cluster.keep(receipt)
+}
+
+#[test]
+fn an_update_finds_the_object_that_was_made_while_its_row_was_being_read() -> Checked {
+    let plan = three_regions();
+    let (mut cluster, id) = begin(plan.clone())?;
+    cluster.world.set_pace(HOME.leader, Pace { read: SECOND, ..plan.pace });
+
+    // Both entries are in the log before the read that finds no object has finished.
+    let created = send(&mut cluster, put(id, "made"));
+    cluster.run_for(20 * MS)?;
+    let edit = ObjectEdit::Update("updated".into());
+    let updated = send(&mut cluster, Operation::Object { id, if_version: None, edit });
+
+    assert_eq!(cluster.reply(created)?.code(), None);
+    assert_eq!(cluster.reply(updated)?.code(), None);
+    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "updated");
+    cluster.audit()
+}
+
+#[test]
+fn no_replica_reads_the_disk_on_its_own_thread_to_apply_ordinary_writes() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let blocking_reads = |cluster: &Cluster| {
+        [HOME, NEAR, FAR].map(|region| {
+            cluster.world.store(region.leader).unwrap().iter().map(Store::blocking_reads).sum::<u64>()
+        })
+    };
+    let before = blocking_reads(&cluster);
+
+    save(&mut cluster, HOME.follower, put(id, "post"))?;
+    save(&mut cluster, HOME.follower, Operation::Add { kind: "post".into(), data: "new".into() })?;
+    // The list grows too long for its head, and then loses its oldest link.
+    let friends: Vec<_> = cluster.ids_on(SHARD).skip(1).take(70).collect();
+    for &id2 in &friends {
+        let edit = LinkEdit::Add { time: Some(id2), data: id2.to_string().into() };
+        save(&mut cluster, HOME.follower, Operation::Link { id1: id, kind: FRIEND, id2, edit })?;
+    }
+    let unfriend = Operation::Link { id1: id, kind: FRIEND, id2: friends[0], edit: LinkEdit::Delete };
+    save(&mut cluster, HOME.follower, unfriend)?;
+    cluster.run_for(SECOND)?;
+
+    assert_eq!(blocking_reads(&cluster), before);
+    cluster.audit()
+}

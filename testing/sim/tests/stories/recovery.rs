@@ -1,0 +1,280 @@
+use std::collections::BTreeSet;
+
+use liana_model::catalog::LinkType;
+use liana_model::command::{LinkEdit, Operation};
+use liana_model::recovery::{CopyReport, CopyState};
+use liana_model::{Id, Key};
+use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
+use liana_sim::world::{BadBlock, World};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::disk::{Space, keys_of_inventory};
+
+use crate::cast::*;
+use crate::injuries::*;
+
+fn link(id1: Id, kind: LinkType, id2: Id, data: impl ToString) -> Operation {
+    Operation::Link { id1, kind, id2, edit: LinkEdit::Add { time: Some(id2), data: data.to_string().into() } }
+}
+
+/// Returns the new object's id.
+fn add(cluster: &mut Cluster) -> Checked<Id> {
+    let operation = Operation::Add { kind: "user".into(), data: cluster.world.now().to_string().into() };
+    match cluster.write(HOME.follower, operation)?.parts() {
+        [Reply::Integer(id), ..] => Ok(*id),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_works() -> Checked {
+    let (mut cluster, id) = begin(voter_and_learner())?;
+    save(&mut cluster, HOME.follower, put(id, "on the learner"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.cut(&[HOME.leader], &NEAR.nodes());
+    let write = cluster.model.ledger.enter(put(id, "lost"), false).expect("its data is new");
+    cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+    cluster.run_for(5 * SECOND)?;
+
+    wipe(&mut cluster, &[HOME.leader])?;
+    cluster.world.reconnect_all();
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
+
+    let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
+    assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "on the learner");
+    save(&mut cluster, HOME.follower, put(id, "in the new history"))
+}
+
+/// No survivor has seen the lost write, so the new history starts ten minutes below its version.
+#[test]
+fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
+    let write = cluster.model.ledger.enter(put(id, "lost"), false).expect("its data is new");
+    cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+
+    cluster.world.set_clock(HOME.leader, 0);
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
+
+    let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
+    assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "saved");
+    Ok(())
+}
+
+/// A node that loses its manifest takes every area that has a row for a copy.
+#[test]
+fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Checked {
+    for chosen in [NEAR.leader, FAR.leader] {
+        let mut plan = three_regions();
+        let store = &mut plan.leader.store;
+        (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
+        let (mut cluster, id) = begin(plan)?;
+        cluster.world.kill(FAR.leader);
+        for (round, id) in cluster.ids_on(SHARD).take(40).enumerate() {
+            save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
+        }
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(3 * SECOND)?;
+
+        flip_bit_in_object(&mut cluster, HOME.leader, id);
+        flip_bit_in_object(&mut cluster, NEAR.leader, id);
+        assert_refuses(&mut cluster, id)?;
+        let state = if chosen == FAR.leader { CopyState::Live } else { CopyState::Damaged };
+        let copy = find_copy(&cluster, chosen, SHARD, state).expect("it has that copy");
+        cluster.recover(SHARD, (chosen, copy), &VOTERS)?;
+        let history = |cluster: &Cluster| Some(cluster.world.store(FAR.leader)?.replica(SHARD)?.history());
+        assert!(cluster.run_until(SECOND, |cluster| history(cluster) > Some(World::FIRST_HISTORY))?);
+        cluster.run_for(10 * MS)?;
+        let copies = |cluster: &Cluster| {
+            let copies = cluster.world.copies(FAR.leader, SHARD).expect("a node can list its copies");
+            let is_old = |copy: &&CopyReport| copy.position.history <= World::FIRST_HISTORY;
+            copies.iter().filter(is_old).filter(|copy| copy.state != CopyState::Rebuilding).count()
+        };
+        let before = copies(&cluster);
+
+        cluster.world.lose_manifest(FAR.leader, &[]);
+        cluster.world.start(FAR.leader)?;
+        assert_eq!(copies(&cluster), before, "after a recovery from {chosen}");
+    }
+    Ok(())
+}
+
+/// The voter that is left has the write in its log, but was never told of its commit.
+#[test]
+fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let write = cluster.model.ledger.enter(put(id, "acknowledged"), false).expect("its data is new");
+    let client = cluster.connect(HOME.follower);
+    let receipt = cluster.send_write(client, write, None);
+    cluster.keep(receipt);
+    cluster.run_for(30 * MS)?;
+    cluster.world.cut(&[HOME.leader], &[NEAR.leader, FAR.leader]);
+    assert_eq!(cluster.reply(receipt)?.code(), None);
+
+    wipe(&mut cluster, &[HOME.leader, FAR.leader])?;
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.reconnect_all();
+    assert_refuses(&mut cluster, id)?;
+    assert!(cluster.world.copies(NEAR.leader, SHARD)?[0].unapplied > 0);
+    recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
+    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "acknowledged");
+    Ok(())
+}
+
+#[test]
+fn a_lone_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    (1..=100).try_for_each(|id2| save(&mut cluster, HOME.follower, link(id, TAG, id2, id2)))?;
+
+    // The rows end with the list's 100 links, and then their 100 times.
+    let rows = rows(&cluster, HOME.leader, SHARD, Space::Graph);
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &rows[rows.len() - 110]);
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+
+    let list = cluster.read(HOME.follower, Read::whole(Key::list(id, TAG.id)))?;
+    assert_eq!((&list.parts()[1], list.parts()[2].parts().len()), (&Reply::Integer(99), 99));
+    Ok(())
+}
+
+/// The recovery's own check would find a second copy of the object, under a new id.
+#[test]
+fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Checked {
+    let mut cluster = Cluster::ready(lone_server())?;
+    let id = add(&mut cluster)?;
+    let shard = cluster.world.topology().shard_of(id);
+    let progress = rows(&cluster, HOME.leader, shard, Space::Graph).remove(0);
+
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+    assert_ne!(gist(cluster.read(HOME.follower, get(id))?), "nil");
+    Ok(())
+}
+
+#[test]
+fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_them() -> Checked {
+    let (mut cluster, id) = begin(lone_server())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    let old_version = cluster.model.items.latest(Key::object(id)).version;
+    let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
+
+    cluster.world.set_clock(HOME.leader, -600 * SECOND as i64);
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    assert!(cluster.model.items.latest(Key::object(id)).version > old_version);
+    Ok(())
+}
+
+#[test]
+fn damage_to_the_inventory_that_nobody_has_found_does_not_stop_a_recovery() -> Checked {
+    let (mut cluster, id) = begin(voter_and_learner())?;
+    wipe(&mut cluster, &[HOME.leader])?;
+    assert_refuses(&mut cluster, id)?;
+
+    cluster.world.damage(NEAR.leader, BadBlock { space: Space::Log, range: keys_of_inventory(SHARD) });
+    recover_all(&mut cluster, NEAR.leader, CopyState::Live)
+}
+
+#[test]
+fn two_recoveries_from_the_same_old_disk_do_not_hand_out_the_same_ids() -> Checked {
+    let mut cluster = Cluster::ready(lone_server())?;
+    let (mut old_disk, mut ids) = (cluster.world.back_up(HOME.leader), Vec::new());
+    for round in 0..3 {
+        cluster.world.lose_writes(HOME.leader, old_disk.after_power_cut());
+        cluster.world.start(HOME.leader)?;
+        cluster.run_for(5 * SECOND)?;
+        // The follower tells the node of the later history, which supersedes the old disk's.
+        let state = if round < 2 { CopyState::Rebuilding } else { CopyState::Superseded };
+        recover_all(&mut cluster, HOME.leader, state)?;
+        if round == 0 {
+            old_disk = cluster.world.back_up(HOME.leader);
+        }
+        (0..8).try_for_each(|_| add(&mut cluster).map(|id| ids.push(id)))?;
+    }
+    assert_eq!(ids.iter().collect::<BTreeSet<_>>().len(), ids.len());
+    Ok(())
+}
+
+/// Each write is acknowledged only once the model has seen its inverse saved.
+#[test]
+fn inverse_writes_arrive_in_both_directions_after_a_shard_has_lost_some() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    let friends: Vec<_> = cluster.ids_on(SHARD + 1).take(8).collect();
+    let befriend = |cluster: &mut Cluster, round: &str| {
+        friends
+            .iter()
+            .try_for_each(|&it| save(cluster, HOME.follower, link(id, FRIEND, it, format!("{round} {it}"))))
+    };
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.kill(FAR.leader);
+    cluster.run_for(5 * SECOND)?;
+    befriend(&mut cluster, "lost")?;
+
+    flip_bit_in_object(&mut cluster, HOME.leader, id);
+    flip_bit_in_object(&mut cluster, NEAR.leader, id);
+    cluster.world.start(FAR.leader)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, FAR.leader, CopyState::Live)?;
+    assert!(cluster.model.items.latest(Key::list(id, FRIEND.id)).links().is_empty());
+
+    befriend(&mut cluster, "new")?;
+    cluster.run_for(SECOND)?;
+    cluster.audit()
+}
+
+#[test]
+fn a_follower_that_sleeps_through_a_recovery_does_not_keep_its_cache() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
+    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "unreadable");
+    cluster.run_for(SECOND)?;
+    cluster.world.pause(FAR.follower);
+
+    VOTERS.into_iter().for_each(|node| flip_bit_in_object(&mut cluster, node, id));
+    cluster.run_for(5 * SECOND)?;
+    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Damaged).expect("it was set aside");
+    cluster.recover(SHARD, (HOME.leader, copy), &VOTERS)?;
+    cluster.run_for(5 * SECOND)?;
+
+    cluster.world.resume(FAR.follower);
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "nil");
+    Ok(())
+}
+
+/// On that disk the chosen node is still the only voter, so it could elect itself and commit over the group's writes.
+#[test]
+fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
+    cluster.run_for(SECOND)?;
+    flip_bit_in_object(&mut cluster, NEAR.leader, id);
+    flip_bit_in_object(&mut cluster, FAR.leader, id);
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Live).expect("it is intact");
+    cluster.recover(SHARD, (HOME.leader, copy), &VOTERS)?;
+    cluster.run_for(10 * MS)?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "in the new history"))?;
+
+    cluster.world.isolate(&[HOME.leader]);
+    put_back(&mut cluster, old_disk)?;
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.reconnect_all();
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "in the new history");
+    cluster.audit()
+}

@@ -1,0 +1,158 @@
+//! Races between a shard's log and the cluster's shape. Each lasts a moment in real life, so chance never finds it.
+//!
+//! There are two regions of three leaders. A shard's voters are all at its home, so a move replaces every one.
+
+use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::{Id, NodeId};
+use liana_sim::world::{Pace, Plan};
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND, newcomer};
+use liana_store::Replica;
+
+use crate::cast::*;
+
+const OLD: [NodeId; 3] = [0, 1, 2];
+const NEW: [NodeId; 3] = [4, 5, 6];
+const OLD_FOLLOWER: NodeId = 3;
+const NEW_FOLLOWER: NodeId = 7;
+
+fn replica(cluster: &Cluster, node: NodeId) -> Option<&Replica> {
+    cluster.world.store(node)?.replica(SHARD)
+}
+
+/// Whether, as far as the node has applied its log, these are the only voters.
+fn has_voters(cluster: &Cluster, node: NodeId, voters: [NodeId; 3]) -> bool {
+    replica(cluster, node).is_some_and(|it| it.members().electorate().all(|voter| voters.contains(&voter)))
+}
+
+#[track_caller]
+fn wait_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> Checked {
+    assert!(cluster.run_until(30 * SECOND, condition)?, "the story has taken another turn");
+    Ok(())
+}
+
+/// The operator walks away as soon as the shard is on its way, so no old replica is let go.
+fn begin_move(cluster: &mut Cluster) -> Checked {
+    let mut operator = Operator::new(0, cluster);
+    operator.orders = vec![Edit::Home(SHARD, 1)];
+    while !cluster.world.topology().placement(SHARD).is_moving() {
+        operator.act(cluster)?;
+        cluster.run_for(10 * MS)?;
+    }
+    Ok(())
+}
+
+fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
+    cluster.world.heal()?;
+    reshape(cluster, &[], 30 * SECOND)?;
+    cluster.await_well()?;
+    assert_eq!(gist(cluster.read(OLD_FOLLOWER, get_fresh(id))?), data);
+    cluster.audit()
+}
+
+/// Its log is as long as any old voter's, so they would elect it, and two groups would each commit entries.
+#[test]
+fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in_the_old_group() -> Checked {
+    for restarts in [false, true] {
+        let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+        let (laggard, comrades) = (1, [0, 2]);
+        cluster.world.isolate(&[laggard]);
+        for number in 0..200 {
+            save(&mut cluster, OLD_FOLLOWER, put(id, format!("{number:03}").repeat(20_000)))?;
+        }
+        begin_move(&mut cluster)?;
+        wait_until(&mut cluster, |cluster| comrades.iter().all(|&node| has_voters(cluster, node, NEW)))?;
+        cluster.world.isolate(&comrades);
+
+        cluster.world.set_pace(laggard, Pace { turn: 100 * MS, ..cluster.world.plan().pace });
+        cluster.world.reconnect(&NEW, &[laggard]);
+        cluster.world.reconnect(&[laggard], &NEW);
+        let log_end = |cluster: &Cluster, node| replica(cluster, node).map(|it| it.log_span().end);
+        let longest = comrades.map(|node| log_end(&cluster, node)).into_iter().max().flatten();
+        wait_until(&mut cluster, |cluster| log_end(cluster, laggard) > longest)?;
+        assert!(has_voters(&cluster, laggard, OLD));
+
+        cluster.world.isolate(&OLD);
+        cluster.world.reconnect(&OLD, &OLD);
+        if restarts {
+            cluster.world.kill(laggard);
+            cluster.world.start(laggard)?;
+        }
+        save(&mut cluster, NEW_FOLLOWER, put(id, "written by the new group"))?;
+        cluster.run_for(30 * SECOND)?;
+        finish_and_find(&mut cluster, id, "written by the new group")?;
+    }
+    Ok(())
+}
+
+/// Otherwise it would lead the group back to the old voters, just as the operator lets their replicas go.
+#[test]
+fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (unaware, aware) = (4, [5, 6]);
+    // With the first shape of all, no leader would touch its group.
+    let any_change = newcomer(cluster.world.topology(), 0, Role::Follower);
+    reshape(&mut cluster, &[any_change], 3 * SECOND)?;
+    cluster.world.withhold_shapes(unaware);
+    cluster.world.isolate(&[unaware]);
+    begin_move(&mut cluster)?;
+    wait_until(&mut cluster, |cluster| replica(cluster, 0).is_some_and(|it| it.members().arrived))?;
+    save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
+
+    // The operator is told of the arrival, and is slow to act on it.
+    let mut operator = Operator::new(0, &cluster);
+    operator.act(&mut cluster)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.reconnect_all();
+    wait_until(&mut cluster, |cluster| has_voters(cluster, unaware, NEW))?;
+    cluster.run_for(2 * SECOND)?;
+    aware.into_iter().for_each(|node| cluster.world.warn(node));
+    wait_until(&mut cluster, |cluster| cluster.world.leader_of(SHARD) == Some(unaware))?;
+    cluster
+        .run_until(15 * SECOND, |cluster| cluster.world.leader_of(SHARD).is_some_and(|n| OLD.contains(&n)))?;
+    operator.act(&mut cluster)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(!cluster.world.topology().placement(SHARD).is_moving());
+
+    cluster.world.release_shapes(unaware);
+    aware.into_iter().for_each(|node| cluster.world.kill(node));
+    finish_and_find(&mut cluster, id, "saved")
+}
+
+/// The shape that let them go comes late, when a later one has made them voters again.
+#[test]
+fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (leader, unaware) = (0, [1, 2]);
+    // With the other shard at home too, it is the leader's replica that stays as the region's copy. And with the
+    // catalog abroad, shapes can be made without the other two.
+    reshape(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 1)], 30 * SECOND)?;
+    unaware.into_iter().for_each(|node| cluster.world.withhold_shapes(node));
+    reshape(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+    assert!(unaware.iter().all(|&node| !cluster.world.topology().group(SHARD).has(node)));
+    reshape(&mut cluster, &[Edit::Home(SHARD, 0)], 30 * SECOND)?;
+    assert!(has_voters(&cluster, leader, OLD));
+    save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
+
+    cluster.world.swap_disk(leader, Default::default());
+    unaware.into_iter().for_each(|node| cluster.world.release_shapes(node));
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, NEW_FOLLOWER, put(id, "saved by the two"))?;
+    finish_and_find(&mut cluster, id, "saved by the two")
+}
+
+/// The primary promotes them on what it last heard. The old voters still hold every entry, so nothing is lost.
+#[test]
+fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_promoted() -> Checked {
+    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (primary, wiped) = (0, [4, 5]);
+    // Otherwise they would be a majority of the other shard's voters.
+    reshape(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
+    save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
+    begin_move(&mut cluster)?;
+    let is_joint =
+        |cluster: &Cluster| replica(cluster, primary).is_some_and(|it| !it.members().outgoing.is_empty());
+    wait_until(&mut cluster, is_joint)?;
+    wiped.into_iter().for_each(|node| cluster.world.swap_disk(node, Default::default()));
+    cluster.run_for(5 * SECOND)?;
+    finish_and_find(&mut cluster, id, "saved")
+}

@@ -1,0 +1,109 @@
+//! A replica that has restarted answers nothing until it has caught up, or a follower shows that its disk is not old.
+
+use liana_follower::Interest;
+use liana_model::Id;
+use liana_model::cluster::{ClusterSpec, Survive};
+use liana_sim::world::Plan;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::cast::*;
+
+/// The far region has been down while "before" became "during".
+fn far_region_down() -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "before"))?;
+    cluster.run_for(2 * SECOND)?;
+    FAR.nodes().into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.run_for(20 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "during"))?;
+    Ok((cluster, id))
+}
+
+#[test]
+fn it_does_not_serve_the_old_copy_while_the_others_are_slow_to_speak() -> Checked {
+    let (mut cluster, id) = far_region_down()?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(5100 * MS)?;
+
+    let client = cluster.connect(FAR.follower);
+    let read = cluster.send_read(client, get(id));
+    cluster.keep(read);
+    cluster.run_for(300 * MS)?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.resume(node));
+    let answer = gist(cluster.reply(read)?);
+    assert!(["during", "OVERLOADED"].contains(&answer.as_str()), "{answer}");
+    Ok(())
+}
+
+#[test]
+fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
+    let (mut cluster, id) = far_region_down()?;
+    cluster.world.isolate(&FAR.nodes());
+    FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(3100 * MS)?;
+
+    let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
+    let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
+    assert_eq!(gist(cluster.reply(last)?), "UNAVAILABLE");
+    assert_eq!(cluster.clients.counts.failed, failed + 12_000);
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_come() -> Checked {
+    let (mut cluster, id) = begin(three_regions())?;
+    save(&mut cluster, FAR.follower, put(id, "before"))?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.kill(FAR.follower);
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.start(FAR.follower)?;
+
+    let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
+    let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
+    assert_eq!(gist(cluster.reply(last)?), "before");
+    assert_eq!(cluster.clients.counts.failed, failed);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_comes_back_in_a_cut_answers_from_its_own_disk_and_not_from_an_old_one() -> Checked {
+    let asleep = Interest::OnDemand { linger: 5000 };
+    for (interest, is_old) in
+        [Interest::Everything, asleep].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut cluster, id) = begin(Plan { interest, ..three_regions() })?;
+        save(&mut cluster, HOME.follower, put(id, "old"))?;
+        cluster.run_for(SECOND)?;
+        let old_disk = cluster.world.back_up(FAR.leader);
+        save(&mut cluster, HOME.follower, put(id, "new"))?;
+        cluster.run_for(SECOND)?;
+
+        cluster.world.isolate(&FAR.nodes());
+        cluster.world.cut_power(FAR.leader);
+        if is_old {
+            cluster.world.swap_disk(FAR.leader, old_disk);
+        }
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), if is_old { "UNAVAILABLE" } else { "new" });
+    }
+    Ok(())
+}
+
+#[test]
+fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checked {
+    let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
+    let (mut cluster, id) = begin(Plan { spec: ClusterSpec { shards: 3, ..spec }, ..three_regions() })?;
+    let [leader, restarted, _survivor] = cluster.world.region(2)[..] else { panic!("it has three nodes") };
+    save(&mut cluster, restarted, put(id, "before"))?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.isolate(&cluster.world.region(2));
+    for node in [leader, restarted] {
+        cluster.world.cut_power(node);
+        cluster.world.start(node)?;
+    }
+    assert_eq!(gist(cluster.read(restarted, get(id))?), "before");
+    Ok(())
+}

@@ -1,0 +1,114 @@
+use std::collections::BTreeSet;
+
+use liana_model::NodeId;
+use liana_protocol::peer::raft::GroupMessage;
+use liana_protocol::peer::{Health, Message};
+use liana_sim::world::Pace;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::cast::*;
+
+/// The far leader has just returned, and needs a snapshot that takes about ten seconds. It is close to the near one.
+fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
+    let mut plan = three_regions();
+    plan.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
+    let store = &mut plan.leader.store;
+    (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
+    let (mut cluster, _) = begin(plan)?;
+    cluster.world.kill(FAR.leader);
+    for (round, id) in cluster.ids_on(SHARD).take(100).enumerate() {
+        save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
+    }
+    cluster.world.wiretap();
+    cluster.world.start(FAR.leader)?;
+    Ok(cluster)
+}
+
+/// The sender and the number of each chunk since the last look.
+fn chunks(cluster: &mut Cluster) -> Vec<(NodeId, u64)> {
+    let chunk_in = |(from, _, message)| match message {
+        Message::Group { shard: SHARD, message: GroupMessage::Snapshot(chunk) } => Some((from, chunk.number)),
+        _ => None,
+    };
+    cluster.world.wiretap().into_iter().filter_map(chunk_in).collect()
+}
+
+fn senders(chunks: &[(NodeId, u64)]) -> BTreeSet<NodeId> {
+    chunks.iter().map(|chunk| chunk.0).collect()
+}
+
+#[test]
+fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_cut() -> Checked {
+    let mut cluster = far_leader_needs_a_snapshot()?;
+    cluster.run_for(5500 * MS)?;
+    let before = chunks(&mut cluster);
+    assert!((20..80).contains(&before.len()), "{before:?}");
+
+    cluster.world.isolate(&[FAR.leader]);
+    cluster.run_for(20 * SECOND)?;
+    cluster.world.wiretap();
+    cluster.world.heal()?;
+    cluster.run_for(15 * SECOND)?;
+    let after = chunks(&mut cluster);
+    assert!(after.iter().all(|&(_, number)| number + 5 > before.len() as u64), "{after:?}");
+    assert_eq!([senders(&before), senders(&after)], [[NEAR.leader].into(), [NEAR.leader].into()]);
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+#[test]
+fn the_primary_sends_the_snapshot_if_the_nearest_replica_cannot_reach_the_receiver() -> Checked {
+    let mut cluster = far_leader_needs_a_snapshot()?;
+    cluster.run_for(4 * SECOND)?;
+    assert_eq!(senders(&chunks(&mut cluster)), [NEAR.leader].into());
+
+    cluster.world.cut(&[NEAR.leader], &[FAR.leader]);
+    cluster.run_for(30 * SECOND)?;
+    assert!(senders(&chunks(&mut cluster)).contains(&HOME.leader));
+    assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+    cluster.world.heal()?;
+    cluster.await_well()?;
+    cluster.audit()
+}
+
+#[test]
+fn a_snapshot_starts_again_if_either_end_restarts() -> Checked {
+    for node in [NEAR.leader, FAR.leader] {
+        let mut cluster = far_leader_needs_a_snapshot()?;
+        cluster.run_for(4 * SECOND)?;
+        cluster.world.cut_power(node);
+        cluster.world.wiretap();
+        cluster.world.start(node)?;
+        cluster.run_for(30 * SECOND)?;
+        assert!(chunks(&mut cluster).iter().any(|&(_, number)| number == 0));
+        assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// Otherwise the replica would come back behind what it had reported, and its follower would take its disk for an old one.
+#[test]
+fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_a_cut() -> Checked {
+    let mut cluster = far_leader_needs_a_snapshot()?;
+    let id = cluster.ids_on(SHARD).nth(99).expect("ids do not run out");
+    cluster.run_for(SECOND)?;
+    cluster.world.set_pace(FAR.leader, Pace { sync: 900 * MS, ..cluster.world.plan().pace });
+    let reports_snapshot = |(from, to, message): &(NodeId, NodeId, Message)| match message {
+        Message::Heartbeat { replicas, .. } if (*from, *to) == (FAR.leader, FAR.follower) => {
+            replicas.iter().any(|it| it.shard == SHARD && it.may_answer && it.position.entry.index > 100)
+        }
+        _ => false,
+    };
+    while !cluster.world.wiretap().iter().any(reports_snapshot) {
+        assert!(cluster.world.now() < 120 * SECOND, "the snapshot never arrived");
+        cluster.run_for(10 * MS)?;
+    }
+
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.cut_power(FAR.leader);
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(gist(cluster.read(FAR.follower, get(id))?).trim(), "99");
+    Ok(())
+}

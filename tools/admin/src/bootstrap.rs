@@ -1,0 +1,222 @@
+//! `liana bootstrap`: gives every replica of a new cluster the same first history.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail, ensure};
+use liana_health::admin::Action;
+use liana_http::survey::ask_each;
+use liana_model::cluster::{ClusterSpec, Role};
+use liana_model::history::HistoryId;
+use liana_security::{Folder, Pass};
+
+use crate::nodes::{Nodes, Silent, Surveyed};
+use crate::notes::Notes;
+
+const FIRST_NOTE_AFTER: Duration = Duration::from_secs(2);
+const NODES_NAMED: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that `liana init` wrote
+    #[arg(long, value_name = "FILE", default_value = "cluster.toml")]
+    cluster: PathBuf,
+    /// The folder of keys [default: beside the cluster file, if it is there]
+    #[arg(long, value_name = "DIR")]
+    keys: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let cluster =
+        read(&args.cluster).with_context(|| format!("the cluster file {}", args.cluster.display()))?;
+    let pass = args.pass(&cluster)?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let nodes = reach(&cluster, pass).await?;
+        let surveyed = await_nodes(&nodes, |surveyed| choose_history(surveyed).map(drop)).await?;
+        give_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
+        await_shards(&nodes).await;
+        println!("Bootstrapped the cluster {}. All {} shards take writes.", cluster.id, cluster.shards);
+        Ok(())
+    })
+}
+
+/// Bootstraps a cluster that the caller knows has never served, because the caller made its folders and has
+/// recorded that this step is unfinished. It may therefore finish an attempt that was interrupted at any point.
+pub async fn first_start(nodes: &Nodes) -> Result<()> {
+    let surveyed = await_nodes(nodes, |_| Ok(())).await?;
+    give_history(nodes, &surveyed, begun_or_new(&surveyed)).await
+}
+
+fn read(file: &Path) -> Result<ClusterSpec> {
+    toml::from_str(&std::fs::read_to_string(file)?).or_else(|error| bail!("{}", error.message()))
+}
+
+impl Args {
+    /// The authority's key needs no password. Without it, the credentials are those of any other command.
+    fn pass(&self, cluster: &ClusterSpec) -> Result<Pass> {
+        let (keys, given) = (Folder::beside(&self.cluster), Pass::from_environment()?);
+        let keys = self.keys.clone().map_or(keys, Folder);
+        if keys.has_authority_key() {
+            keys.operator(cluster)
+        } else if self.keys.is_some() || keys.authority().exists() {
+            Pass::new(Some(&keys.authority()), given.password.clone())
+        } else {
+            Ok(given.clone())
+        }
+    }
+}
+
+/// Nodes on loopback may run without the keys that `liana init` made. Until the first node answers, both ways
+/// are therefore tried. No password is ever sent without TLS.
+async fn reach(cluster: &ClusterSpec, pass: Pass) -> Result<Nodes> {
+    if pass.tls.is_none() {
+        return Nodes::of_cluster(cluster, pass);
+    }
+    let (secure, plain) = (Nodes::of_cluster(cluster, pass)?, Nodes::of_cluster(cluster, Pass::default())?);
+    let mut notes = Notes::starting_in(FIRST_NOTE_AFTER);
+    loop {
+        let survey = secure.survey().await?;
+        if !survey.answered.is_empty() {
+            return Ok(secure);
+        }
+        if !plain.survey().await?.answered.is_empty() {
+            return Ok(plain);
+        }
+        notes.pause(|| format!("Waiting for {}", name_silent(&survey.silent))).await;
+    }
+}
+
+/// Waits until every node answers, since one that does not may hold a history. `check` sees each partial
+/// survey, so that a refusal does not wait for a node that is down.
+async fn await_nodes(nodes: &Nodes, check: impl Fn(&[Surveyed]) -> Result<()>) -> Result<Vec<Surveyed>> {
+    let mut notes = Notes::starting_in(FIRST_NOTE_AFTER);
+    loop {
+        let survey = nodes.survey().await?;
+        check(&survey.answered)?;
+        if survey.silent.is_empty() {
+            return Ok(survey.answered);
+        }
+        notes.pause(|| format!("Waiting for {}", name_silent(&survey.silent))).await;
+    }
+}
+
+fn name_silent(silent: &[Silent]) -> String {
+    let named = silent.iter().take(NODES_NAMED).map(|it| format!("{} ({})", it.node, it.reason));
+    let named = named.collect::<Vec<_>>().join(", ");
+    match silent.len().saturating_sub(NODES_NAMED) {
+        0 => named,
+        more => format!("{named} and {more} more"),
+    }
+}
+
+/// A history in which no election has begun holds nothing that could be lost, so an interrupted bootstrap may go
+/// on with it. After that, a shard that is still empty looks just like one that was wiped. Versions alone do not
+/// tell, because the replicas that applied entries may be the ones that were wiped.
+fn choose_history(nodes: &[Surveyed]) -> Result<HistoryId> {
+    let history = begun_or_new(nodes);
+    for Surveyed { member, inventory } in nodes {
+        let is_unused = inventory
+            .positions()
+            .all(|position| position.version == 0 && [HistoryId::NONE, history].contains(&position.history));
+        let has_seen_election = inventory.copies.iter().any(|copy| copy.term > 0);
+        ensure!(
+            is_unused && !has_seen_election,
+            "{} already has a history, so the cluster is not new. Nothing was changed. \
+             If shards refuse to serve, run `liana recover`",
+            member.name
+        );
+        ensure!(
+            inventory.damaged_folders.is_empty()
+                && inventory.copies.iter().all(|it| it.unreadable.is_empty()),
+            "{} keeps damaged files, which may hold a history. Nothing was changed. \
+             If the cluster is really new, start that node with an empty folder",
+            member.name
+        );
+    }
+    Ok(history)
+}
+
+/// The history that some node already has, or else a new one.
+fn begun_or_new(nodes: &[Surveyed]) -> HistoryId {
+    let histories = nodes.iter().flat_map(|node| node.inventory.positions()).map(|position| position.history);
+    let now_us = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
+    histories.max().filter(|&begun| begun != HistoryId::NONE).unwrap_or(HistoryId::NONE.successor(now_us))
+}
+
+async fn give_history(nodes: &Nodes, surveyed: &[Surveyed], history: HistoryId) -> Result<()> {
+    let leaders = surveyed.iter().filter(|node| node.member.role == Role::Leader).collect();
+    ask_each(leaders, |leader| nodes.order(leader, Action::Bootstrap(history))).await.into_iter().collect()
+}
+
+/// Waits until every replica is current and every follower can write to every shard.
+async fn await_shards(nodes: &Nodes) {
+    let mut notes = Notes::default();
+    loop {
+        let status = nodes.status().await;
+        if status.takes_writes {
+            return;
+        }
+        notes
+            .pause(|| format!("Waiting for the shards to take writes: {}", status.problems.join("; ")))
+            .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_health::Member;
+    use liana_health::admin::{Inventory, Seen};
+    use liana_model::history::Position;
+    use liana_model::recovery::{CopyReport, CopyState};
+
+    use super::*;
+
+    fn node_at(history: u64, version: u64) -> Surveyed {
+        let (name, region, http) = ("node".into(), String::new(), String::new());
+        let position = Position { history: HistoryId(history), version, ..Position::default() };
+        Surveyed {
+            member: Member { name, role: Role::Follower, region, client: None, http },
+            inventory: Inventory {
+                seen: vec![Seen { shard: 0, position, wall_us: 0 }],
+                ..Default::default()
+            },
+        }
+    }
+
+    #[test]
+    fn an_interrupted_bootstrap_goes_on_with_the_same_history_until_an_entry_is_applied() {
+        assert_ne!(choose_history(&[node_at(0, 0)]).unwrap(), HistoryId::NONE);
+        assert_eq!(choose_history(&[node_at(0, 0), node_at(7, 0)]).unwrap(), HistoryId(7));
+        assert!(choose_history(&[node_at(0, 0), node_at(7, 1)]).is_err());
+        assert!(choose_history(&[node_at(6, 0), node_at(7, 0)]).is_err());
+    }
+
+    #[test]
+    fn a_replica_that_has_voted_shows_a_history_although_it_has_applied_nothing() {
+        let voter_in = |term| {
+            let mut node = node_at(7, 0);
+            node.inventory.copies.push(CopyReport {
+                shard: 0,
+                number: 0,
+                state: CopyState::Live,
+                position: node.inventory.seen[0].position,
+                wall_us: 0,
+                unapplied: 0,
+                last_entry: Default::default(),
+                term,
+                failovers: Default::default(),
+                unreadable: Vec::new(),
+            });
+            node
+        };
+        assert!(choose_history(&[node_at(0, 0), voter_in(0)]).is_ok());
+        assert!(choose_history(&[node_at(0, 0), voter_in(1)]).is_err());
+    }
+
+    #[test]
+    fn damaged_files_count_as_a_history() {
+        let mut node = node_at(0, 0);
+        node.inventory.damaged_folders.push("data/damaged-1".into());
+        assert!(choose_history(&[node]).is_err());
+    }
+}

@@ -1,0 +1,146 @@
+//! What survives of each lost shard, gathered from the nodes' inventories.
+
+use liana_health::{ShardState, ShardStatus, Status};
+use liana_model::ShardId;
+use liana_model::cluster::Role;
+use liana_model::history::HistoryId;
+use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
+use serde::Serialize;
+
+use super::copy::{Copy, Witness};
+use super::ranking::{note_what_each_lacks, put_best_first};
+use crate::nodes::{Silent, Survey, Surveyed};
+
+#[derive(Debug, Serialize)]
+pub struct Assessment {
+    /// No node that answered has any history.
+    pub awaits_bootstrap: bool,
+    pub catalog_shard: ShardId,
+    pub lost: Vec<LostShard>,
+    /// The shards that have no primary, and are not known to be lost.
+    pub leaderless: Vec<ShardId>,
+    /// The copies that nodes keep aside, of shards that are not lost.
+    pub set_aside: Vec<Copy>,
+    pub damaged_folders: Vec<DamagedFolder>,
+    pub silent: Vec<Silent>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct LostShard {
+    pub shard: ShardId,
+    pub loss: Loss,
+    #[serde(skip)]
+    pub has_one_replica: bool,
+    pub furthest_seen: Option<Witness>,
+    /// The copies that hold any of the shard's history. The first is the one recommended.
+    pub copies: Vec<Copy>,
+    /// The voters' working copies that hold nothing.
+    pub empty_voters: Vec<Copy>,
+    /// An order that would start above everything that is known of the shard, from the copy numbered 0.
+    #[serde(skip)]
+    floor: Recovery,
+}
+
+#[derive(Debug, Serialize)]
+pub struct DamagedFolder {
+    pub node: String,
+    pub path: String,
+}
+
+impl Assessment {
+    pub fn new(status: &Status, survey: &Survey) -> Assessment {
+        let lost = status.shards.iter().filter_map(|it| LostShard::new(it, survey));
+        let lost: Vec<_> = lost.collect();
+        let is_lost = |shard| lost.iter().any(|it| it.shard == shard);
+        let mut set_aside: Vec<_> = copies(survey, |it| is_set_aside(it.state) && !is_lost(it.shard));
+        set_aside.sort_by_key(|copy| copy.report.shard);
+        let damaged_folders = survey.answered.iter().flat_map(|Surveyed { member, inventory }| {
+            let folder = |path: &String| DamagedFolder { node: member.name.clone(), path: path.clone() };
+            inventory.damaged_folders.iter().map(folder)
+        });
+        Assessment {
+            awaits_bootstrap: status.awaits_bootstrap,
+            catalog_shard: status.shards.last().map_or(0, |catalog| catalog.shard),
+            lost,
+            leaderless: status
+                .shards
+                .iter()
+                .filter(|it| it.state == ShardState::Leaderless)
+                .map(|it| it.shard)
+                .collect(),
+            set_aside,
+            damaged_folders: damaged_folders.collect(),
+            silent: survey.silent.clone(),
+        }
+    }
+
+    /// These may hold better copies than any that was found.
+    pub fn silent_leaders(&self) -> Vec<&str> {
+        self.silent.iter().filter(|it| it.role == Role::Leader).map(|it| it.node.as_str()).collect()
+    }
+}
+
+impl LostShard {
+    /// Returns `None` if the shard is not lost.
+    fn new(status: &ShardStatus, survey: &Survey) -> Option<LostShard> {
+        let (shard, loss) = (status.shard, status.loss?);
+        let all = copies(survey, |copy| copy.shard == shard);
+        let witnesses = witnesses(shard, &all, survey);
+        let floor = order_above(shard, &all, &witnesses);
+        let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(Copy::is_empty);
+        empty_voters.retain(|copy| copy.is_voter && !is_set_aside(copy.report.state));
+        note_what_each_lacks(&mut copies, &witnesses, loss);
+        put_best_first(&mut copies, loss);
+        let seen = witnesses.into_iter().filter(|witness| witness.position.version > 0);
+        let furthest_seen = seen.max_by_key(|it| (it.position.history, it.position.entry.index));
+        let has_one_replica = status.replicas == 1;
+        Some(LostShard { shard, loss, has_one_replica, furthest_seen, copies, empty_voters, floor })
+    }
+
+    pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
+        Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.floor }
+    }
+}
+
+fn is_set_aside(state: CopyState) -> bool {
+    matches!(state, CopyState::Damaged | CopyState::Superseded)
+}
+
+fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Copy> {
+    let mut found = Vec::new();
+    for Surveyed { member, inventory } in &survey.answered {
+        found.extend(inventory.copies.iter().filter(|report| is_wanted(report)).map(|report| Copy {
+            node: member.name.clone(),
+            is_voter: inventory.votes_in.contains(&report.shard),
+            report: report.clone(),
+            lacks: None,
+        }));
+    }
+    found
+}
+
+fn witnesses(shard: ShardId, copies: &[Copy], survey: &Survey) -> Vec<Witness> {
+    let of_followers = survey.answered.iter().filter_map(|node| {
+        let seen = node.inventory.seen.iter().find(|seen| seen.shard == shard)?;
+        Some(Witness { node: node.member.name.clone(), position: seen.position, wall_us: seen.wall_us })
+    });
+    let of_copies = copies.iter().map(|Copy { node, report, .. }| Witness {
+        node: node.clone(),
+        position: report.position,
+        wall_us: report.wall_us,
+    });
+    of_followers.chain(of_copies).collect()
+}
+
+fn order_above(shard: ShardId, copies: &[Copy], witnesses: &[Witness]) -> Recovery {
+    let positions = || witnesses.iter().map(|witness| witness.position);
+    let terms = copies.iter().map(|copy| copy.report.term).chain(positions().map(|it| it.entry.term));
+    Recovery {
+        shard,
+        copy: 0,
+        accepted_damage: 0,
+        above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
+        above_term: terms.max().unwrap_or(0),
+        above_version: positions().map(|it| it.version).max().unwrap_or(0),
+    }
+}

@@ -1,0 +1,37 @@
+//! A surviving copy of a shard, and the witnesses that show which writes it lacks.
+
+use liana_model::history::Position;
+use liana_model::recovery::CopyReport;
+use serde::Serialize;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Copy {
+    pub node: String,
+    pub is_voter: bool,
+    #[serde(flatten)]
+    pub report: CopyReport,
+    /// The writes that some witness has seen and this copy lacks.
+    pub lacks: Option<Span>,
+}
+
+/// Writes made after `from_us` and up to `to_us`, in Unix microseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Span {
+    /// `None` if the start is unknown.
+    pub from_us: Option<u64>,
+    pub to_us: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Witness {
+    pub node: String,
+    pub position: Position,
+    pub wall_us: u64,
+}
+
+impl Copy {
+    /// Whether the copy can be read, and holds no entry.
+    pub fn is_empty(&self) -> bool {
+        self.report.position.version == 0 && self.report.unapplied == 0 && self.report.unreadable.is_empty()
+    }
+}

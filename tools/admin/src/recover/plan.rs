@@ -1,0 +1,158 @@
+//! Turns an operator's flags into orders for nodes, or refuses them.
+
+use anyhow::{Context, Result, bail, ensure};
+use liana_health::admin::Action;
+use liana_health::name_shards;
+use liana_model::ShardId;
+use liana_model::recovery::{CopyNumber, CopyState};
+use serde::Serialize;
+
+use super::assessment::{Assessment, LostShard};
+use super::copy::Copy;
+
+pub const NO_COPY_ADVICE: &str =
+    "put a disk back, restore a backup into a new cluster, or add --empty to start from nothing";
+
+#[derive(Default, clap::Args)]
+#[command(next_help_heading = "Orders")]
+#[command(group = clap::ArgGroup::new("order").args(["all", "shard", "discard"]).multiple(true))]
+pub struct Request {
+    /// Recover every lost shard from its recommended copy
+    #[arg(long, conflicts_with_all = ["shard", "discard"])]
+    pub all: bool,
+    /// Recover this shard alone
+    #[arg(long, value_name = "N")]
+    pub shard: Option<ShardId>,
+    /// Use the copy on this node, and not the recommended one
+    #[arg(long, value_name = "NODE", requires = "shard")]
+    pub from: Option<String>,
+    /// Which of that node's copies, if it has several
+    #[arg(long, value_name = "N", requires = "from")]
+    pub copy: Option<CopyNumber>,
+    /// Start a shard with no data if no copy of it survives
+    #[arg(long, requires = "order", conflicts_with_all = ["from", "discard"])]
+    pub empty: bool,
+    /// Choose copies even though some leaders, which may hold better ones, do not answer
+    #[arg(long, requires = "order", conflicts_with = "discard")]
+    pub ignore_silent: bool,
+    /// Delete the copies that a recovery has superseded: all of them, or those that the other flags name. With --from,
+    /// also the damaged copies that the node has kept
+    #[arg(long)]
+    pub discard: bool,
+}
+
+/// One order for the node that holds `copy`.
+#[derive(Debug, Serialize)]
+pub struct Step {
+    pub copy: Copy,
+    pub action: Action,
+}
+
+impl Step {
+    pub fn shard(&self) -> ShardId {
+        self.copy.report.shard
+    }
+
+    pub fn recovers(&self) -> bool {
+        matches!(self.action, Action::Recover(_))
+    }
+}
+
+impl Request {
+    /// Returns `None` if the operator gave no order.
+    pub fn plan(&self, assessment: &Assessment) -> Result<Option<Vec<Step>>> {
+        if self.discard {
+            self.discards(assessment).map(Some)
+        } else if self.all || self.shard.is_some() {
+            self.recoveries(assessment).map(Some)
+        } else {
+            Ok(None)
+        }
+    }
+
+    /// The shards that the operator asked to recover, and for which there is no step.
+    pub fn left_lost(&self, assessment: &Assessment, steps: &[Step]) -> Vec<ShardId> {
+        let wanted = assessment.lost.iter().map(|lost| lost.shard).filter(|_| self.all);
+        wanted.filter(|&shard| steps.iter().all(|step| step.shard() != shard)).collect()
+    }
+
+    fn recoveries(&self, assessment: &Assessment) -> Result<Vec<Step>> {
+        let is_wanted = |lost: &&LostShard| self.shard.is_none_or(|shard| shard == lost.shard);
+        let wanted: Vec<_> = assessment.lost.iter().filter(is_wanted).collect();
+        if let Some(shard) = self.shard {
+            ensure!(shard <= assessment.catalog_shard, "there is no shard {shard}");
+            ensure!(!wanted.is_empty(), "shard {shard} is not lost, so it needs no recovery");
+        }
+        let silent = assessment.silent_leaders();
+        ensure!(
+            silent.is_empty() || wanted.is_empty() || self.from.is_some() || self.ignore_silent,
+            "{} did not answer, and may hold better copies. Bring back what you can, or add --ignore-silent",
+            silent.join(", ")
+        );
+        let mut steps = Vec::new();
+        for lost in &wanted {
+            if let Some(copy) = self.source(lost)? {
+                let action = Action::Recover(lost.recovery_from(&copy.report));
+                steps.push(Step { copy: copy.clone(), action });
+            }
+        }
+        let shards: Vec<_> = wanted.iter().map(|lost| lost.shard).collect();
+        ensure!(
+            wanted.is_empty() || !steps.is_empty(),
+            "no copy of {} survives; {NO_COPY_ADVICE}",
+            name_shards(&shards)
+        );
+        Ok(steps)
+    }
+
+    fn source<'a>(&self, lost: &'a LostShard) -> Result<Option<&'a Copy>> {
+        let shard = lost.shard;
+        if let Some(node) = &self.from {
+            return match lost.copies.iter().filter(|copy| self.names(copy)).collect::<Vec<_>>()[..] {
+                [] => {
+                    bail!(
+                        "no such copy of shard {shard} was found on '{node}'; `liana recover` lists the copies"
+                    )
+                }
+                [copy] => Ok(Some(copy)),
+                _ => bail!("{node} has several copies of shard {shard}; choose one with --copy"),
+            };
+        }
+        match lost.copies.first() {
+            Some(_) if self.empty && !self.all => {
+                bail!("a copy of shard {shard} survives, so it cannot be started empty")
+            }
+            None if self.empty => {
+                let voter = lost.empty_voters.first();
+                voter.map(Some).with_context(|| format!("no voter of shard {shard} answered"))
+            }
+            recommended => Ok(recommended),
+        }
+    }
+
+    fn discards(&self, assessment: &Assessment) -> Result<Vec<Step>> {
+        if let Some(lost) = assessment.lost.iter().find(|lost| Some(lost.shard) == self.shard) {
+            bail!("shard {} is lost, so any of its copies may be the last; recover it first", lost.shard);
+        }
+        // A node usually deletes a damaged copy by itself, so the operator must name the node that has kept one.
+        let is_discardable = |copy: &&Copy| copy.report.state == CopyState::Superseded || self.from.is_some();
+        let step = |copy: &Copy| {
+            let action = Action::Discard { shard: copy.report.shard, copy: copy.report.number };
+            Step { copy: copy.clone(), action }
+        };
+        Ok(assessment
+            .set_aside
+            .iter()
+            .filter(is_discardable)
+            .filter(|copy| self.names(copy))
+            .map(step)
+            .collect())
+    }
+
+    /// Whether the copy matches every one of `--shard`, `--from` and `--copy` that was given.
+    fn names(&self, copy: &Copy) -> bool {
+        self.shard.is_none_or(|shard| shard == copy.report.shard)
+            && self.from.as_ref().is_none_or(|node| *node == copy.node)
+            && self.copy.is_none_or(|number| number == copy.report.number)
+    }
+}

@@ -1,0 +1,159 @@
+use liana_health::admin::{Action, Inventory, Seen};
+use liana_health::{Member, ShardStatus, Status};
+use liana_model::cluster::{LogPosition, Role};
+use liana_model::history::{FailoverLog, HistoryId, Position};
+use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
+
+use super::assessment::Assessment;
+use super::copy::Span;
+use super::plan::Request;
+use crate::nodes::{Silent, Survey, Surveyed};
+
+const SECOND: u64 = 1_000_000;
+
+/// The primary with this nonce has the term of the same number. One entry is written each second.
+fn at(nonce: u32, index: u64, second: u64) -> Position {
+    let entry = LogPosition { term: nonce.into(), index };
+    Position { history: HistoryId(5), nonce, entry, version: second * SECOND }
+}
+
+fn copy(position: Position) -> CopyReport {
+    CopyReport {
+        shard: 0,
+        number: 0,
+        state: CopyState::Live,
+        position,
+        wall_us: position.version,
+        unapplied: 0,
+        last_entry: position.entry,
+        term: position.entry.term,
+        failovers: FailoverLog::default(),
+        unreadable: Vec::new(),
+    }
+}
+
+fn empty() -> CopyReport {
+    CopyReport { state: CopyState::Rebuilding, ..copy(Position::default()) }
+}
+
+fn node(name: &str, role: Role, inventory: Inventory) -> Surveyed {
+    let member = Member { name: name.into(), role, region: String::new(), client: None, http: String::new() };
+    Surveyed { member, inventory }
+}
+
+fn voter(name: &str, copy: CopyReport) -> Surveyed {
+    node(name, Role::Leader, Inventory { votes_in: vec![0], copies: vec![copy], ..Inventory::default() })
+}
+
+fn learner(name: &str, copy: CopyReport) -> Surveyed {
+    node(name, Role::Leader, Inventory { copies: vec![copy], ..Inventory::default() })
+}
+
+fn follower(position: Position) -> Surveyed {
+    let seen = vec![Seen { shard: 0, position, wall_us: position.version }];
+    node("follower", Role::Follower, Inventory { seen, ..Inventory::default() })
+}
+
+fn assess(loss: Loss, answered: Vec<Surveyed>) -> Assessment {
+    let mut status = Status::new(&[]);
+    status.shards.push(ShardStatus { loss: Some(loss), ..ShardStatus::default() });
+    Assessment::new(&status, &Survey { answered, silent: Vec::new() })
+}
+
+/// Each copy's node and the seconds that it lacks, the recommended copy first.
+fn ranking(assessment: &Assessment) -> Vec<(&str, Option<(u64, u64)>)> {
+    let seconds = |span: Span| (span.from_us.unwrap() / SECOND, span.to_us / SECOND);
+    assessment.lost[0].copies.iter().map(|copy| (&*copy.node, copy.lacks.map(seconds))).collect()
+}
+
+fn all() -> Request {
+    Request { all: true, ..Request::default() }
+}
+
+#[test]
+fn the_furthest_copy_is_recommended_and_the_new_history_starts_above_what_a_follower_has_seen() {
+    let nodes = vec![
+        voter("empty", empty()),
+        voter("old", copy(at(1, 40, 40))),
+        learner("far", copy(at(1, 90, 90))),
+        follower(at(2, 95, 95)),
+    ];
+    let assessment = assess(Loss::Majority, nodes);
+    assert_eq!(ranking(&assessment), [("far", Some((90, 95))), ("old", Some((40, 95)))]);
+
+    let steps = all().plan(&assessment).unwrap().unwrap();
+    let Action::Recover(recovery) = steps[0].action else { panic!("it is no recovery") };
+    assert_eq!((recovery.above_term, recovery.above_version), (2, 95 * SECOND));
+}
+
+#[test]
+fn entries_that_a_copy_has_not_applied_yet_are_not_counted_as_lost() {
+    let behind = CopyReport { unapplied: 5, last_entry: at(1, 95, 95).entry, ..copy(at(1, 90, 90)) };
+    let assessment =
+        assess(Loss::Majority, vec![learner("far", copy(at(1, 93, 93))), voter("voter", behind)]);
+    assert_eq!(ranking(&assessment), [("voter", None), ("far", None)]);
+}
+
+#[test]
+fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_versions_are_lower() {
+    let mut restored = copy(at(2, 42, 500));
+    restored.failovers.end_term(1, 40 * SECOND);
+    let assessment =
+        assess(Loss::Divergence, vec![voter("restored", restored), learner("far", copy(at(1, 90, 90)))]);
+    assert_eq!(ranking(&assessment), [("far", Some((90, 500))), ("restored", Some((40, 90)))]);
+}
+
+#[test]
+fn writes_that_only_a_follower_saw_are_dated_from_the_end_of_the_restored_disks_last_term() {
+    let mut restored = copy(at(4, 43, 501));
+    restored.failovers.end_term(1, 40 * SECOND);
+    restored.failovers.end_term(3, 500 * SECOND);
+    let assessment = assess(Loss::Divergence, vec![voter("restored", restored), follower(at(2, 90, 90))]);
+    assert_eq!(ranking(&assessment), [("restored", Some((40, 90)))]);
+}
+
+#[test]
+fn a_divergence_whose_witness_has_restarted_is_still_reported_as_a_loss() {
+    let assessment = assess(Loss::Divergence, vec![voter("restored", copy(at(2, 42, 500)))]);
+    assert_eq!(assessment.lost[0].copies[0].lacks, Some(Span { from_us: None, to_us: 500 * SECOND }));
+}
+
+#[test]
+fn an_intact_copy_is_recommended_before_a_damaged_one_unless_it_is_far_behind() {
+    let unreadable = vec![Unreadable::Items { first: 7, last: 900 }];
+    let damaged = CopyReport { state: CopyState::Damaged, unreadable, ..copy(at(1, 1000, 1000)) };
+    for (second, recommended) in [(995, "intact"), (100, "damaged")] {
+        let nodes = vec![voter("damaged", damaged.clone()), learner("intact", copy(at(1, second, second)))];
+        assert_eq!(ranking(&assess(Loss::Majority, nodes))[0].0, recommended);
+    }
+}
+
+#[test]
+fn a_shard_is_started_empty_only_when_asked_and_only_if_no_copy_survives() {
+    let start_empty = Request { shard: Some(0), empty: true, ..Request::default() };
+    let nothing = assess(Loss::Majority, vec![voter("empty", empty()), follower(at(1, 9, 9))]);
+    assert!(all().plan(&nothing).is_err());
+    assert_eq!(start_empty.plan(&nothing).unwrap().unwrap()[0].copy.node, "empty");
+
+    let something = assess(Loss::Majority, vec![voter("empty", empty()), learner("far", copy(at(1, 9, 9)))]);
+    assert!(start_empty.plan(&something).is_err());
+    assert_eq!(Request { empty: true, ..all() }.plan(&something).unwrap().unwrap()[0].copy.node, "far");
+}
+
+#[test]
+fn no_copy_is_chosen_for_the_operator_while_a_leader_is_silent() {
+    let mut assessment = assess(Loss::Majority, vec![voter("old", copy(at(1, 9, 9)))]);
+    assessment.silent.push(Silent { node: "far".into(), role: Role::Leader, reason: "no answer".into() });
+    assert!(all().plan(&assessment).is_err());
+    assert!(Request { ignore_silent: true, ..all() }.plan(&assessment).is_ok());
+    assert!(
+        Request { shard: Some(0), from: Some("old".into()), ..Request::default() }.plan(&assessment).is_ok()
+    );
+}
+
+#[test]
+fn no_copy_of_a_lost_shard_is_discarded() {
+    let superseded = CopyReport { state: CopyState::Superseded, ..copy(at(1, 9, 9)) };
+    let assessment = assess(Loss::Majority, vec![voter("old", superseded)]);
+    assert!(Request { discard: true, ..Request::default() }.plan(&assessment).unwrap().unwrap().is_empty());
+}

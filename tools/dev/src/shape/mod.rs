@@ -1,0 +1,88 @@
+//! The flags that `liana init` and `liana dev` share, and the cluster file that they lead to.
+
+mod round_trips;
+
+use std::fs::File;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive};
+
+/// How a cluster keeps its data.
+#[derive(Debug, clap::Args)]
+pub struct Shape {
+    /// The largest loss that writes outlive [default: region with three regions or more, else node]
+    #[arg(long, value_name = "region|node|nothing", value_parser = parse_survive)]
+    survive: Option<Survive>,
+    /// Copies of each shard in each region
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
+    copies: u8,
+    /// Shards, fixed for the cluster's life [default: about 256 for `init`, and four for each leader for `dev`]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+    /// JSON: a square array of round trips in ms, in the order of the regions [default: realistic figures]
+    #[arg(long, value_name = "FILE")]
+    rtt: Option<PathBuf>,
+}
+
+fn parse_survive(word: &str) -> Result<Survive, &'static str> {
+    match word {
+        "region" => Ok(Survive::Region),
+        "node" => Ok(Survive::Node),
+        "nothing" => Ok(Survive::Nothing),
+        _ => Err("it must be region, node or nothing"),
+    }
+}
+
+impl Shape {
+    /// The fewest leaders that each of that many regions must have.
+    pub fn leaders_needed(&self, regions: usize) -> usize {
+        self.survive(regions).leaders_needed(self.copies.into())
+    }
+
+    fn survive(&self, regions: usize) -> Survive {
+        self.survive.unwrap_or(if regions >= 3 { Survive::Region } else { Survive::Node })
+    }
+
+    /// A valid cluster of these nodes, with a new id. `default_shards` is given the numbers of regions and of leaders.
+    pub fn cluster(
+        &self,
+        regions: Vec<String>,
+        nodes: Vec<NodeSpec>,
+        default_shards: fn(usize, usize) -> u16,
+    ) -> Result<ClusterSpec> {
+        let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
+        let cluster = ClusterSpec {
+            id: format!("{:016x}", rand::random::<u64>()),
+            survive: self.survive(regions.len()),
+            shards: self.shards.unwrap_or_else(|| default_shards(regions.len(), leaders)),
+            copies: self.copies.into(),
+            rtt_ms: match &self.rtt {
+                Some(file) => round_trips::read(file)?,
+                None => round_trips::realistic(&regions),
+            },
+            regions,
+            nodes,
+            changes: None,
+        };
+        cluster.validate()?;
+        // A fault's target is either, so a name must not be both.
+        for NodeSpec { name, .. } in &cluster.nodes {
+            ensure!(!cluster.regions.contains(name), "'{name}' would name both a region and a node");
+        }
+        Ok(cluster)
+    }
+}
+
+/// The node `REGION-ROLE-NUMBER`. Its `service` address is for peers if it is a leader, else for clients.
+pub fn node(region: &str, role: Role, number: usize, service: String, http: String) -> NodeSpec {
+    NodeSpec::new(format!("{region}-{}-{number}", role.as_str()), role, region, service, http)
+}
+
+/// Writes a new cluster file. It never replaces one: the id in it is the key to that cluster's disks.
+pub fn save(cluster: &ClusterSpec, path: &Path) -> Result<()> {
+    let text = toml::to_string(cluster)?;
+    let write = |mut file: File| file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    File::create_new(path).and_then(write).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -301,7 +301,7 @@ These came from attacks on real processes. None gave a wrong answer.
 # Bugs that following the runbook found
 
 - **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
-- **Four traps in `liana reshape` and its runbook.** See [changing shape](changing-shape.md).
+- **Four traps in `liana reconfigure` and its runbook.** See [changing shape](changing-shape.md).
 
 # Bugs that real machines found
 

@@ -11,7 +11,7 @@ shard orders shapes by compare-and-set, and they spread from peer to peer, so no
 just a cluster file with one more section, which is why a node can start from any of them.
 
 What a group *is* lives in its own log and snapshots. Its leader moves it towards the target an entry at a time.
-`liana reshape` only writes shapes and asks shards whether they have arrived, so it has no state to lose.
+`liana reconfigure` only writes shapes and asks shards whether they have arrived, so it has no state to lose.
 
 ## Choices
 

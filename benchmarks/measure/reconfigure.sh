@@ -3,12 +3,12 @@
 # for as long as SPAN seconds, beside a run in which nothing changes.
 . "$(dirname "$0")/../lib/measure.sh"
 
-reshape() {
-    "$liana" reshape "$@" --connect "127.0.0.1:$port" | tail -n 1
+reconfigure() {
+    "$liana" reconfigure "$@" --connect "127.0.0.1:$port" | tail -n 1
 }
 
 join() {
-    fault add "$@" && reshape resume
+    fault add "$@" && reconfigure resume
 }
 
 restart() {
@@ -36,8 +36,8 @@ start_and_load
 find_peak
 during "nothing changes" true
 during "a leader is added" join oregon leader
-during "a leader is removed" reshape remove oregon-leader-1
-during "a region is drained" reshape drain virginia
-during "it is undrained" reshape undrain virginia
+during "a leader is removed" reconfigure remove oregon-leader-1
+during "a region is drained" reconfigure drain virginia
+during "it is undrained" reconfigure undrain virginia
 during "a leader is restarted" restart singapore-leader-1
 during "a dead leader is replaced" replace_dead frankfurt

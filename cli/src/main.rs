@@ -24,7 +24,7 @@ enum Command {
     /// Run a server: every tier in one process, or one node of a cluster
     Serve(serve::Args),
     /// Show health, lag and under-replicated shards. It fails unless all is well
-    Status(liana_http::status::Args),
+    Status(liana_admin::status::Args),
     /// Write the cluster file and the keys for real machines
     Init(liana_dev::init::Args),
     /// Start a new cluster's history, once, on its running nodes
@@ -48,7 +48,7 @@ enum Command {
     /// List what survives of lost shards, and start them again from a copy when told
     Recover(liana_admin::recover::Args),
     /// Add, remove or replace nodes, move a shard's home, or drain a region, while the cluster serves
-    Reshape(liana_data::reshape::Args),
+    Reconfigure(liana_admin::reconfigure::Args),
     /// Generate a graph, drive feed renders against a cluster, and check every answer
     Bench(liana_bench::Arguments),
     /// Record what clients see while a cluster fails, and check it against every promise
@@ -58,7 +58,7 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Serve(args) => serve::run(args),
-        Command::Status(args) => liana_http::status::run(args),
+        Command::Status(args) => liana_admin::status::run(args),
         Command::Init(args) => liana_dev::init::run(args),
         Command::Bootstrap(args) => liana_admin::bootstrap::run(args),
         Command::Keys(args) => liana_security::cli::run(args),
@@ -70,7 +70,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),
         Command::Recover(args) => liana_admin::recover::run(args),
-        Command::Reshape(args) => liana_data::reshape::run(args),
+        Command::Reconfigure(args) => liana_admin::reconfigure::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Verify(args) => liana_verify::run(args),
     }

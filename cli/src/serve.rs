@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use liana_node::{Limits, Options};
-use liana_security::{Folder, Identity};
+use liana_security::{Identity, KeyFolder};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -150,7 +150,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
-    let identity = args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&Folder(keys), node));
+    let identity =
+        args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&KeyFolder(keys), node));
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {

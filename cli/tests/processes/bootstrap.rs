@@ -5,7 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::time::Duration;
 
-use liana_security::{Folder, Identity, Pass};
+use liana_security::{Credentials, Identity, KeyFolder};
 use rustix::process::Signal;
 
 use crate::harness::{Client, Dev, Process, Site, eventually, obtain};
@@ -70,7 +70,7 @@ fn a_follower_that_remembers_a_history_stops_a_second_bootstrap() {
 }
 
 /// Posts an order to bootstrap to the leader, and returns the whole response.
-fn order_bootstrap(site: &Site, pass: &Pass, boot_nonce: u64) -> String {
+fn order_bootstrap(site: &Site, pass: &Credentials, boot_nonce: u64) -> String {
     let body = format!(r#"{{"boot_nonce":{boot_nonce},"action":{{"bootstrap":7}}}}"#);
     let login = pass.bearer().map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
     let head = format!("{login}Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
@@ -79,7 +79,7 @@ fn order_bootstrap(site: &Site, pass: &Pass, boot_nonce: u64) -> String {
     last_words(stream)
 }
 
-fn boot_nonce(site: &Site, pass: &Pass) -> Option<u64> {
+fn boot_nonce(site: &Site, pass: &Credentials) -> Option<u64> {
     let inventory =
         pass.get(TcpStream::connect(("127.0.0.1", site.port + 3)).ok()?, "/v1/admin/inventory").ok()?;
     inventory.split_once("\"boot_nonce\":")?.1.split(',').next()?.parse().ok()
@@ -88,14 +88,14 @@ fn boot_nonce(site: &Site, pass: &Pass) -> Option<u64> {
 #[test]
 fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
     let site = Site::new();
-    let (advice, keys) = (init(&site, ""), Folder(site.path("cluster.keys")));
+    let (advice, keys) = (init(&site, ""), KeyFolder(site.path("cluster.keys")));
     let pass = |role: &str| {
         let password = advice.lines().find_map(|line| line.strip_prefix("  ")?.strip_prefix(role)).unwrap();
-        Pass::new(Some(&keys.authority()), Some(password.trim().into())).unwrap()
+        Credentials::new(Some(&keys.authority()), Some(password.trim().into())).unwrap()
     };
     let (admin, leader) = (pass("admin"), serve(&site, LEADER, "--keys cluster.keys"));
     let nonce = obtain("an inventory", || boot_nonce(&site, &admin));
-    for lesser in [pass("read"), pass("write"), Identity::load(&keys, FOLLOWER).unwrap().pass()] {
+    for lesser in [pass("read"), pass("write"), Identity::load(&keys, FOLLOWER).unwrap().credentials()] {
         assert!(order_bootstrap(&site, &lesser, nonce).contains("NOPERM"));
         assert_eq!(boot_nonce(&site, &lesser), None);
     }
@@ -115,8 +115,8 @@ fn a_bootstrap_that_reached_one_voter_of_three_is_finished_by_running_it_again()
         [2, 4, 6].map(|offset| format!(" --leader a=127.0.0.1:{}", site.port + offset)).concat();
     site.run(&format!("init --insecure --follower a={} {leaders}", site.address()));
     let _nodes = [LEADER, "a-leader-2", "a-leader-3", FOLLOWER].map(|node| serve(&site, node, ""));
-    let nonce = obtain("an inventory", || boot_nonce(&site, &Pass::default()));
-    assert!(order_bootstrap(&site, &Pass::default(), nonce).ends_with("\"done\""));
+    let nonce = obtain("an inventory", || boot_nonce(&site, &Credentials::default()));
+    assert!(order_bootstrap(&site, &Credentials::default(), nonce).ends_with("\"done\""));
     assert_eq!(Client::connect(&site.address()).refusal("OBJ.GET 1"), "UNAVAILABLE");
 
     site.run("bootstrap");

@@ -56,7 +56,7 @@ fn voters_whose_disks_are_trusted_take_writes_again_and_the_dead_one_can_be_repl
     let _second = restart_trusted(&site, &dev, "b-leader-1");
     ledger.add(&mut dev.client("b"), 40);
     dev.fault("add c leader --replace c-leader-1");
-    site.run(&format!("reshape resume --connect {}", site.address()));
+    site.run(&format!("reconfigure resume --connect {}", site.address()));
     assert_whole(&site, &dev, &ledger);
 }
 

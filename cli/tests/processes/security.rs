@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use liana_model::cluster::{ClusterSpec, Topology};
 use liana_protocol::peer::Hello;
-use liana_security::{Folder, Identity, Pass};
+use liana_security::{Credentials, Identity, KeyFolder};
 
 use crate::harness::{Client, Dev, Process, Site, eventually, obtain};
 use crate::limits::last_words;
@@ -62,7 +62,7 @@ impl Cluster<'_> {
 
     /// Sends the bytes over TLS, and gives all that comes back.
     fn exchange(&self, offset: u16, bytes: &str) -> String {
-        let pass = Pass::new(Some(&self.site.path("cluster.keys/ca.pem")), None).unwrap();
+        let pass = Credentials::new(Some(&self.site.path("cluster.keys/ca.pem")), None).unwrap();
         let mut stream = pass.wrap(self.socket(offset)).unwrap();
         stream.write_all(bytes.as_bytes()).unwrap();
         last_words(stream)
@@ -80,7 +80,8 @@ impl Cluster<'_> {
         let (topology, mut socket) = (Topology::new(spec).unwrap(), self.socket(2));
         let line = Hello::new(&topology, 1).line(&topology, 0);
         socket.write_all(Hello::announce_tls(&line).as_bytes()).unwrap();
-        let connection = rustls::ClientConnection::new(tls, liana_security::name_of("a-leader-1")).unwrap();
+        let connection =
+            rustls::ClientConnection::new(tls, liana_security::tls_name_of("a-leader-1")).unwrap();
         let mut stream = rustls::StreamOwned::new(connection, socket);
         stream.write_all(line.as_bytes()).and_then(|()| stream.read_exact(&mut [0; 7])).is_ok()
     }
@@ -219,11 +220,11 @@ fn only_a_nodes_own_certificate_lets_it_link() {
     let site = Site::new();
     let cluster = Cluster::start(&site);
     init(&site, "other.toml");
-    let keys = |folder, node| Identity::load(&Folder(site.path(folder)), node).unwrap().dialling;
+    let keys = |folder, node| Identity::load(&KeyFolder(site.path(folder)), node).unwrap().for_outgoing;
     // It trusts the leader, so it is the leader that refuses.
     let mut foreign = (*keys("cluster.keys", "a-follower-1")).clone();
     foreign.client_auth_cert_resolver = keys("other.keys", "a-follower-1").client_auth_cert_resolver.clone();
-    let nameless = Pass::new(Some(&site.path("cluster.keys/ca.pem")), None).unwrap().tls.unwrap();
+    let nameless = Credentials::new(Some(&site.path("cluster.keys/ca.pem")), None).unwrap().tls.unwrap();
 
     assert!(!cluster.is_taken_for_the_follower(nameless));
     assert!(!cluster.is_taken_for_the_follower(foreign.into()));

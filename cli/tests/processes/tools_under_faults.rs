@@ -43,7 +43,7 @@ fn what_is_read_while_its_replica_restarts_or_moves_away_is_whole_and_can_be_res
     let connect = format!("--connect {}", site.address());
     let replace = || {
         dev.fault("add a leader --replace a-leader-1");
-        site.run(&format!("reshape resume {connect}"));
+        site.run(&format!("reconfigure resume {connect}"));
     };
     let faults: [(&str, &dyn Fn()); 2] = [("restart", &|| restart(&dev, "a-leader-1")), ("move", &replace)];
     for (name, strike) in faults {

@@ -19,7 +19,7 @@ use crate::failure::{Failure, Result};
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
 
 /// Where the routes are served.
-pub struct Site {
+pub struct Endpoint {
     /// The `host:port` that the cluster knows this node by.
     pub address: String,
     /// It listens on loopback alone, and may count on that to keep strangers out.
@@ -38,7 +38,7 @@ pub fn needed(request: &Request) -> Access {
     }
 }
 
-pub async fn admit(State(site): State<Arc<Site>>, request: Request, next: Next) -> Result<Response> {
+pub async fn admit(State(site): State<Arc<Endpoint>>, request: Request, next: Next) -> Result<Response> {
     site.check(&request)?;
     let mut response = next.run(request).await;
     for (name, value) in [
@@ -51,7 +51,7 @@ pub async fn admit(State(site): State<Arc<Site>>, request: Request, next: Next) 
     Ok(response)
 }
 
-impl Site {
+impl Endpoint {
     /// Other sites cannot read an answer, since none carries a CORS header.
     fn check(&self, request: &Request) -> Result<()> {
         let headers = request.headers();
@@ -83,7 +83,7 @@ mod tests {
     fn is_admitted(method: &str, path: &str, headers: &[(&str, &str)]) -> bool {
         let request = Request::builder().method(method).uri(path);
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let site = Site { address: "cache-7:7380".into(), loopback: true };
+        let site = Endpoint { address: "cache-7:7380".into(), loopback: true };
         site.check(&request.body(Default::default()).unwrap()).is_ok()
     }
 

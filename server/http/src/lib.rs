@@ -6,9 +6,7 @@
 //!                           liana status ───┘
 //! ```
 
-pub mod status;
 pub mod survey;
-pub mod table;
 
 mod api;
 mod console;
@@ -23,21 +21,21 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Router, middleware};
-use liana_security::Pass;
+use liana_security::Credentials;
 
 use crate::failure::Failure;
 use crate::gateway::Gateway;
 use crate::survey::Peers;
 
-pub use gateway::{Caller, Connect};
-pub use guard::Site;
-pub use login::{Certified, protect};
-pub use ration::ration;
+pub use gateway::{FollowerConnector, FollowerSession};
+pub use guard::Endpoint;
+pub use login::{CertificateRole, require_login};
+pub use ration::limit_memory;
 pub use survey::REPORT_PATH;
 
 /// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process
 /// has a follower to connect to. `pass` lets the console ask other nodes.
-pub fn router(site: Site, own: Router, follower: Option<Connect>, pass: Pass) -> Router {
+pub fn router(site: Endpoint, own: Router, follower: Option<FollowerConnector>, pass: Credentials) -> Router {
     let routes = match follower.map(|connect| Arc::new(Gateway::new(connect))) {
         Some(gateway) => own
             .merge(api::routes().with_state(gateway.clone()))

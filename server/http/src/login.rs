@@ -22,10 +22,10 @@ const OPEN: [&str; 3] = ["/health", "/ready", "/serving"];
 /// Marks a request whose connection has a role from its certificate: a node's may read, and an
 /// operator's may do everything.
 #[derive(Clone, Copy)]
-pub struct Certified(pub Access);
+pub struct CertificateRole(pub Access);
 
 /// Puts every route that the router has behind a password.
-pub fn protect(router: Router, users: Users) -> Router {
+pub fn require_login(router: Router, users: Users) -> Router {
     router.layer(middleware::from_fn_with_state(Arc::new(users), admit))
 }
 
@@ -60,7 +60,7 @@ fn access(users: &Users, request: &Request) -> Result<Access, Error> {
             users.admit(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
         }
         _ => match request.extensions().get() {
-            Some(&Certified(access)) => Ok(access),
+            Some(&CertificateRole(access)) => Ok(access),
             None => Err(Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")),
         },
     }

@@ -15,7 +15,7 @@ use crate::failure::{Failure, Result};
 use crate::room::Room;
 
 /// A body that brings nothing for as long as `patience` is given up.
-pub fn ration(router: Router, bytes: usize, patience: Duration) -> Router {
+pub fn limit_memory(router: Router, bytes: usize, patience: Duration) -> Router {
     let room = Room::new(bytes);
     router.layer(from_fn(move |request, next| serve(room.clone(), patience, request, next)))
 }

@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
-use liana_http::{Connect, REPORT_PATH, Site};
+use liana_http::{Endpoint, FollowerConnector, REPORT_PATH};
 use liana_model::Millis;
 use liana_model::cluster::Role;
 
@@ -25,13 +25,13 @@ type Node = State<Arc<Reporter>>;
 /// `door` leads to the process's follower, if it holds one.
 pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) -> std::io::Result<()> {
     let address = plan.topology.node(plan.me).http.clone();
-    let site = Site { address, loopback: listener.local_addr()?.ip().is_loopback() };
-    let connect = door.map(|door| Box::new(move || door.connect()) as Connect);
+    let site = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };
+    let connect = door.map(|door| Box::new(move || door.connect()) as FollowerConnector);
     let reporter = Reporter::start(plan.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
     let has_leader = plan.topology.node(plan.me).role == Role::Leader;
     let own = reports.with_state(reporter.clone()).merge(admin::routes(plan.admin.clone(), has_leader));
-    let pass = plan.options.identity.as_ref().map(|identity| identity.pass()).unwrap_or_default();
+    let pass = plan.options.identity.as_ref().map(|identity| identity.credentials()).unwrap_or_default();
     let guarded = liana_http::router(site, own, connect, pass);
     // These name no item, so any page may ask for them.
     let life = plan.life.clone();
@@ -42,7 +42,7 @@ pub async fn serve(listener: TcpListener, plan: &Plan, door: Option<Arc<Door>>) 
         .route("/ready", get(ready));
     let mut router = plain.with_state(reporter).merge(guarded);
     if let Some(identity) = &plan.options.identity {
-        router = liana_http::protect(router, identity.users.clone());
+        router = liana_http::require_login(router, identity.users.clone());
     }
     crate::net::serve_http(listener, router, plan).await
 }

@@ -7,7 +7,7 @@ use liana_model::cluster::ClusterSpec;
 use liana_model::name;
 use liana_protocol::client::Access;
 
-use crate::folder::Folder;
+use crate::key_folder::KeyFolder;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -39,7 +39,7 @@ fn parse_role(word: &str) -> Result<Access, &'static str> {
 }
 
 pub fn run(Args { keys, action }: Args) -> Result<()> {
-    let folder = Folder(keys);
+    let folder = KeyFolder(keys);
     match action {
         Action::Node { name, cluster: file } => {
             let read = || -> Result<ClusterSpec> { Ok(toml::from_str(&std::fs::read_to_string(&file)?)?) };

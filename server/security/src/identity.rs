@@ -10,17 +10,17 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ServerConfig};
 
-use crate::folder::Folder;
-use crate::pass::Pass;
-use crate::trust::{proves, provider, roots, trusting};
+use crate::credentials::Credentials;
+use crate::key_folder::KeyFolder;
+use crate::trust::{is_certificate_of, provider, roots, trusting};
 
 /// One node's part of the folder, ready for use.
 #[derive(Debug)]
 pub struct Identity {
     pub users: Users,
-    /// For calling another node, which must prove [`name_of`](crate::name_of) it.
-    pub dialling: Arc<ClientConfig>,
-    /// The caller must be a node of the cluster. [`proves`] says which.
+    /// For calling another node, which must prove [`tls_name_of`](crate::tls_name_of) it.
+    pub for_outgoing: Arc<ClientConfig>,
+    /// The caller must be a node of the cluster. [`is_certificate_of`] says which.
     pub for_peers: Arc<ServerConfig>,
     /// The caller may be anyone, and may prove that it is a node.
     pub for_http: Arc<ServerConfig>,
@@ -28,7 +28,7 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn load(folder: &Folder, node: &str) -> Result<Identity> {
+    pub fn load(folder: &KeyFolder, node: &str) -> Result<Identity> {
         let (roots, file) = (roots(&folder.authority())?, folder.node(node));
         let unreadable = || format!("cannot read {}", file.display());
         let certificate = CertificateDer::from_pem_file(&file).with_context(unreadable)?;
@@ -38,7 +38,7 @@ impl Identity {
         signed.with_context(|| {
             format!("{} does not go with {}", file.display(), folder.authority().display())
         })?;
-        ensure!(proves(&certificate, node), "{} is not the certificate of {node}", file.display());
+        ensure!(is_certificate_of(&certificate, node), "{} is not the certificate of {node}", file.display());
 
         let serving = |callers| -> Result<_> {
             let config = ServerConfig::builder_with_provider(provider())
@@ -48,12 +48,13 @@ impl Identity {
             config.send_tls13_tickets = 0;
             Ok(Arc::new(config))
         };
-        let dialling = trusting(roots.clone())?;
-        let mut dialling = dialling.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
-        dialling.resumption = Resumption::disabled();
+        let for_outgoing = trusting(roots.clone())?;
+        let mut for_outgoing =
+            for_outgoing.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        for_outgoing.resumption = Resumption::disabled();
         Ok(Identity {
             users: folder.users()?,
-            dialling: Arc::new(dialling),
+            for_outgoing: Arc::new(for_outgoing),
             for_peers: serving(nodes().build()?)?,
             for_http: serving(nodes().allow_unauthenticated().build()?)?,
             for_clients: serving(WebPkiClientVerifier::no_client_auth())?,
@@ -61,7 +62,7 @@ impl Identity {
     }
 
     /// For another node's HTTP address, where a certificate does for a reader's password.
-    pub fn pass(&self) -> Pass {
-        Pass { tls: Some(self.dialling.clone()), password: None }
+    pub fn credentials(&self) -> Credentials {
+        Credentials { tls: Some(self.for_outgoing.clone()), password: None }
     }
 }

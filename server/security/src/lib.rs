@@ -9,12 +9,12 @@
 
 pub mod cli;
 
-mod folder;
+mod credentials;
 mod identity;
-mod pass;
+mod key_folder;
 mod trust;
 
-pub use folder::Folder;
+pub use credentials::{AsyncStream, Credentials, Stream};
 pub use identity::Identity;
-pub use pass::{AsyncStream, Pass, Stream};
-pub use trust::{is_operator, name_of, proves};
+pub use key_folder::KeyFolder;
+pub use trust::{is_certificate_of, is_operator, tls_name_of};

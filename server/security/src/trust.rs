@@ -19,14 +19,14 @@ pub(crate) const ANY_NODE: &str = "any.node.invalid";
 pub(crate) const OPERATOR: &str = "operator.invalid";
 
 /// What a node is called in its certificate. It is a digest, since not every node's name is fit for DNS.
-pub fn name_of(node: &str) -> ServerName<'static> {
+pub fn tls_name_of(node: &str) -> ServerName<'static> {
     let name = format!("{}.node.invalid", hex::encode(&Sha256::digest(node)[..16]));
     name.try_into().expect("it is a DNS name")
 }
 
 /// Whether a certificate that the handshake has verified is this node's.
-pub fn proves(certificate: &CertificateDer, node: &str) -> bool {
-    has_name(certificate, &name_of(node))
+pub fn is_certificate_of(certificate: &CertificateDer, node: &str) -> bool {
+    has_name(certificate, &tls_name_of(node))
 }
 
 /// Whether a certificate that the handshake has verified is an operator's.

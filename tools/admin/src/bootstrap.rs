@@ -8,7 +8,7 @@ use liana_health::admin::Action;
 use liana_http::survey::ask_each;
 use liana_model::cluster::{ClusterSpec, Role};
 use liana_model::history::HistoryId;
-use liana_security::{Folder, Pass};
+use liana_security::{Credentials, KeyFolder};
 
 use crate::nodes::{Nodes, Silent, Surveyed};
 use crate::notes::Notes;
@@ -53,13 +53,13 @@ fn read(file: &Path) -> Result<ClusterSpec> {
 
 impl Args {
     /// The authority's key needs no password. Without it, the credentials are those of any other command.
-    fn pass(&self, cluster: &ClusterSpec) -> Result<Pass> {
-        let (keys, given) = (Folder::beside(&self.cluster), Pass::from_environment()?);
-        let keys = self.keys.clone().map_or(keys, Folder);
+    fn pass(&self, cluster: &ClusterSpec) -> Result<Credentials> {
+        let (keys, given) = (KeyFolder::beside(&self.cluster), Credentials::from_environment()?);
+        let keys = self.keys.clone().map_or(keys, KeyFolder);
         if keys.has_authority_key() {
             keys.operator(cluster)
         } else if self.keys.is_some() || keys.authority().exists() {
-            Pass::new(Some(&keys.authority()), given.password.clone())
+            Credentials::new(Some(&keys.authority()), given.password.clone())
         } else {
             Ok(given.clone())
         }
@@ -68,11 +68,12 @@ impl Args {
 
 /// Nodes on loopback may run without the keys that `liana init` made. Until the first node answers, both ways
 /// are therefore tried. No password is ever sent without TLS.
-async fn reach(cluster: &ClusterSpec, pass: Pass) -> Result<Nodes> {
+async fn reach(cluster: &ClusterSpec, pass: Credentials) -> Result<Nodes> {
     if pass.tls.is_none() {
         return Nodes::of_cluster(cluster, pass);
     }
-    let (secure, plain) = (Nodes::of_cluster(cluster, pass)?, Nodes::of_cluster(cluster, Pass::default())?);
+    let (secure, plain) =
+        (Nodes::of_cluster(cluster, pass)?, Nodes::of_cluster(cluster, Credentials::default())?);
     let mut notes = Notes::starting_in(FIRST_NOTE_AFTER);
     loop {
         let survey = secure.survey().await?;

@@ -1,18 +1,34 @@
-//! The two commands that may start a shard's history: `liana bootstrap` for a new cluster, and `liana recover`
-//! for a shard that is lost.
+//! The commands with which an operator inspects and changes a cluster.
 //!
-//! A node cannot tell a first start from total amnesia, so it never starts a history by itself. An operator's
-//! command can tell, because it asks every node. Both commands therefore work in the same three steps:
+//! | Command | Purpose | Talks to |
+//! |---|---|---|
+//! | [`status`] | Reports whether the cluster is healthy. | Every node, over HTTP. |
+//! | [`bootstrap`] | Starts the history of a new cluster. | Every node, over HTTP. |
+//! | [`recover`] | Starts a new history for a lost shard. | Every node, over HTTP. |
+//! | [`reconfigure`] | Adds and removes nodes, and moves shards. | One follower, as an ordinary client. |
 //!
-//! 1. They take each node's *inventory* over HTTP, which works however broken the shards are.
+//! # Starting a history
+//!
+//! A node with an empty disk cannot tell a new cluster from one that has lost all its data, so a node never starts a
+//! history by itself. An operator's command can tell the difference, because it asks every node. `bootstrap` and
+//! `recover` therefore work in the same three steps:
+//!
+//! 1. The command fetches each node's *inventory*: the list of the shard copies on its disk. It uses HTTP, which works
+//!    even when no shard does.
 //! 2. A pure function decides from the inventories what may be done.
-//! 3. They send *orders*. Each repeats the boot nonce of the inventory that justified it, so it cannot act on
-//!    a node that has restarted since. A node answers an order only after it has synced the result.
+//! 3. The command sends *orders* to the nodes. Each order repeats the boot nonce from the inventory that justified it,
+//!    so a node that has restarted since, perhaps with another disk, rejects it. A node answers an order only after it
+//!    has synced the result.
 
 pub mod bootstrap;
+pub mod reconfigure;
 pub mod recover;
+pub mod status;
 
+mod connect;
 mod nodes;
 mod notes;
+mod table;
 
+pub use connect::ConnectArgs;
 pub use nodes::Nodes;

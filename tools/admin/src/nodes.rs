@@ -8,7 +8,7 @@ use liana_health::{Member, Status};
 use liana_http::survey::{self, Peers};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Topology};
 use liana_model::recovery::Declined;
-use liana_security::Pass;
+use liana_security::Credentials;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ pub struct Survey {
 
 impl Nodes {
     /// The nodes that a cluster file names.
-    pub fn of_cluster(cluster: &ClusterSpec, pass: Pass) -> Result<Nodes> {
+    pub fn of_cluster(cluster: &ClusterSpec, pass: Credentials) -> Result<Nodes> {
         let member = |node: &NodeSpec| {
             let NodeSpec { name, role, region, client, http, .. } = node.clone();
             Member { name, role, region, client, http }
@@ -55,11 +55,11 @@ impl Nodes {
     }
 
     /// The nodes that the follower at this address knows of.
-    pub async fn discover(follower: &str, pass: &Pass) -> Result<Nodes> {
+    pub async fn discover(follower: &str, pass: &Credentials) -> Result<Nodes> {
         Ok(Nodes::new(survey::discover(follower, pass).await?, pass.clone()))
     }
 
-    fn new(members: Vec<Member>, pass: Pass) -> Nodes {
+    fn new(members: Vec<Member>, pass: Credentials) -> Nodes {
         // Each node takes one connection, and the usual limit of 1,024 files would make the last ones look silent.
         let limit = getrlimit(Resource::Nofile);
         _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::HumanCount;
+use liana_admin::ConnectArgs;
 
-use crate::cluster::{Connect, Page};
+use crate::cluster::{Cluster, Page};
 use crate::files::{Dialect, Writer};
 use crate::progress::Progress;
 use crate::row::{Row, Subject};
@@ -22,12 +23,13 @@ pub struct Args {
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
-    connect: Connect,
+    connect: ConnectArgs,
 }
 
 pub fn run(Args { subject, file, dialect, connect }: Args) -> Result<()> {
     let cannot_write = || format!("cannot write {}", file.display());
-    connect.run_on_every_shard(async |cluster| {
+    connect.run_on_every_shard(async |client| {
+        let cluster = &Cluster::new(client).await?;
         if subject.is_links() {
             let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == subject.kind());
             ensure!(is_defined, "the link type '{}' is not defined", subject.kind());

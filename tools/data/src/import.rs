@@ -5,9 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::HumanCount;
+use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::cluster::{Connect, InFlight, Loader};
+use crate::cluster::{Cluster, InFlight, Loader};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
 use crate::row::Subject;
@@ -36,7 +37,7 @@ pub struct Args {
     #[command(flatten)]
     columns: Columns,
     #[command(flatten)]
-    connect: Connect,
+    connect: ConnectArgs,
 }
 
 #[derive(Default)]
@@ -54,7 +55,8 @@ pub fn run(args: Args) -> Result<()> {
         Reader::new(Lines::open(path, &progress.bar)?, &args.dialect, args.subject.is_links(), &args.columns)
     };
     let readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
-    args.connect.run(async |cluster| {
+    args.connect.run(async |client| {
+        let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
         let mut tally = Tally::default();
         for reader in readers {

@@ -8,7 +8,6 @@ pub mod backup;
 pub mod check;
 pub mod export;
 pub mod import;
-pub mod reshape;
 
 mod cluster;
 mod files;

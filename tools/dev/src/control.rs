@@ -86,7 +86,7 @@ pub enum Action {
     },
     /// End every isolate, cut, degrade, stall, starve, slow-disk and replay
     Heal,
-    /// Add the region's next leader or follower, and start it. `liana reshape resume` then moves the replicas
+    /// Add the region's next leader or follower, and start it. `liana reconfigure resume` then moves the replicas
     Add {
         region: String,
         #[arg(value_name = "leader|follower")]

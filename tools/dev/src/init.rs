@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
-use liana_security::Folder;
+use liana_security::KeyFolder;
 
 use crate::shape::{self, Shape};
 
@@ -63,7 +63,7 @@ pub fn run(args: Args) -> Result<()> {
     let file = args.cluster.display();
     ensure!(!args.cluster.exists(), "{file} exists already; name another file with --cluster");
     let cluster = args.describe()?;
-    let keys = Folder::beside(&args.cluster);
+    let keys = KeyFolder::beside(&args.cluster);
     let folder = keys.0.display();
     ensure!(args.insecure || !keys.0.exists(), "{folder} exists already; name another file with --cluster");
     shape::save(&cluster, &args.cluster)?;

@@ -100,7 +100,10 @@ impl ClusterSpec {
                     && shard.holders().all(may_hold)
             })
             && drained.iter().copied().all(is_region);
-        require!(sound, "the changes do not fit the cluster; write the file again with: liana reshape file");
+        require!(
+            sound,
+            "the changes do not fit the cluster; write the file again with: liana reconfigure file"
+        );
         require!(drained.len() < self.regions.len(), "one region must be left undrained");
         let serves = |(id, node): (NodeId, &NodeSpec)| node.role == Role::Follower && changes.is_staying(id);
         require!((0..).zip(&self.nodes).any(serves), "the cluster must keep a follower");

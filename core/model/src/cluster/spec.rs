@@ -21,7 +21,7 @@ pub struct ClusterSpec {
     pub rtt_ms: Vec<Vec<f64>>,
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
-    /// Written by `liana reshape`, never by hand.
+    /// Written by `liana reconfigure`, never by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<Changes>,
 }

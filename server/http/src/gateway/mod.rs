@@ -28,10 +28,10 @@ pub use reply::Reply;
 const MAX_BUSY: usize = 1024;
 
 /// Opens a connection to the follower of this process.
-pub type Connect = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
+pub type FollowerConnector = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
 
 pub struct Gateway {
-    connect: Connect,
+    connect: FollowerConnector,
     busy: Semaphore,
     /// Large answers become JSON one at a time, since each is in memory twice meanwhile.
     converting: Arc<Semaphore>,
@@ -39,7 +39,7 @@ pub struct Gateway {
 
 /// One HTTP connection's own link to the follower. The server must put the same one in the extensions of all its requests.
 #[derive(Clone, Default)]
-pub struct Caller(Arc<Mutex<Session>>);
+pub struct FollowerSession(Arc<Mutex<Session>>);
 
 #[derive(Default)]
 enum Session {
@@ -52,21 +52,26 @@ enum Session {
 /// The follower, as one request's connection reaches it.
 pub struct Follower {
     gateway: Arc<Gateway>,
-    caller: Caller,
+    caller: FollowerSession,
     room: Room,
 }
 
 impl Gateway {
-    pub fn new(connect: Connect) -> Gateway {
+    pub fn new(connect: FollowerConnector) -> Gateway {
         Gateway { connect, busy: Semaphore::new(MAX_BUSY), converting: Arc::new(Semaphore::new(1)) }
     }
 
     /// Sends a command on a new connection, for the node's own questions.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.send_for(&Caller::default(), command, None).await
+        self.send_for(&FollowerSession::default(), command, None).await
     }
 
-    async fn send_for(&self, caller: &Caller, command: Command, claim: Option<&mut Claim>) -> Result<Reply> {
+    async fn send_for(
+        &self,
+        caller: &FollowerSession,
+        command: Command,
+        claim: Option<&mut Claim>,
+    ) -> Result<Reply> {
         let _place = self.busy.try_acquire().map_err(|_| {
             Failure::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
         })?;
@@ -88,7 +93,7 @@ impl Gateway {
     }
 }
 
-impl Caller {
+impl FollowerSession {
     /// If so, its HTTP connection should be closed: no further command can be sent for it.
     pub async fn is_broken(&self) -> bool {
         matches!(*self.0.lock().await, Session::Broken)

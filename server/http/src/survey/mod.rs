@@ -10,7 +10,7 @@ use anyhow::Context;
 use futures_util::{FutureExt, StreamExt, stream};
 use liana_health::{Member, Report, Status};
 use liana_model::cluster::Role;
-use liana_security::Pass;
+use liana_security::Credentials;
 use tokio::io::BufReader;
 
 use crate::failure::Result;
@@ -35,17 +35,17 @@ pub(crate) fn members(topology: Reply) -> Result<Vec<Member>> {
 }
 
 /// Asks the follower that serves clients at this address to name the cluster's nodes.
-pub async fn discover(address: &str, pass: &Pass) -> anyhow::Result<Vec<Member>> {
+pub async fn discover(address: &str, pass: &Credentials) -> anyhow::Result<Vec<Member>> {
     let topology = call(address, pass, &["TOPOLOGY"]).await;
     Ok(members(topology.with_context(|| format!("cannot ask a follower at {address}"))?)?)
 }
 
 /// Sends one command to a follower, on a connection of its own, and returns whether it succeeded.
-pub async fn probe(address: &str, pass: &Pass, words: &[&str]) -> anyhow::Result<()> {
+pub async fn probe(address: &str, pass: &Credentials, words: &[&str]) -> anyhow::Result<()> {
     call(address, pass, words).await.map(drop)
 }
 
-async fn call(address: &str, pass: &Pass, words: &[&str]) -> anyhow::Result<Reply> {
+async fn call(address: &str, pass: &Credentials, words: &[&str]) -> anyhow::Result<Reply> {
     let exchange = async {
         let mut follower = BufReader::new(pass.connect(address).await?);
         let command = words.iter().fold(Command::default(), Command::word);

@@ -8,7 +8,7 @@ use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{Request, StatusCode, header, request};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
-use liana_security::Pass;
+use liana_security::Credentials;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,13 +18,13 @@ const PATIENCE: Duration = Duration::from_millis(1500);
 const MAX_ANSWER: usize = 64 << 20;
 
 pub struct Peers {
-    pass: Pass,
+    pass: Credentials,
     /// At most one connection to each address. The other end closes it when it has been idle for long.
     idle: Mutex<HashMap<String, SendRequest<Body>>>,
 }
 
 impl Peers {
-    pub fn new(pass: Pass) -> Peers {
+    pub fn new(pass: Credentials) -> Peers {
         Peers { pass, idle: Mutex::default() }
     }
 

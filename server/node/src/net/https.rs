@@ -13,7 +13,7 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use liana_http::{Caller, Certified};
+use liana_http::{CertificateRole, FollowerSession};
 use liana_protocol::client::Access;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,7 +34,7 @@ pub async fn serve_http(listener: std::net::TcpListener, router: Router, plan: &
     let places = Arc::new(Semaphore::new(plan.connections.http));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
     let patience = options.limits.idle.min(PATIENCE);
-    let router = liana_http::ration(router, options.limits.memory, patience);
+    let router = liana_http::limit_memory(router, options.limits.memory, patience);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Out of descriptors, most likely. Some will come free.
@@ -53,9 +53,9 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pati
     let Ok(Ok(stream)) = timeout(patience, tls.accept(stream)).await else { return };
     let router = match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
         Some(certificate) if liana_security::is_operator(certificate) => {
-            router.layer(Extension(Certified(Access::Admin)))
+            router.layer(Extension(CertificateRole(Access::Admin)))
         }
-        Some(_) => router.layer(Extension(Certified(Access::Read))),
+        Some(_) => router.layer(Extension(CertificateRole(Access::Read))),
         None => router,
     };
     converse(stream, router, patience).await;
@@ -64,7 +64,7 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pati
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, patience: Duration) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(patience).max_buf_size(64 << 10);
-    let (router, caller) = (TowerToHyperService::new(router), Caller::default());
+    let (router, caller) = (TowerToHyperService::new(router), FollowerSession::default());
     let service = service_fn(|request| answer(request, &router, &caller));
     let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
     if timeout(LIFETIME, connection.as_mut()).await.is_err() {
@@ -76,7 +76,7 @@ async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, p
 async fn answer(
     mut request: Request<Incoming>,
     router: &TowerToHyperService<Router>,
-    caller: &Caller,
+    caller: &FollowerSession,
 ) -> Result<Response, Infallible> {
     request.extensions_mut().insert(caller.clone());
     let mut response = router.call(request).await?;

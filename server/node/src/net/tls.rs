@@ -31,7 +31,8 @@ enum Opening {
 
 impl Tls {
     pub fn dial(identity: &Identity, peer: &str, greeting: &str) -> io::Result<Tls> {
-        let connection = ClientConnection::new(identity.dialling.clone(), liana_security::name_of(peer));
+        let connection =
+            ClientConnection::new(identity.for_outgoing.clone(), liana_security::tls_name_of(peer));
         let (connection, clear) =
             (connection.map_err(io::Error::other)?.into(), Hello::announce_tls(greeting));
         Ok(Tls { connection, clear: clear.into(), opening: Opening::Over, closed: false })
@@ -52,7 +53,7 @@ impl Tls {
 
     pub fn is_with(&self, node: &str) -> bool {
         let certificate = self.connection.peer_certificates().and_then(<[_]>::first);
-        certificate.is_some_and(|certificate| liana_security::proves(certificate, node))
+        certificate.is_some_and(|certificate| liana_security::is_certificate_of(certificate, node))
     }
 
     /// Returns how much of `plain` it filled. That must have room for all of `sealed`, and a record more.

@@ -1,4 +1,4 @@
-//! Does what `liana reshape` does, through any follower, and starts again whenever anything fails. It may be
+//! Does what `liana reconfigure` does, through any follower, and starts again whenever anything fails. It may be
 //! careless where the command is careful: it edits while shards are moving, and lets old replicas go at once.
 
 use std::collections::BTreeMap;

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use liana_health::name_shards;
 use liana_http::survey::ask_each;
-use liana_security::Pass;
+use liana_security::Credentials;
 use serde::Serialize;
 
 use self::assessment::Assessment;
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<()> {
 
 impl Args {
     async fn run(&self) -> Result<()> {
-        let nodes = Nodes::discover(&self.connect, Pass::from_environment()?).await?;
+        let nodes = Nodes::discover(&self.connect, Credentials::from_environment()?).await?;
         let (status, survey) = (nodes.status().await, nodes.survey().await?);
         let assessment = Assessment::new(&status, &survey);
         let Some(steps) = self.request.plan(&assessment)? else {

@@ -10,7 +10,7 @@ use liana_health::{ShardState, Status, name_shards};
 use liana_http::survey::{ask_each, probe};
 use liana_model::ShardId;
 use liana_model::recovery::CopyState;
-use liana_security::Pass;
+use liana_security::Credentials;
 
 use super::plan::Step;
 use crate::nodes::{Nodes, Survey};
@@ -60,7 +60,7 @@ fn serves(status: &Status, shard: ShardId) -> bool {
 
 /// Reserving no ids is a write that changes nothing.
 async fn takes_writes(follower: &str, shard: ShardId) -> bool {
-    let Ok(pass) = Pass::from_environment() else { return false };
+    let Ok(pass) = Credentials::from_environment() else { return false };
     probe(follower, pass, &["SHARD.RESERVE", &shard.to_string(), "0"]).await.is_ok()
 }
 

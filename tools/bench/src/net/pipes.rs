@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use liana_security::{Pass, Stream};
+use liana_security::{Credentials, Stream};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 
@@ -115,8 +115,8 @@ impl<T> Pipe<T> {
         let mut stream = TcpStream::connect(self.address)?;
         stream.set_nodelay(true)?;
         poll.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let pass = Pass::from_environment()?;
-        self.output.extend(pass.login().into_iter().flatten());
+        let pass = Credentials::from_environment()?;
+        self.output.extend(pass.auth_command().into_iter().flatten());
         self.output.extend(self.greeting);
         self.awaited_oks = usize::from(pass.password.is_some()) + usize::from(!self.greeting.is_empty());
         (self.stream, self.since) = (Some(pass.wrap(stream)?), Instant::now());

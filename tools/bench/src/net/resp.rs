@@ -179,7 +179,8 @@ pub fn call<T>(
     let asking = || format!("cannot ask {address} for {}", words[0]);
     let socket = TcpStream::connect_timeout(&address, PATIENCE).with_context(asking)?;
     socket.set_read_timeout(Some(PATIENCE))?;
-    let mut stream = liana_security::Pass::from_environment()?.enter(socket).with_context(asking)?;
+    let mut stream =
+        liana_security::Credentials::from_environment()?.wrap_and_log_in(socket).with_context(asking)?;
     let mut request = Vec::new();
     words.iter().fold(&mut Command::new(&mut request, words.len()), Command::word);
     stream.write_all(&request).with_context(asking)?;

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
+use liana_admin::ConnectArgs;
 
 use super::folder::{Folder, Manifest};
 use super::marker;
-use crate::cluster::{Cluster, Connect, InFlight, Loader, Page};
+use crate::cluster::{Cluster, InFlight, Loader, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
 use crate::row::Row;
@@ -20,7 +21,7 @@ pub struct Args {
     #[command(flatten)]
     in_flight: InFlight,
     #[command(flatten)]
-    connect: Connect,
+    connect: ConnectArgs,
 }
 
 pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
@@ -31,7 +32,8 @@ pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
         verified.context("nothing was written, since the backup is damaged or partial")?;
     let contents =
         format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
-    connect.run(async |cluster| {
+    connect.run(async |client| {
+        let cluster = &Cluster::new(client).await?;
         let begun = begin(cluster, &manifest, &checksum).await.context("the restore has not begun")?;
         eprintln!("{begun} {contents} of cluster {} into cluster {}", manifest.cluster, cluster.id);
         let progress = Progress::new(folder.bytes());

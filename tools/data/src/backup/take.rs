@@ -5,11 +5,12 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
+use liana_admin::ConnectArgs;
 use liana_client::Error;
 
 use super::folder::{FORMAT, Folder, Manifest};
 use super::marker;
-use crate::cluster::{Cluster, Connect, Page, Shard};
+use crate::cluster::{Cluster, Page, Shard};
 use crate::files::{Sink, json};
 use crate::progress::Progress;
 use crate::row::Row;
@@ -23,12 +24,13 @@ pub struct Args {
     /// A new or empty folder, or that of a backup that was interrupted
     dir: PathBuf,
     #[command(flatten)]
-    connect: Connect,
+    connect: ConnectArgs,
 }
 
 pub fn run(Args { dir, connect }: Args) -> Result<()> {
     let (folder, began) = (Folder(dir), UNIX_EPOCH.elapsed()?.as_secs());
-    connect.run_on_every_shard(async |cluster| {
+    connect.run_on_every_shard(async |client| {
+        let cluster = &Cluster::new(client).await?;
         ensure!(
             marker::find(&cluster.client).await?.is_none(),
             "this cluster is half restored; finish that first"

@@ -15,11 +15,12 @@ use std::cell::RefCell;
 
 use anyhow::Result;
 use indicatif::HumanCount;
+use liana_admin::ConnectArgs;
 
 use self::counts::Counter;
 use self::findings::Findings;
 use self::ledger::Ledger;
-use crate::cluster::{Cluster, Connect, Page};
+use crate::cluster::{Cluster, Page};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -29,11 +30,12 @@ pub struct Args {
     #[arg(long)]
     repair: bool,
     #[command(flatten)]
-    connect: Connect,
+    connect: ConnectArgs,
 }
 
 pub fn run(args: Args) -> Result<()> {
-    args.connect.run_on_every_shard(async |cluster| {
+    args.connect.run_on_every_shard(async |client| {
+        let cluster = &Cluster::new(client).await?;
         let count = cluster.shards.len();
         eprintln!(
             "Comparing the replicas, counts and inverse links of the {count} shards of cluster {}",

@@ -16,8 +16,6 @@ const AT_ONCE: usize = 8;
 pub struct Cluster {
     pub client: Client,
     pub id: String,
-    /// That of the followers that the client talks to.
-    pub region: String,
     /// The catalog's comes after them.
     pub shards: Range<Shard>,
 }
@@ -48,11 +46,11 @@ pub struct List {
 }
 
 impl Cluster {
-    pub async fn meet(client: Client) -> Result<Cluster> {
+    pub async fn new(client: Client) -> Result<Cluster> {
         let info: redis::InfoDict = client.call(&cmd("INFO")).await?;
-        let known = info.get("cluster_id").zip(info.get("region")).zip(info.get("shards"));
-        let ((id, region), shards) = known.context("the server does not say which cluster it is")?;
-        Ok(Cluster { client, id, region, shards: 0..shards })
+        let known = info.get("cluster_id").zip(info.get("shards"));
+        let (id, shards) = known.context("the server does not say which cluster it is")?;
+        Ok(Cluster { client, id, shards: 0..shards })
     }
 
     /// Does a job for each of these shards, a few at once.

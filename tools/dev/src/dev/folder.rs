@@ -95,8 +95,8 @@ impl Folder {
     }
 
     /// Makes the keys the first time. Such a cluster is for trials, so its admin's password is kept beside it.
-    pub fn keys(&self, cluster: &ClusterSpec) -> Result<liana_security::Folder> {
-        let keys = liana_security::Folder::beside(&self.cluster_file());
+    pub fn keys(&self, cluster: &ClusterSpec) -> Result<liana_security::KeyFolder> {
+        let keys = liana_security::KeyFolder::beside(&self.cluster_file());
         if !keys.0.exists() {
             let (_, password) = keys.create(cluster)?.pop().expect("the admin comes last");
             let mut file = File::options()

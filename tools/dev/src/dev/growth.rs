@@ -17,7 +17,7 @@ pub fn record(node: &NodeSpec, replace: Option<&str>, cluster: &ClusterSpec, fol
     let script = r#"[ ! -f "$0" ] || . "$0"; exec "$@""#;
     let mut command = Command::new("/bin/sh");
     command.args(["-c", script]).arg(folder.client_settings()).arg(std::env::current_exe()?);
-    command.args(["reshape", "add", &node.name, "--no-wait", "--connect", follower]);
+    command.args(["reconfigure", "add", &node.name, "--no-wait", "--connect", follower]);
     command.args(["--role", node.role.as_str(), "--region", &node.region, "--http", &node.http]);
     command.arg("--address").args(node.peer.iter().chain(&node.client));
     command.args(node.peer_listen.iter().flat_map(|address| ["--listen", address]));

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use liana_model::cluster::{ClusterSpec, Role};
-use liana_security::Pass;
+use liana_security::Credentials;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -79,7 +79,7 @@ async fn supervise(args: &Args, plan: &Plan, folder: &Folder) -> Result<()> {
     let mut requests = control::listen(&args.dir, plan.control).context("cannot listen for faults")?;
     let relay = Relay::start(cluster.clone(), relay::listen(plan.relay).context("cannot start the relay")?);
     let keys = args.secure.then(|| folder.keys(cluster)).transpose()?;
-    let pass = keys.as_ref().map_or_else(|| Ok(Pass::default()), |keys| keys.operator(cluster))?;
+    let pass = keys.as_ref().map_or_else(|| Ok(Credentials::default()), |keys| keys.operator(cluster))?;
     let sizes = args.sizes.flags(cluster.nodes.len());
     let flags = |role| {
         sizes(role)
@@ -144,7 +144,7 @@ fn present(cluster: &ClusterSpec) -> Target {
 struct Lab<'a> {
     plan: &'a Plan,
     folder: &'a Folder,
-    keys: Option<&'a liana_security::Folder>,
+    keys: Option<&'a liana_security::KeyFolder>,
     flags: &'a dyn Fn(Role) -> Vec<String>,
     cluster: ClusterSpec,
     relay: Arc<Relay>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use liana_admin::{Nodes, bootstrap};
 use liana_model::cluster::ClusterSpec;
-use liana_security::Pass;
+use liana_security::Credentials;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -18,7 +18,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const NOTE_EVERY: Duration = Duration::from_secs(15);
 
 /// Returns once every node has said that it is ready. A long wait says whom it is for, and which shards are lost.
-pub async fn bring_up(cluster: &ClusterSpec, folder: &Folder, pass: &Pass) -> Result<()> {
+pub async fn bring_up(cluster: &ClusterSpec, folder: &Folder, pass: &Credentials) -> Result<()> {
     let nodes = Nodes::of_cluster(cluster, pass.clone())?;
     if folder.awaits_bootstrap() {
         note("the folder held no cluster, so a new one is being bootstrapped");
@@ -39,7 +39,7 @@ pub async fn bring_up(cluster: &ClusterSpec, folder: &Folder, pass: &Pass) -> Re
     Ok(())
 }
 
-async fn is_ready(address: &str, pass: &Pass) -> io::Result<bool> {
+async fn is_ready(address: &str, pass: &Credentials) -> io::Result<bool> {
     let mut node = pass.dial(address).await?;
     node.write_all(format!("GET /ready HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").as_bytes())
         .await?;

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use liana_security::{AsyncStream, Pass};
+use liana_security::{AsyncStream, Credentials};
 use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -26,7 +26,7 @@ pub struct Socket {
 
 impl Socket {
     pub async fn open(address: &str) -> io::Result<Self> {
-        let stream = timeout(CONNECT_PATIENCE, Pass::from_environment()?.connect(address)).await??;
+        let stream = timeout(CONNECT_PATIENCE, Credentials::from_environment()?.connect(address)).await??;
         Ok(Self { stream: BufReader::new(stream), deadline: Instant::now(), failure: None, tickets: None })
     }
 

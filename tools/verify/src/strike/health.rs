@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use anyhow::ensure;
-use liana_security::Pass;
+use liana_security::Credentials;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,7 +17,7 @@ const READY: &[u8; 12] = b"HTTP/1.1 200";
 /// An error means that nothing listens there.
 pub async fn is_ready(address: &str) -> io::Result<bool> {
     // A paused node takes the connection, and then stalls the handshake.
-    let Ok(stream) = timeout(PATIENCE, Pass::from_environment()?.dial(address)).await else {
+    let Ok(stream) = timeout(PATIENCE, Credentials::from_environment()?.dial(address)).await else {
         return Ok(false);
     };
     let mut stream = stream?;

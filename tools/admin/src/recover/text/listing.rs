@@ -1,7 +1,7 @@
 //! What is lost, what survives, and what the operator can do about it.
 
+use crate::table::table;
 use liana_health::{explain_loss, name_shards};
-use liana_http::table::table;
 use liana_model::recovery::Loss;
 
 use super::phrases::{UNSEEN, losses, state, time, title};

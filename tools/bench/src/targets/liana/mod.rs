@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use liana_client::routing::Routes;
-use liana_security::Pass;
+use liana_security::Credentials;
 
 use super::{Process, Target};
 use crate::check::CONVERGENCE;
@@ -168,7 +168,7 @@ fn scrape(node: &Node) -> Option<Process> {
     const PATIENCE: Duration = Duration::from_secs(2);
     let socket = TcpStream::connect_timeout(&resolve(&node.http).ok()?, PATIENCE).ok()?;
     socket.set_read_timeout(Some(PATIENCE)).ok()?;
-    let text = Pass::from_environment().ok()?.get(socket, "/metrics").ok()?;
+    let text = Credentials::from_environment().ok()?.get(socket, "/metrics").ok()?;
     let at_home = format!("\"{}\"", node.region);
     let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
     let sent = |to| counter("liana_peer_sent_bytes_total", to);

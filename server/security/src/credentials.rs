@@ -20,7 +20,7 @@ const MAX_PAGE: u64 = 64 << 20;
 
 /// The default is for a cluster without keys.
 #[derive(Clone, Default)]
-pub struct Pass {
+pub struct Credentials {
     pub tls: Option<Arc<ClientConfig>>,
     pub password: Option<String>,
 }
@@ -33,18 +33,19 @@ pub enum Stream<S: Read + Write> {
 
 pub type AsyncStream = Either<TcpStream, TlsStream<TcpStream>>;
 
-impl Pass {
+impl Credentials {
     /// `authority` is the cluster's `ca.pem`.
-    pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Pass> {
+    pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Credentials> {
         let config = |authority| anyhow::Ok(Arc::new(trusting(roots(authority)?)?.with_no_client_auth()));
-        Ok(Pass { tls: authority.map(config).transpose()?, password })
+        Ok(Credentials { tls: authority.map(config).transpose()?, password })
     }
 
     /// From `LIANA_CA` and `LIANA_PASSWORD`. A flag would show the password to everyone on the machine.
-    pub fn from_environment() -> io::Result<&'static Pass> {
-        static PASS: OnceLock<Result<Pass>> = OnceLock::new();
+    pub fn from_environment() -> io::Result<&'static Credentials> {
+        static PASS: OnceLock<Result<Credentials>> = OnceLock::new();
         let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-        let read = || Pass::new(variable("LIANA_CA").as_deref().map(Path::new), variable("LIANA_PASSWORD"));
+        let read =
+            || Credentials::new(variable("LIANA_CA").as_deref().map(Path::new), variable("LIANA_PASSWORD"));
         PASS.get_or_init(read).as_ref().map_err(|error| io::Error::other(format!("LIANA_CA: {error:#}")))
     }
 
@@ -56,9 +57,9 @@ impl Pass {
     }
 
     /// Wraps a blocking socket that leads to a follower, and logs in.
-    pub fn enter<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
+    pub fn wrap_and_log_in<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
         let mut stream = self.wrap(socket)?;
-        if let Some(login) = self.login() {
+        if let Some(login) = self.auth_command() {
             stream.write_all(&login)?;
             let mut reply = String::new();
             io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply)?;
@@ -78,7 +79,7 @@ impl Pass {
     /// Connects to a follower, and logs in.
     pub async fn connect(&self, address: &str) -> io::Result<AsyncStream> {
         let mut stream = self.dial(address).await?;
-        if let Some(login) = self.login() {
+        if let Some(login) = self.auth_command() {
             stream.write_all(&login).await?;
             let mut reply = String::new();
             tokio::io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply).await?;
@@ -88,7 +89,7 @@ impl Pass {
     }
 
     /// The `AUTH` command, if there is a password.
-    pub fn login(&self) -> Option<Vec<u8>> {
+    pub fn auth_command(&self) -> Option<Vec<u8>> {
         let command =
             |password: &String| format!("*2\r\n$4\r\nAUTH\r\n${}\r\n{password}\r\n", password.len());
         self.password.as_ref().map(|password| command(password).into())

@@ -30,12 +30,12 @@ fn verified(site: &Site, task: impl FnOnce() + Send) {
     });
 }
 
-fn reshape(site: &Site, wish: &str) -> String {
-    site.run(&format!("reshape {wish} --connect {}", site.address()))
+fn reconfigure(site: &Site, request: &str) -> String {
+    site.run(&format!("reconfigure {request} --connect {}", site.address()))
 }
 
-fn refusal(site: &Site, wish: &str) -> String {
-    site.fail(&format!("reshape {wish} --connect {}", site.address()))
+fn refusal(site: &Site, request: &str) -> String {
+    site.fail(&format!("reconfigure {request} --connect {}", site.address()))
 }
 
 /// Each node's name and HTTP address.
@@ -75,21 +75,22 @@ fn a_cluster_grows_and_shrinks_and_resumes_in_its_new_shape() {
     verified(&site, || {
         let site = &site;
         site.run(&format!("fault --dir {} add a leader", Dev::DIR));
-        assert!(reshape(site, "resume --dry-run").contains("a-leader-2 will gain 3 replicas"));
-        let mut interrupted = site.spawn(&format!("reshape resume --at-once 1 --connect {}", site.address()));
+        assert!(reconfigure(site, "resume --dry-run").contains("a-leader-2 will gain 3 replicas"));
+        let mut interrupted =
+            site.spawn(&format!("reconfigure resume --at-once 1 --connect {}", site.address()));
         eventually("a move begins", || interrupted.output().contains("1 moving"));
         interrupted.stop(Signal::KILL);
-        reshape(site, "resume");
+        reconfigure(site, "resume");
         eventually("they share", || {
             (replicas(&mut db, "a-leader-1"), replicas(&mut db, "a-leader-2")) == (4, 3)
         });
-        reshape(site, "remove a-leader-1");
+        reconfigure(site, "remove a-leader-1");
     });
     eventually("the removed leader stops", || !exists(dev.pid("a-leader-1")));
-    assert!(reshape(&site, "remove a-leader-1").contains("0 shards are to move"));
+    assert!(reconfigure(&site, "remove a-leader-1").contains("0 shards are to move"));
 
     dev.fault("add b follower");
-    verified(&site, || _ = reshape(&site, "remove b-follower-1"));
+    verified(&site, || _ = reconfigure(&site, "remove b-follower-1"));
     eventually("the removed follower stops", || !exists(dev.pid("b-follower-1")));
     assert!(dev.process.stop(Signal::TERM).success());
     let dev = Dev::start(&site, &REGIONS, 20, &flags);
@@ -110,7 +111,7 @@ fn a_replica_that_has_moved_away_frees_its_disk() {
     dev.client("a").load((0..400).map(|id| format!("OBJ.PUT {id} blob {}", noise(id))));
     let before = stored_bytes(&dev, "a-leader-1");
     (0..3).for_each(|_| dev.fault("add a leader"));
-    reshape(&site, "resume");
+    reconfigure(&site, "resume");
     eventually("half its room is free", || stored_bytes(&dev, "a-leader-1") < before / 2);
     assert!((0..400).step_by(7).all(|id| dev.client("a").data(format!("{id} FRESH")) == Some(noise(id))));
 }
@@ -128,7 +129,7 @@ fn a_leader_that_is_gone_for_good_is_replaced_and_its_shards_can_then_lose_anoth
         note(lost_at + 600.0);
         dev.fault("kill b-leader-1");
         dev.fault("add b leader --replace b-leader-1");
-        reshape(&site, "resume --at-once 7");
+        reconfigure(&site, "resume --at-once 7");
         note(now());
     });
     await_health(&site);
@@ -152,12 +153,12 @@ fn a_home_moves_and_a_region_is_drained_and_a_retry_still_meets_its_first_attemp
     };
     let (first, before) = (add(&mut db), homes(&mut db));
     verified(&site, || {
-        reshape(&site, "drain b");
+        reconfigure(&site, "drain b");
         eventually("b is no home", || !homes(&mut db).contains(&"b".into()));
         assert_eq!(add(&mut db), first);
-        reshape(&site, "undrain b");
+        reconfigure(&site, "undrain b");
         eventually("the homes are back", || homes(&mut db) == before);
-        reshape(&site, "home d 0 1 2 3 4 5");
+        reconfigure(&site, "home d 0 1 2 3 4 5");
     });
     assert!(homes(&mut db).iter().all(|home| home == "d"));
     assert_eq!(add(&mut db), first);
@@ -179,7 +180,7 @@ fn a_secure_cluster_takes_a_new_leader_from_an_admin_alone() {
     let resume = |password: &str| {
         let environment = [("LIANA_CA", authority), ("LIANA_PASSWORD", password.trim())];
         let mut command =
-            site.spawn_with(&format!("reshape resume --connect {}", site.address()), &environment);
+            site.spawn_with(&format!("reconfigure resume --connect {}", site.address()), &environment);
         (command.wait().success(), command.output())
     };
     eventually(
@@ -199,9 +200,9 @@ fn a_leader_moves_to_another_address_and_slips_of_the_hand_are_refused() {
         format!("add b-leader-1 --role leader --region b --address 127.0.0.1:{peer} --http 127.0.0.1:{http}");
     assert!(refusal(&site, &format!("{add} --replace b-leader-1")).contains("cannot replace itself"));
     assert!(refusal(&site, "remove a-follower-1").contains("its own way in"));
-    assert!(reshape(&site, "remove b-follower-1 --dry-run").contains("b-follower-1 will be removed"));
+    assert!(reconfigure(&site, "remove b-follower-1 --dry-run").contains("b-follower-1 will be removed"));
 
-    assert!(reshape(&site, &add).contains("b-leader-1 will have new addresses"));
+    assert!(reconfigure(&site, &add).contains("b-leader-1 will have new addresses"));
     eventually("it says what it needs", || dev.log("b-leader-1").contains("until it is restarted"));
     dev.fault("kill b-leader-1");
     let data = dev.data("b-leader-1");
@@ -231,8 +232,8 @@ fn reads_and_writes_go_on_while_the_catalog_has_no_leader() {
     let dev = Dev::start(&site, &["a", "b"], 20, "--shards 2 --followers 1");
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE friend INVERSE friend");
-    reshape(&site, "home a 0 1");
-    reshape(&site, "home b 2");
+    reconfigure(&site, "home a 0 1");
+    reconfigure(&site, "home b 2");
     await_health(&site);
     dev.fault("kill b");
     dev.fault("kill a-follower-1");

@@ -12,20 +12,20 @@ use liana_protocol::client::{Access, User, Users};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
-use crate::pass::Pass;
-use crate::trust::{ANY_NODE, OPERATOR, name_of, roots, trusting};
+use crate::credentials::Credentials;
+use crate::trust::{ANY_NODE, OPERATOR, roots, tls_name_of, trusting};
 
 const AUTHORITY_KEY: &str = "ca.key";
 const AUTHORITY: &str = "ca.pem";
 const USERS: &str = "users.toml";
 
 #[derive(Clone, Debug)]
-pub struct Folder(pub PathBuf);
+pub struct KeyFolder(pub PathBuf);
 
-impl Folder {
+impl KeyFolder {
     /// The usual place: `cluster.keys` for `cluster.toml`.
-    pub fn beside(cluster_file: &Path) -> Folder {
-        Folder(cluster_file.with_extension("keys"))
+    pub fn beside(cluster_file: &Path) -> KeyFolder {
+        KeyFolder(cluster_file.with_extension("keys"))
     }
 
     /// Makes a certificate for each node, and a user named after each role. Returns their passwords, which
@@ -45,7 +45,7 @@ impl Folder {
     pub fn certify(&self, cluster: &ClusterSpec, node: &NodeSpec) -> Result<()> {
         let issuer = self.issuer(cluster)?;
         let mut names = vec![
-            name_of(&node.name).to_str().into_owned(),
+            tls_name_of(&node.name).to_str().into_owned(),
             ANY_NODE.into(),
             "localhost".into(),
             "127.0.0.1".into(),
@@ -71,13 +71,13 @@ impl Folder {
 
     /// A pass with the admin role at the nodes' HTTP addresses. Whoever holds the authority's key could make
     /// a node anyway, so this grants nothing new. The pass's own key is never written down.
-    pub fn operator(&self, cluster: &ClusterSpec) -> Result<Pass> {
+    pub fn operator(&self, cluster: &ClusterSpec) -> Result<Credentials> {
         let (mut certificate, key) = (CertificateParams::new([OPERATOR.to_owned()])?, KeyPair::generate()?);
         certificate.distinguished_name.push(DnType::CommonName, "operator");
         let chain = vec![certificate.signed_by(&key, &self.issuer(cluster)?)?.into()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
         let config = trusting(roots(&self.authority())?)?.with_client_auth_cert(chain, key)?;
-        Ok(Pass { tls: Some(Arc::new(config)), password: None })
+        Ok(Credentials { tls: Some(Arc::new(config)), password: None })
     }
 
     /// Adds the user, or replaces it, and returns its new password.

@@ -6,9 +6,9 @@ use std::io::{self, Write};
 
 use anyhow::{Result, ensure};
 use liana_health::Status;
-use liana_security::Pass;
+use liana_security::Credentials;
 
-use crate::survey::{self, Peers};
+use liana_http::survey::{self, Peers};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,7 +34,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn ask(args: &Args) -> Result<Status> {
-    let pass = Pass::from_environment()?;
+    let pass = Credentials::from_environment()?;
     let members = survey::discover(&args.connect, pass).await?;
     Ok(survey::status(members, &Peers::new(pass.clone())).await)
 }

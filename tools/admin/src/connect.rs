@@ -1,0 +1,94 @@
+//! The flags that say how to reach a cluster as a client.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use liana_client::{Client, Config};
+use liana_security::Credentials;
+use redis::IntoConnectionInfo;
+
+use crate::Nodes;
+
+/// Long enough for several failovers, and well short of the minute after which a replica releases an unused pin.
+const RETRY_FOR: Duration = Duration::from_secs(20);
+
+/// The connection flags that `liana reconfigure` and the data commands share.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectArgs {
+    /// Any follower, as HOST:PORT or `redis[s]://[USER:PASSWORD@]HOST:PORT`
+    #[arg(long, global = true, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
+    connect: String,
+    /// The user to log in as. Put the password in LIANA_PASSWORD, so that it stays out of the process list
+    #[arg(long, global = true, value_name = "NAME", env = "LIANA_USER")]
+    user: Option<String>,
+    /// Use TLS, and trust the certificate authority in this PEM file
+    #[arg(long, global = true, value_name = "FILE", env = "LIANA_CA")]
+    ca: Option<PathBuf>,
+}
+
+impl ConnectArgs {
+    /// Connects, and runs `job` to its end. The job runs on the calling thread and the connections on other threads,
+    /// so the job may block on files.
+    pub fn run(&self, job: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        runtime()?.block_on(self.connect_and_run(job))
+    }
+
+    /// Like [`run`](Self::run), but fails early, with the reason, if any shard is lost.
+    ///
+    /// A lost shard answers `UNAVAILABLE`, just as a shard in a failover does, so the job by itself would retry for a
+    /// long time and then fail without saying why. The cluster's status is therefore fetched while the job runs.
+    pub fn run_on_every_shard(&self, job: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        runtime()?.block_on(async {
+            let result = tokio::select! {
+                result = self.connect_and_run(job) => result,
+                Some(lost_shards) = self.describe_lost_shards() => return Err(anyhow!(lost_shards)),
+            };
+            let Err(error) = result else { return Ok(()) };
+            match self.describe_lost_shards().await {
+                Some(lost_shards) => Err(error.context(lost_shards)),
+                None => Err(error),
+            }
+        })
+    }
+
+    async fn connect_and_run(&self, job: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
+        job(Client::connect(self.client_config()?).await?).await
+    }
+
+    /// Returns `None` if no shard is lost, or if the nodes' HTTP addresses cannot be reached.
+    async fn describe_lost_shards(&self) -> Option<String> {
+        let first = self.connect.split(',').next()?;
+        let url = if first.contains("://") { first.to_owned() } else { format!("redis://{first}") };
+        let info = url.into_connection_info().ok()?;
+        let password = password().or_else(|| info.redis_settings().password().map(str::to_owned));
+        let credentials = Credentials::new(self.ca.as_deref(), password).ok()?;
+        let nodes = Nodes::discover(&info.addr().to_string(), &credentials).await.ok()?;
+        let losses = nodes.status().await.losses();
+        if losses.is_empty() { None } else { Some(losses.join("; ")) }
+    }
+
+    fn client_config(&self) -> Result<Config> {
+        let mut config = Config::new(&self.connect).retry_for(RETRY_FOR);
+        if let Some(user) = &self.user {
+            config = config.user(user);
+        }
+        if let Some(password) = password() {
+            config = config.password(password);
+        }
+        if let Some(path) = &self.ca {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            config = config.authority(pem);
+        }
+        Ok(config)
+    }
+}
+
+fn password() -> Option<String> {
+    std::env::var("LIANA_PASSWORD").ok().filter(|text| !text.is_empty())
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
+}

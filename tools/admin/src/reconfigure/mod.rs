@@ -1,0 +1,129 @@
+//! `liana reconfigure`: changes the cluster config while the cluster serves.
+//!
+//! The command works in two phases, and keeps no state of its own, so it may be interrupted at any time.
+//!
+//! 1. It records the *desired state* in the cluster config: for example, that a node has joined or is to leave. The
+//!    config lives in the catalog shard, and is replaced by compare-and-set on its epoch.
+//! 2. It reconciles. In each step it marks a few shards as moving, waits until their Raft groups have made the
+//!    membership change by themselves, and then records that they have arrived, which lets the old replicas be deleted.
+//!
+//! `liana reconfigure resume` runs only the second phase.
+
+mod reconciler;
+mod request;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use liana_client::Client;
+use liana_model::cluster::{Role, Topology};
+
+use self::reconciler::Reconciler;
+use self::request::Request;
+use crate::ConnectArgs;
+
+const CONCURRENT_PROBES: usize = 64;
+
+/// The arguments of `liana reconfigure`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    request: Request,
+    /// Print what would change, and change nothing
+    #[arg(long, global = true)]
+    dry_run: bool,
+    /// Record the change, but move no shards yet; `liana reconfigure resume` moves them
+    #[arg(long, global = true)]
+    no_wait: bool,
+    /// How many shards may move at once
+    #[arg(long, global = true, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
+    at_once: u16,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+/// Records the requested change and, unless told not to wait, returns once every shard has moved.
+pub fn run(args: Args) -> Result<()> {
+    args.connect.run(async |client| reconfigure(&args, &client).await)
+}
+
+async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
+    let mut reconciler = Reconciler::new(client);
+    let current = reconciler.fetch().await?;
+    if let Request::File = args.request {
+        print!("{}", toml::to_string(current.spec())?);
+        return Ok(());
+    }
+    let is_standalone = matches!(current.nodes(), [leader, follower] if leader.http == follower.http);
+    ensure!(
+        !is_standalone,
+        "a standalone `liana serve` cannot be reconfigured; restore a backup of it into a cluster"
+    );
+    reconciler.probe(current.catalog_shard(), &current).await?;
+
+    let edits = args.request.edits(&current)?;
+    let edited = current.edited(&edits).context("refused")?;
+    let desired = edited.as_ref().unwrap_or(&current);
+    ensure!(
+        keeps_a_follower(desired, &connected_region(client).await?),
+        "refused: this would remove the last follower of the region that this command is connected to; \
+         --connect to a follower in another region"
+    );
+    print_node_changes(&current, desired);
+    print_shard_moves(desired);
+    // Nothing is recorded unless every shard that must move has a working majority.
+    let probes = stream::iter(desired.wanted_moves()).map(|(shard, _)| reconciler.probe(shard, &current));
+    probes.buffer_unordered(CONCURRENT_PROBES).try_for_each(async |_| Ok(())).await?;
+    if args.dry_run {
+        return Ok(());
+    }
+    let recorded = reconciler.record(&edits).await?;
+    args.request.write_cluster_file(&recorded)?;
+    if args.no_wait {
+        println!("Recorded. To move the shards, run: liana reconfigure resume");
+        return Ok(());
+    }
+    reconciler
+        .move_shards(args.at_once.into())
+        .await
+        .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")
+}
+
+async fn connected_region(client: &Client) -> Result<String> {
+    let info: redis::InfoDict = client.call(&redis::cmd("INFO")).await?;
+    info.get("region").context("the server does not report its region")
+}
+
+fn keeps_a_follower(config: &Topology, region: &str) -> bool {
+    let mut nodes = (0..).zip(config.nodes());
+    nodes.any(|(id, node)| node.role == Role::Follower && node.region == region && !config.is_removed(id))
+}
+
+fn print_node_changes(current: &Topology, desired: &Topology) {
+    for (id, node) in (0..).zip(desired.nodes()) {
+        let is_leaving = !desired.changes().is_staying(id) && !current.is_removed(id);
+        match current.nodes().get(usize::from(id)) {
+            None => println!("{} will join {}, as a {}.", node.name, node.region, node.role.as_str()),
+            Some(_) if is_leaving => println!("{} will be removed permanently.", node.name),
+            Some(old) if old != node => println!("{} will have new addresses.", node.name),
+            Some(_) => {}
+        }
+    }
+}
+
+fn print_shard_moves(config: &Topology) {
+    let moves = config.wanted_moves();
+    for (id, node) in (0..).zip(config.nodes()) {
+        let gains = moves.iter().filter(|(shard, to)| !config.group(*shard).has(id) && to.has(id)).count();
+        let losses = moves.iter().filter(|(shard, to)| config.group(*shard).has(id) && !to.has(id)).count();
+        if gains > 0 || losses > 0 {
+            println!("{} will gain {gains} replicas, and give up {losses}.", node.name);
+        }
+    }
+    let rehomed =
+        moves.iter().filter(|(shard, to)| config.region_of(to.voters[0]) != config.home(*shard)).count();
+    println!(
+        "{} shards are to move, {rehomed} of them to another home region; {} are already moving.",
+        moves.len(),
+        config.moving().count()
+    );
+}

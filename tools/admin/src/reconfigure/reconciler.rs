@@ -1,0 +1,125 @@
+//! Moves a cluster from config to config until every shard is where the desired state puts it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::try_join_all;
+use liana_client::{Client, Error};
+use liana_model::ShardId;
+use liana_model::cluster::{Edit, LogPosition, Topology};
+use redis::{Value, cmd};
+use tokio::time::sleep;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A committed config reaches the follower within this many polls.
+const MAX_POLLS_FOR_CONFIG: usize = 100;
+/// The time that followers get to switch to a new replica before the old replica is deleted.
+const SWITCHOVER_DELAY: Duration = Duration::from_millis(600);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Reads and replaces the cluster config through one follower.
+pub struct Reconciler<'a> {
+    client: &'a Client,
+    /// The cluster is known to have reached this epoch, although the follower may not have heard of it yet.
+    known_epoch: u64,
+}
+
+impl<'a> Reconciler<'a> {
+    pub fn new(client: &'a Client) -> Reconciler<'a> {
+        Reconciler { client, known_epoch: 0 }
+    }
+
+    /// Returns a config that is at least as new as the last one proposed.
+    pub async fn fetch(&self) -> Result<Topology> {
+        for _ in 0..MAX_POLLS_FOR_CONFIG {
+            let config = Topology::decode(&self.client.call::<Vec<u8>>(&cmd("SHAPE.GET")).await?)?;
+            if config.epoch() >= self.known_epoch {
+                return Ok(config);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        bail!("the follower has not received the cluster config of epoch {}", self.known_epoch)
+    }
+
+    /// Applies the edits, retrying if another operator changes the config meanwhile, and returns the result.
+    pub async fn record(&mut self, edits: &[Edit]) -> Result<Topology> {
+        loop {
+            let current = self.fetch().await?;
+            match current.edited(edits)? {
+                Some(next) => self.propose(&next).await?,
+                None => return Ok(current),
+            }
+        }
+    }
+
+    /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or another operator's.
+    async fn propose(&mut self, next: &Topology) -> Result<()> {
+        match self.client.call::<Value>(cmd("SHAPE.SET").arg(next.encode())).await {
+            Ok(_) | Err(Error::Conflict(_)) => self.known_epoch = next.epoch(),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Returns the shard's log position if its Raft group has the members that `config` gives it. The probe is a
+    /// write, so success also proves that the shard has a working majority.
+    pub async fn probe(&self, shard: ShardId, config: &Topology) -> Result<Option<LogPosition>> {
+        let reply = self.client.call(cmd("SHARD.ARRIVED").arg(shard).arg(config.epoch())).await;
+        let (index, term, _): (u64, u64, Value) = reply.with_context(|| {
+            format!("shard {shard} cannot be changed without a working majority; see liana status")
+        })?;
+        if index == 0 { Ok(None) } else { Ok(Some(LogPosition { term, index })) }
+    }
+
+    /// Moves up to `at_once` shards at a time, and returns once every shard is where it should be.
+    pub async fn move_shards(&mut self, at_once: usize) -> Result<()> {
+        let began = Instant::now();
+        let mut printed_at = began;
+        let mut moved = 0;
+        loop {
+            let config = self.fetch().await?;
+            let arrivals = self.arrivals(&config).await?;
+            if let Some(next) = config.next_step(&arrivals, at_once) {
+                if !arrivals.is_empty() {
+                    sleep(SWITCHOVER_DELAY).await;
+                }
+                self.propose(&next).await?;
+                moved += arrivals.len();
+                println!(
+                    "{moved} moved, {} moving, {} to go",
+                    next.moving().count(),
+                    next.wanted_moves().len()
+                );
+                printed_at = Instant::now();
+            } else if config.moving().count() == 0 {
+                let seconds = began.elapsed().as_secs_f64();
+                println!("Done in {seconds:.1} s. The cluster config is at epoch {}.", config.epoch());
+                return Ok(());
+            } else if printed_at.elapsed() > PROGRESS_INTERVAL {
+                println!("{}", describe_wait(&config));
+                printed_at = Instant::now();
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Finds the moving shards that have finished their membership change.
+    async fn arrivals(&self, config: &Topology) -> Result<BTreeMap<ShardId, LogPosition>> {
+        let positions = try_join_all(config.moving().map(|shard| self.probe(shard, config))).await?;
+        Ok(config.moving().zip(positions).filter_map(|(shard, position)| Some((shard, position?))).collect())
+    }
+}
+
+fn describe_wait(config: &Topology) -> String {
+    let shards = config.moving().map(|shard| shard.to_string()).collect::<Vec<_>>().join(", ");
+    let joining = |shard| {
+        config.group(shard).replicas().filter(move |node| !config.placement(shard).from.contains(node))
+    };
+    let nodes: BTreeSet<_> = config.moving().flat_map(joining).map(|node| &*config.node(node).name).collect();
+    if nodes.is_empty() {
+        format!("Shards {shards} are waiting for their new voters to catch up.")
+    } else {
+        format!("Shards {shards} are waiting for {} to start and catch up.", Vec::from_iter(nodes).join(", "))
+    }
+}

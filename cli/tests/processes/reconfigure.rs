@@ -199,7 +199,7 @@ fn a_leader_moves_to_another_address_and_slips_of_the_hand_are_refused() {
     let add =
         format!("add b-leader-1 --role leader --region b --address 127.0.0.1:{peer} --http 127.0.0.1:{http}");
     assert!(refusal(&site, &format!("{add} --replace b-leader-1")).contains("cannot replace itself"));
-    assert!(refusal(&site, "remove a-follower-1").contains("its own way in"));
+    assert!(refusal(&site, "remove a-follower-1").contains("the last follower of the region"));
     assert!(reconfigure(&site, "remove b-follower-1 --dry-run").contains("b-follower-1 will be removed"));
 
     assert!(reconfigure(&site, &add).contains("b-leader-1 will have new addresses"));

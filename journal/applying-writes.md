@@ -11,7 +11,7 @@ All figures here are from a shared machine of 32 cores, with a load average of 1
 ## Two remedies
 
 **Prefetch.** Each replica reads an entry's rows on the reader threads as soon as the entry is appended, and applies it when they have arrived.
-[The module](../core/store/src/machine/prefetch/mod.rs) explains how a late read is kept from bringing back an old row.
+[The module](../core/store/src/state/prefetch/mod.rs) explains how a late read is kept from bringing back an old row.
 
 **Replicate effects.** The primary evaluates each entry once, over an overlay of the entries in flight, and logs the rows that result. The other replicas
 write those rows without reading any. Commit ed199ed has it, far enough to measure: it has no prefetch at the primary, does not handle damage, and the

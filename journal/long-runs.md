@@ -34,7 +34,7 @@ first one read them all, and the leader answered nothing meanwhile.
 |---|---|
 | Let every `OBJ.PUT` raise the counter | One large id would push all later ids past 2^53, where JavaScript loses them. A ceiling only moves the run of taken ids to just above it. |
 | Keep a few intervals that cover the taken ids, and never read | With random ids, such as hashes, the intervals grow until they cover everything. |
-| After each taken id, jump twice as far | **Kept** ([ids.rs](../core/store/src/machine/ids.rs)). It needs no state, and leaves a run of any length in a few dozen reads. |
+| After each taken id, jump twice as far | **Kept** ([ids.rs](../core/store/src/state/ids.rs)). It needs no state, and leaves a run of any length in a few dozen reads. |
 
 After `liana import` of 3,000,000 ids from 2^50 on, the first `OBJ.ADD` took 1.6 ms and the second 1.4 ms. The jumps skipped 422,000 free ids.
 

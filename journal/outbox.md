@@ -27,7 +27,7 @@ The accounts are a different problem, which grows with time: their memory and th
 | One outbox for each shard, with a single cursor at the source | Not built. One destination that is down would stop the shard from settling anything. |
 | One delivery for each pair of nodes | Not built. Messages to one node already share packets, and each destination would still need its own entry. |
 | Keep the accounts on disk, and prefetch them | Not built. It adds a read at the source for every link. |
-| A source keeps only the backlogs that are not empty, and a destination's cursor is a prefetched row | **Kept** ([outbox.rs](../core/store/src/machine/outbox.rs)). |
+| A source keeps only the backlogs that are not empty, and a destination's cursor is a prefetched row | **Kept** ([outbox.rs](../core/store/src/state/outbox.rs)). |
 | Many shards share one Raft group | Not built. It is the only option that would meet the aim, and it changes placement, recovery and streams. |
 
 A source can forget a pair because a new backlog is numbered from above every number that the shard has used. The protocol already let a cursor jump

@@ -10,8 +10,8 @@ use liana_model::command::{Command, InverseWrite, Outcome, Receipt};
 use liana_model::recovery::Loss;
 use liana_model::{Map, Millis, Now, ShardId, Version};
 use liana_protocol::peer::Proposal;
-use liana_store::disk::{DiskError, Result};
-use liana_store::{Replica, Store, Ticket, Waiting};
+use liana_store::engine::{DiskError, Result};
+use liana_store::{PendingInverse, Replica, ReplyAddress, Store};
 
 use crate::routing::{Router, attempt_of_inverse, inverse_request, source_of_inverse};
 
@@ -42,8 +42,8 @@ struct Channel {
 }
 
 struct Client {
-    ticket: Ticket,
-    waiting: Waiting,
+    ticket: ReplyAddress,
+    waiting: PendingInverse,
     since: Millis,
 }
 
@@ -55,7 +55,7 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    pub fn hold(&mut self, shard: ShardId, ticket: Ticket, waiting: Waiting, now: Now) {
+    pub fn hold(&mut self, shard: ShardId, ticket: ReplyAddress, waiting: PendingInverse, now: Now) {
         let pair = (shard, waiting.to);
         // With many shards, a channel usually carries one write and is then dropped.
         let new = || Channel { clients: VecDeque::with_capacity(1), ..Channel::default() };
@@ -118,8 +118,8 @@ impl Delivery {
     fn review_backlogs(&mut self, store: &mut Store) {
         let (mut former, mut settlements) = (std::mem::take(&mut self.channels), Vec::new());
         self.channels.reserve(former.len());
-        for replica in store.replicas().filter(|replica| replica.leads()) {
-            for (&to, backlog) in replica.backlogs() {
+        for replica in store.replicas().filter(|replica| replica.is_primary()) {
+            for (&to, backlog) in replica.outbox_backlogs() {
                 let pair = (replica.shard(), to);
                 let channel = former.remove(&pair).unwrap_or_default();
                 if channel.confirmed > backlog.settled {
@@ -143,7 +143,7 @@ impl Channel {
         // A replica that has diverged may have applied writes that the shard's true history does not have.
         let is_sound = |replica: &&Replica| replica.loss(now) != Some(Loss::Divergence);
         let Some(replica) = router.store.replica(from).filter(is_sound) else { return Ok(()) };
-        let backlog = replica.backlog(to);
+        let backlog = replica.outbox_backlog(to);
         self.confirmed = self.confirmed.max(backlog.settled);
         self.sent = self.sent.max(self.confirmed);
         let (first, last) = (self.sent + 1, backlog.issued.min(self.confirmed + WINDOW));
@@ -183,14 +183,15 @@ impl Channel {
         router: &mut Router,
         now: Now,
     ) {
-        let through = through.min(router.store.replica(from).map_or(0, |replica| replica.backlog(to).issued));
+        let through =
+            through.min(router.store.replica(from).map_or(0, |replica| replica.outbox_backlog(to).issued));
         if through > self.confirmed {
             (self.confirmed, self.progress_at) = (through, now.steady);
         }
         let mut unreported = Vec::new();
         for _ in 0..self.clients.partition_point(|client| client.waiting.sequence <= through) {
             let client = self.clients.pop_front().expect("it was counted");
-            let Waiting { receipt, sequence, ref write, .. } = client.waiting;
+            let PendingInverse { receipt, sequence, ref write, .. } = client.waiting;
             let report =
                 reports.binary_search_by_key(&sequence, |report| report.0).ok().map(|at| reports[at].1);
             match if write.report.is_some() { report } else { Some(receipt.version) } {

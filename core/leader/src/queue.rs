@@ -58,7 +58,7 @@ impl ReadQueue {
                 self.reading[usize::from(job.is_slow())] -= 1;
                 continue;
             };
-            let area = replica.area();
+            let area = replica.prefix();
             let has_room = |batch: &&mut ItemReads| batch.jobs.len() < BATCH && !batch.jobs[0].1.is_slow();
             match batches.last_mut().filter(has_room).filter(|_| !job.is_slow()) {
                 Some(batch) => batch.jobs.push((area, job)),

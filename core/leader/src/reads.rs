@@ -4,9 +4,10 @@ use bytes::Bytes;
 use liana_model::list::List;
 use liana_model::query::{LONG_WALK, Query};
 use liana_model::{Id, Key, NodeId, ShardId};
-use liana_store::disk::{Area, Result};
+use liana_store::engine::{CopyPrefix, Result};
 use liana_store::{
-    ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Item, PrefetchRead, PrefetchResults, Reader,
+    ChunkRead, ChunkReadResult, ChunkWrite, ChunkWriteResult, PrefetchRead, PrefetchResults, Reader,
+    StoredItem,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -33,8 +34,8 @@ pub enum ReadResults {
     Items(ItemsFound),
     Page(PageFound),
     Prefetch(PrefetchResults),
-    Chunks(ChunksFound),
-    Table(ChunksWritten),
+    Chunks(ChunkReadResult),
+    Table(ChunkWriteResult),
 }
 
 pub(crate) struct Job {
@@ -52,11 +53,11 @@ pub(crate) enum Task {
 
 pub struct ItemReads {
     pub(crate) reader: Reader,
-    pub(crate) jobs: Vec<(Area, Job)>,
+    pub(crate) jobs: Vec<(CopyPrefix, Job)>,
 }
 
 pub struct ItemsFound {
-    pub(crate) jobs: Vec<(Area, Job)>,
+    pub(crate) jobs: Vec<(CopyPrefix, Job)>,
     /// For each job, or `None` if it was shed.
     pub(crate) found: Vec<Option<States>>,
 }
@@ -74,7 +75,7 @@ impl Job {
         }
     }
 
-    fn run(&self, item: Item) -> Result<States> {
+    fn run(&self, item: StoredItem) -> Result<States> {
         Ok(match &self.task {
             Task::Fill { depth, .. } => smallvec![item.fill(*depth)?],
             Task::ListFilter(Stretch { from, limit, .. }) => {

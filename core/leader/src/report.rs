@@ -61,7 +61,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
             Health::ReadOnly => Condition::ReadOnly,
         },
         may_answer: replica.may_answer(now),
-        leads: replica.lead().filter(|_| replica.leads()).map(|lead| lead.term),
+        leads: replica.primary().filter(|_| replica.is_primary()).map(|lead| lead.term),
         awaits_voters: replica.members().awaits_voters,
         lag_ms: replica.watermark().lag(now),
     }

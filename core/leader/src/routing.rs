@@ -9,7 +9,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Health, Lead, Links, Message, Proposal};
-use liana_store::{Store, Ticket};
+use liana_store::{ReplyAddress, Store};
 
 /// A shard takes no more writes whose inverses would join a backlog this long.
 const MAX_UNSETTLED: u64 = 50_000;
@@ -61,13 +61,16 @@ impl Router {
     }
 
     pub fn reachable_lead(&self, shard: ShardId) -> Option<Lead> {
-        self.store.replica(shard)?.lead().filter(|lead| lead.node == self.me || self.links.is_up(lead.node))
+        self.store
+            .replica(shard)?
+            .primary()
+            .filter(|lead| lead.node == self.me || self.links.is_up(lead.node))
     }
 
     /// `via` is the node that delivered it, which may be this one.
     pub fn propose(&mut self, via: NodeId, proposal: Proposal) {
         let (shard, ticket) =
-            (proposal.shard, Ticket { via, origin: proposal.origin, request: proposal.request });
+            (proposal.shard, ReplyAddress { via, origin: proposal.origin, request: proposal.request });
         let lead =
             self.reachable_lead(shard).filter(|lead| proposal.term.is_none_or(|term| term == lead.term));
         self.unanswered += u64::from(via != self.me);
@@ -121,7 +124,12 @@ impl Router {
         }
     }
 
-    pub fn answer(&mut self, shard: ShardId, Ticket { via, origin, request }: Ticket, outcome: Outcome) {
+    pub fn answer(
+        &mut self,
+        shard: ShardId,
+        ReplyAddress { via, origin, request }: ReplyAddress,
+        outcome: Outcome,
+    ) {
         if via == self.me && self.store.shards().contains(source_of_inverse(request)) {
             return self.outcomes.push((shard, request, outcome));
         }
@@ -135,7 +143,7 @@ impl Router {
     }
 
     pub fn pass_back(&mut self, shard: ShardId, origin: NodeId, request: u64, outcome: Outcome) {
-        self.answer(shard, Ticket { via: origin, origin, request }, outcome);
+        self.answer(shard, ReplyAddress { via: origin, origin, request }, outcome);
     }
 
     /// Any follower may be waiting for an outcome from that leader, even one that streams from here no longer.
@@ -153,6 +161,8 @@ impl Router {
     fn owes_too_much(&self, proposal: &Proposal) -> bool {
         let Command::Write(write) = &proposal.command else { return false };
         let Some((_, Some(far))) = self.topology.shards_for(&write.operation) else { return false };
-        self.store.replica(proposal.shard).is_some_and(|replica| replica.backlog(far).count() > MAX_UNSETTLED)
+        self.store
+            .replica(proposal.shard)
+            .is_some_and(|replica| replica.outbox_backlog(far).count() > MAX_UNSETTLED)
     }
 }

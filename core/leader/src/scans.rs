@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use liana_model::scan::{NoPage, Page, Pin, Scan};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Links, Message};
-use liana_store::disk::Result;
-use liana_store::{Pinned, Store};
+use liana_store::engine::Result;
+use liana_store::{PinnedShard, Store};
 
 use crate::damage::unless_damaged;
 
@@ -20,7 +20,7 @@ const MAX_READING: usize = 16;
 #[derive(Default)]
 pub struct Scans {
     /// With when each was last used.
-    pins: BTreeMap<(ShardId, Pin), (Pinned, Millis)>,
+    pins: BTreeMap<(ShardId, Pin), (PinnedShard, Millis)>,
     pub queued: Vec<PageRead>,
     reading: usize,
 }
@@ -30,7 +30,7 @@ pub struct PageRead {
     follower: NodeId,
     request: u64,
     scan: Scan,
-    pinned: Pinned,
+    pinned: PinnedShard,
 }
 
 pub struct PageFound {
@@ -41,7 +41,7 @@ pub struct PageFound {
 }
 
 impl Scans {
-    pub fn keep(&mut self, shard: ShardId, pin: Pin, pinned: Pinned, now: Now) {
+    pub fn keep(&mut self, shard: ShardId, pin: Pin, pinned: PinnedShard, now: Now) {
         let others = self.pins.range((shard, 0)..=(shard, Pin::MAX));
         if others.clone().count() >= PINS_PER_SHARD {
             let idlest = others.min_by_key(|(_, (_, used_at))| used_at).map(|(&key, _)| key);

@@ -25,7 +25,7 @@ pub enum Shutdown {
 impl Shutdown {
     pub fn next(self, router: &Router, now: Now) -> Shutdown {
         match self {
-            Shutdown::HandingOver if !router.store.has_lead_to_pass() => {
+            Shutdown::HandingOver if !router.store.has_primary_to_hand_over() => {
                 Shutdown::Settling { since: now.steady }
             }
             Shutdown::Settling { since } if now.since(since) >= SETTLE => {

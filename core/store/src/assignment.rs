@@ -9,23 +9,23 @@ use liana_model::cluster::Topology;
 use liana_model::{NodeId, ShardId};
 
 #[derive(Clone, Debug)]
-pub struct Assignment {
+pub struct WorkerAssignment {
     workers: usize,
     /// For every shard of the cluster, since a later shape may bring any of them here.
     worker_of: Arc<[u16]>,
 }
 
-/// One worker's part of an [`Assignment`].
+/// One worker's part of an [`WorkerAssignment`].
 #[derive(Clone, Debug)]
 pub struct ShardSet {
-    assignment: Assignment,
+    assignment: WorkerAssignment,
     worker: usize,
 }
 
-impl Assignment {
+impl WorkerAssignment {
     /// Assigns the shards round-robin to at most `workers` workers. Those that the node should order go first and its other
     /// replicas next, so that each kind of work is spread evenly, whatever pattern the placement has.
-    pub fn balanced(topology: &Topology, me: NodeId, workers: usize) -> Assignment {
+    pub fn balanced(topology: &Topology, me: NodeId, workers: usize) -> WorkerAssignment {
         let is_held = |shard| topology.placement(shard).holders().any(|node| node == me);
         let catalog = topology.catalog_shard();
         let mut shards: Vec<_> = topology.shards().collect();
@@ -41,13 +41,13 @@ impl Assignment {
         for (turn, shard) in shards.into_iter().enumerate() {
             worker_of[usize::from(shard)] = (turn % workers) as u16;
         }
-        Assignment { workers, worker_of: worker_of.into() }
+        WorkerAssignment { workers, worker_of: worker_of.into() }
     }
 
     /// Names the worker of each shard, in order.
-    pub fn from_table(worker_of: &[u16]) -> Assignment {
+    pub fn from_table(worker_of: &[u16]) -> WorkerAssignment {
         let workers = worker_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
-        Assignment { workers, worker_of: worker_of.into() }
+        WorkerAssignment { workers, worker_of: worker_of.into() }
     }
 
     pub fn workers(&self) -> usize {
@@ -69,7 +69,7 @@ impl Assignment {
 impl ShardSet {
     /// The set of a node's only worker.
     pub fn all() -> ShardSet {
-        ShardSet { assignment: Assignment::from_table(&[]), worker: 0 }
+        ShardSet { assignment: WorkerAssignment::from_table(&[]), worker: 0 }
     }
 
     pub fn contains(&self, shard: ShardId) -> bool {
@@ -104,7 +104,7 @@ mod tests {
     #[test]
     fn each_worker_orders_as_many_shards_though_the_node_has_only_every_eighth() {
         let topology = cluster(4, 2, 64);
-        let assignment = Assignment::balanced(&topology, 0, 8);
+        let assignment = WorkerAssignment::balanced(&topology, 0, 8);
         for set in assignment.sets() {
             let ordered =
                 (0..64).filter(|&shard| set.contains(shard) && topology.group(shard).voters[0] == 0);
@@ -115,6 +115,6 @@ mod tests {
 
     #[test]
     fn a_node_has_no_more_workers_than_replicas() {
-        assert_eq!(Assignment::balanced(&cluster(1, 2, 6), 0, 32).workers(), 3);
+        assert_eq!(WorkerAssignment::balanced(&cluster(1, 2, 6), 0, 32).workers(), 3);
     }
 }

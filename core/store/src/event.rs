@@ -4,12 +4,12 @@ use liana_model::change::Change;
 use liana_model::scan::Pin;
 use liana_model::{NodeId, ShardId, Watermark};
 
-use crate::machine::Verdict;
-use crate::scan::Pinned;
+use crate::scan::PinnedShard;
+use crate::state::CommandResult;
 
 /// Says where a proposal's outcome must go. The store only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Ticket {
+pub struct ReplyAddress {
     /// The node that delivered the proposal.
     pub via: NodeId,
     pub origin: NodeId,
@@ -29,7 +29,7 @@ pub enum Event {
         watermark: Watermark,
     },
     /// The replica's state was replaced by a snapshot, so there is no telling what changed.
-    Replaced {
+    SnapshotInstalled {
         shard: ShardId,
     },
     /// The replica has started again from another copy, or is gone. Nothing known of the old copy holds any more.
@@ -42,16 +42,16 @@ pub enum Event {
     },
     Decided {
         shard: ShardId,
-        ticket: Ticket,
-        verdict: Verdict,
+        reply_to: ReplyAddress,
+        result: CommandResult,
     },
     Pinned {
         shard: ShardId,
         pin: Pin,
-        pinned: Pinned,
+        pinned: PinnedShard,
     },
     /// Who leads the group may have changed.
-    Elected {
+    PrimaryChanged {
         shard: ShardId,
     },
 }

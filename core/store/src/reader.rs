@@ -8,16 +8,16 @@ use liana_model::list::{Capacity, Link, Links, List, Position};
 use liana_model::query::Query;
 use liana_model::{Id, Key};
 
-use crate::disk::{Area, Read, Result, Space, decode, keys};
+use crate::engine::{CopyPrefix, Read, Result, Space, decode, keys};
 
 /// The store as it was at the end of one turn.
 #[derive(Clone)]
 pub struct Reader(pub(crate) Arc<dyn Read>);
 
 /// An item whose head has been read: an object's state, or the start of a list.
-pub struct Item<'a> {
+pub struct StoredItem<'a> {
     reader: &'a Reader,
-    area: Area,
+    area: CopyPrefix,
     key: Key,
     head: Bytes,
 }
@@ -45,15 +45,21 @@ impl Found {
 
 impl Reader {
     /// They are cheaper to read together.
-    pub fn items(&self, wanted: impl Iterator<Item = (Area, Key)> + Clone) -> Result<Vec<Item<'_>>> {
+    pub fn items(
+        &self,
+        wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
+    ) -> Result<Vec<StoredItem<'_>>> {
         let keys: Vec<_> = wanted.clone().map(|(area, key)| area.item(key)).collect();
         let heads = self.0.get_many(Space::Graph, &keys)?.into_iter().map(Option::unwrap_or_default);
-        Ok(wanted.zip(heads).map(|((area, key), head)| Item { reader: self, area, key, head }).collect())
+        Ok(wanted
+            .zip(heads)
+            .map(|((area, key), head)| StoredItem { reader: self, area, key, head })
+            .collect())
     }
 
     pub(crate) fn rows(
         &self,
-        area: Area,
+        area: CopyPrefix,
         key: Key,
         after: Position,
         mut visit: impl FnMut(Link) -> bool,
@@ -65,7 +71,7 @@ impl Reader {
     }
 }
 
-impl Item<'_> {
+impl StoredItem<'_> {
     /// The item's state. A list's holds `depth` links or more, if it has them and a cache can.
     pub fn fill(self, depth: u64) -> Result<Bytes> {
         let list = List::decode(&self.head);

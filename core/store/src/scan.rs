@@ -7,7 +7,7 @@ use liana_model::Key;
 use liana_model::list::{Link, Links, List, Position};
 use liana_model::scan::{Cursor, Page};
 
-use crate::disk::{Area, Result, Space, keys};
+use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::reader::Reader;
 
 /// A page ends once it has this many items and links, or this many bytes.
@@ -16,9 +16,9 @@ const BYTES: usize = 512 << 10;
 
 /// A shard as it was just after one entry of its log.
 #[derive(Clone)]
-pub struct Pinned {
+pub struct PinnedShard {
     pub(crate) reader: Reader,
-    pub(crate) area: Area,
+    pub(crate) area: CopyPrefix,
 }
 
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl Room {
     }
 }
 
-impl Pinned {
+impl PinnedShard {
     pub fn page(&self, from: Cursor) -> Result<Page> {
         let (heads, mut next) = self.heads(from.key)?;
         let (mut items, mut room) = (Vec::new(), Room::default());
@@ -105,7 +105,7 @@ impl Pinned {
     }
 }
 
-impl fmt::Debug for Pinned {
+impl fmt::Debug for PinnedShard {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         self.area.fmt(formatter)
     }

@@ -23,11 +23,11 @@ pub struct Settings {
     pub prefetch_bytes: usize,
     /// For all of a node's proposals that are undecided.
     pub proposal_bytes: usize,
-    pub start: Start,
+    pub start: StartMode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Start {
+pub enum StartMode {
     /// A node cannot tell from its own disk that the disk is old.
     Recovering,
     /// The operator says that the disk is not old. If it is old after all, acknowledged writes can be lost.
@@ -50,7 +50,7 @@ impl Default for Settings {
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
             proposal_bytes: 64 << 20,
-            start: Start::Recovering,
+            start: StartMode::Recovering,
         }
     }
 }

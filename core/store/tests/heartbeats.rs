@@ -8,7 +8,7 @@ use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Links;
 use liana_protocol::peer::raft::{GroupMessage, Kind, RaftMessage};
-use liana_store::disk::{DiskError, MemoryEngine};
+use liana_store::engine::{DiskError, MemoryEngine};
 use liana_store::{Settings, Store};
 
 const NOW: Now = Now { steady: 0, wall_us: 0 };
@@ -63,7 +63,7 @@ fn an_entry_that_does_not_decode_stops_the_store_and_sets_no_copy_aside() {
     let turn = |_| store.flush(&mut links, NOW).map(|_| store.synced(store.sync_wanted(), &mut links));
     let outcome = (0..10).try_for_each(turn);
     assert!(matches!(outcome, Err(DiskError::Invalid(_))), "{outcome:?}");
-    assert_eq!((store.damage().found, store.replica(0).unwrap().copies_set_aside()), (0, 0));
+    assert_eq!((store.damage().found, store.replica(0).unwrap().quarantined_copies()), (0, 0));
 }
 
 /// A counterexample from the model checker.

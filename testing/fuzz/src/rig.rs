@@ -8,8 +8,8 @@ use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{self, LinkEvent, Links, Message};
-use liana_store::Assignment;
-use liana_store::disk::{self, MemoryEngine};
+use liana_store::WorkerAssignment;
+use liana_store::engine::{self, MemoryEngine};
 
 use crate::commands::TYPES;
 
@@ -205,7 +205,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         store,
     };
     let disk = Arc::new(MemoryEngine::default());
-    let (assignment, mut workers) = (Assignment::from_table(&[0, 1, 0]), Vec::new());
+    let (assignment, mut workers) = (WorkerAssignment::from_table(&[0, 1, 0]), Vec::new());
     for shards in assignment.sets() {
         let nonce = nonce.wrapping_add((shards.worker() as u64) << 32);
         workers.push(Leader::open(disk.clone(), topology.clone(), (me, shards), nonce, settings).unwrap());
@@ -214,7 +214,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
 }
 
 /// Returns whether the leader has more to do.
-fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now) -> disk::Result<bool> {
+fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now) -> engine::Result<bool> {
     for (number, worker) in workers.iter_mut().enumerate() {
         dispatcher.mux.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
         for batch in worker.flush(now)? {

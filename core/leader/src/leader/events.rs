@@ -2,7 +2,7 @@
 
 use liana_model::Now;
 use liana_model::command::Outcome;
-use liana_store::{Event, Verdict};
+use liana_store::{CommandResult, Event};
 
 use super::Leader;
 use crate::streams::Outlet;
@@ -25,7 +25,7 @@ impl Leader {
                     self.admit_subscribers(shard, now);
                 }
             }
-            Event::Replaced { shard } => {
+            Event::SnapshotInstalled { shard } => {
                 self.snapshots_installed += 1;
                 self.fills.distrust(shard);
                 let replica = self.router.store.replica(shard).expect("it was replaced");
@@ -38,8 +38,8 @@ impl Leader {
             }
             Event::Lost { shard } => self.stop_serving(shard),
             Event::Pinned { shard, pin, pinned } => self.scans.keep(shard, pin, pinned, now),
-            Event::Elected { shard } => self.announce_lead(shard),
-            Event::Decided { shard, ticket, verdict: Verdict::Final(outcome) } => {
+            Event::PrimaryChanged { shard } => self.announce_lead(shard),
+            Event::Decided { shard, reply_to: ticket, result: CommandResult::Final(outcome) } => {
                 // The follower acknowledges a write once its watermark covers it, so it would ask for that next.
                 if let Outcome::Done(receipt) = &outcome {
                     let (streams, mut out) = self.streams();
@@ -47,7 +47,7 @@ impl Leader {
                 }
                 self.router.answer(shard, ticket, outcome)
             }
-            Event::Decided { shard, ticket, verdict: Verdict::Mirroring(write) } => {
+            Event::Decided { shard, reply_to: ticket, result: CommandResult::AwaitsInverse(write) } => {
                 self.delivery.hold(shard, ticket, write, now)
             }
         }

@@ -5,7 +5,7 @@ use liana_model::query::MAX_ANSWER;
 use liana_model::{Key, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Health, HeartbeatEntry, Message};
 use liana_store::Replica;
-use liana_store::disk::Result;
+use liana_store::engine::Result;
 
 use super::Leader;
 use crate::fills::Fills;
@@ -16,7 +16,7 @@ use crate::streams::{Applicant, Outlet};
 impl Leader {
     pub(super) fn link_changed(&mut self, peer: NodeId, up: bool) {
         self.router.links.set_up(peer, up);
-        self.router.store.link_changed(peer, up, &mut self.router.links);
+        self.router.store.connection_changed(peer, up, &mut self.router.links);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
             Role::Leader => {
@@ -32,8 +32,8 @@ impl Leader {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
             Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(from, heartbeat, links, now),
             Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
-            Message::Remind { shard, reported } => store.remind(shard, reported),
-            Message::Observe { shard, position } => store.observe(shard, position)?,
+            Message::Remind { shard, reported } => store.receive_reminder(shard, reported),
+            Message::Observe { shard, position } => store.observe_position(shard, position)?,
             Message::Subscribe { shard, stream, from: position, at_least, subscriptions } => {
                 let applicant = Applicant { number: stream, from: position, at_least, subscriptions };
                 self.streams.subscribe(shard, from, applicant);

@@ -9,8 +9,8 @@ use liana_health::ReplicaReport;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Health, LinkEvent, Links, Message};
-use liana_store::disk::{Engine, Result};
-use liana_store::{ChunksFound, ChunksWritten, ShardSet, Store};
+use liana_store::engine::{Engine, Result};
+use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
 use crate::delivery::Delivery;
 use crate::fills::Fills;
@@ -30,8 +30,8 @@ pub struct Leader {
     committed_shape: Option<Arc<Topology>>,
     snapshots_installed: u64,
     /// The next flush handles these two, since it knows the time.
-    chunks_found: Option<ChunksFound>,
-    chunks_written: Vec<ChunksWritten>,
+    chunks_found: Option<ChunkReadResult>,
+    chunks_written: Vec<ChunkWriteResult>,
     /// Whether the next flush must delete a replica that the shape has let go.
     deletion_due: bool,
     router: Router,
@@ -197,7 +197,7 @@ impl Leader {
         }
         let (streams, mut out) = self.streams();
         streams.flush(&mut out, now);
-        if let Some(shape) = self.router.store.committed_shape()?.map(Arc::new) {
+        if let Some(shape) = self.router.store.committed_config()?.map(Arc::new) {
             self.adopt(shape.clone())?;
             self.committed_shape = Some(shape);
         }
@@ -232,10 +232,10 @@ impl Leader {
             let health = replica.health(now);
             stats.replicas += 1;
             stats.replicas_current += usize::from(health == Health::Current);
-            stats.replicas_leading += usize::from(replica.leads());
+            stats.replicas_leading += usize::from(replica.is_primary());
             stats.replicas_lost += usize::from(health == Health::Lost);
             stats.replicas_rebuilding += usize::from(replica.is_rebuilding());
-            stats.copies_set_aside += replica.copies_set_aside();
+            stats.copies_set_aside += replica.quarantined_copies();
             stats.snapshots_sending += usize::from(replica.is_transferring());
         }
         stats
@@ -262,7 +262,7 @@ impl Leader {
         self.topology = topology;
         self.router.topology = self.topology.clone();
         let Router { store, links, .. } = &mut self.router;
-        store.adopt(self.topology.clone())?;
+        store.adopt_config(self.topology.clone())?;
         links.grow(self.topology.nodes().len());
         self.streams.reshape(store, links).into_iter().for_each(|shard| self.fills.distrust(shard));
         Ok(())

@@ -7,7 +7,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::raft::SharedHeartbeat;
 use liana_protocol::peer::{LinkEvent, Message, Multiplexer};
-use liana_store::Assignment;
+use liana_store::WorkerAssignment;
 
 use super::{Input, Output};
 use crate::routing::source_of_inverse;
@@ -15,12 +15,12 @@ use crate::routing::source_of_inverse;
 pub struct Dispatcher {
     pub mux: Multiplexer<Input>,
     me: NodeId,
-    assignment: Assignment,
+    assignment: WorkerAssignment,
 }
 
 impl Dispatcher {
     /// `topology` is the shape with which the workers have opened.
-    pub fn new(me: NodeId, topology: Arc<Topology>, assignment: Assignment) -> Dispatcher {
+    pub fn new(me: NodeId, topology: Arc<Topology>, assignment: WorkerAssignment) -> Dispatcher {
         Dispatcher { mux: Multiplexer::new(topology, assignment.workers()), me, assignment }
     }
 
@@ -130,7 +130,7 @@ mod tests {
     fn linked() -> (Dispatcher, Links) {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
         let (mut dispatcher, mut links) =
-            (Dispatcher::new(0, topology, Assignment::from_table(&[0, 1])), Links::new(2));
+            (Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1])), Links::new(2));
         dispatcher.handle(FOLLOWER, LinkEvent::Up);
         links.set_up(FOLLOWER, true);
         (dispatcher, links)

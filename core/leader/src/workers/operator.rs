@@ -4,13 +4,13 @@
 use liana_model::history::HistoryId;
 use liana_model::recovery::{CopyNumber, CopyReport, Recovery};
 use liana_model::{Now, ShardId};
-use liana_store::OrderResult;
-use liana_store::disk::Result;
+use liana_store::OperatorResult;
+use liana_store::engine::Result;
 
 use crate::Leader;
 
 /// See [`liana_store::Store::bootstrap`]. If any worker declines, none is changed.
-pub fn bootstrap(workers: &mut [&mut Leader], history: HistoryId) -> OrderResult {
+pub fn bootstrap(workers: &mut [&mut Leader], history: HistoryId) -> OperatorResult {
     if let Err(declined) = workers.iter().try_for_each(|worker| worker.store().may_bootstrap(history)) {
         return Ok(Err(declined));
     }
@@ -28,12 +28,12 @@ pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
 }
 
 /// Starts a new history of a shard from one of this node's copies.
-pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OrderResult {
+pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OperatorResult {
     worker_of(workers, order.shard).store_mut().recover(order, now)
 }
 
 /// Deletes a copy that was set aside, and with the last one a replica that has moved away.
-pub fn discard(workers: &mut [&mut Leader], shard: ShardId, copy: CopyNumber) -> OrderResult {
+pub fn discard(workers: &mut [&mut Leader], shard: ShardId, copy: CopyNumber) -> OperatorResult {
     let worker = worker_of(workers, shard);
     let result = worker.store_mut().discard(shard, copy)?;
     if result.is_ok() && worker.store().replica(shard).is_none() {

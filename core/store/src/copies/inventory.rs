@@ -6,8 +6,8 @@ use liana_model::history::{HistoryId, Position};
 use liana_model::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Area, DiskError, Draft, Read, ReadableRows, Result, Space, decode, keys};
-use crate::machine::Machine;
+use crate::engine::{CopyPrefix, DiskError, Draft, Read, ReadableRows, Result, Space, decode, keys};
+use crate::state::Machine;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inventory {
@@ -81,15 +81,15 @@ impl Inventory {
         self.shard
     }
 
-    pub fn area(&self, copy: CopyNumber) -> Area {
-        Area { shard: self.shard, copy }
+    pub fn area(&self, copy: CopyNumber) -> CopyPrefix {
+        CopyPrefix { shard: self.shard, copy }
     }
 
-    pub fn live(&self) -> Area {
+    pub fn live(&self) -> CopyPrefix {
         self.area(self.live)
     }
 
-    pub fn spare(&self) -> Area {
+    pub fn spare(&self) -> CopyPrefix {
         self.area(self.spare)
     }
 
@@ -167,7 +167,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::disk::MemoryEngine;
+    use crate::engine::MemoryEngine;
 
     #[test]
     fn each_snapshot_arrives_in_an_area_that_has_never_been_deleted() {

@@ -1,6 +1,6 @@
 //! The copies of a shard that one node keeps.
 //!
-//! A *copy* is a shard's rows together with its Raft log, under one key prefix: an [`Area`](crate::disk::Area).
+//! A *copy* is a shard's rows together with its Raft log, under one key prefix: an [`CopyPrefix`](crate::engine::CopyPrefix).
 //! A replica works on its *live* copy, and receives snapshots into a *spare* one.
 //!
 //! When the live copy turns out to be damaged, or to belong to a history that an operator has replaced, the node

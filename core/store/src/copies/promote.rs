@@ -10,9 +10,9 @@ use liana_model::{NodeId, Now};
 
 use super::Inventory;
 use super::report::unapplied_entries;
-use crate::disk::{Draft, ReadableRows, Result, Space, decode};
-use crate::machine::{Entry, Machine, NewHistory};
+use crate::engine::{Draft, ReadableRows, Result, Space, decode};
 use crate::replica::log;
+use crate::state::{EntryPayload, Machine, NewHistory};
 
 /// The chosen copy must be the inventory's live one. If it `is_unverified`, it may lack rows anywhere.
 pub fn promote(
@@ -52,7 +52,8 @@ fn apply_log_tail(
     draft: &mut Draft,
 ) -> Result<()> {
     for logged in unapplied_entries(rows, machine)? {
-        let entry: Option<Entry> = (!logged.data.is_empty()).then(|| decode(&logged.data)).transpose()?;
+        let entry: Option<EntryPayload> =
+            (!logged.data.is_empty()).then(|| decode(&logged.data)).transpose()?;
         if entry.as_ref().is_some_and(|entry| !machine.is_followed_by(entry)) {
             break;
         }

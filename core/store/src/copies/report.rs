@@ -6,9 +6,9 @@ use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 use raft::eraftpb::Entry;
 
 use super::Inventory;
-use crate::disk::{Area, ReadableRows, Result, Space};
-use crate::machine::Machine;
+use crate::engine::{CopyPrefix, ReadableRows, Result, Space};
 use crate::replica::log;
+use crate::state::Machine;
 
 /// The live copy comes first.
 pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -> Result<Vec<CopyReport>> {
@@ -29,7 +29,7 @@ pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -
 
 fn describe(
     rows: &ReadableRows,
-    area: Area,
+    area: CopyPrefix,
     state: CopyState,
     history: HistoryId,
     topology: &Topology,
@@ -54,14 +54,14 @@ fn describe(
 /// The end of the copy's log. It is of no use if the copy no longer says how far it has applied the log, because an
 /// entry that is applied twice would, for example, add its object twice.
 pub fn unapplied_entries(rows: &ReadableRows, machine: &Machine) -> Result<Vec<Entry>> {
-    let (area, (applied, _)) = (machine.area(), machine.applied());
+    let (area, (applied, _)) = (machine.prefix(), machine.applied());
     if applied == 0 && rows.has_rows(Space::Graph, &area.all())? {
         return Ok(Vec::new());
     }
     log::read_tail(rows, area, applied)
 }
 
-pub fn unreadable_parts(rows: &ReadableRows, area: Area) -> Vec<Unreadable> {
+pub fn unreadable_parts(rows: &ReadableRows, area: CopyPrefix) -> Vec<Unreadable> {
     let mut parts = Vec::new();
     for range in rows.skipped_in(Space::Graph, &area.all()) {
         if let Some(items) = area.items_in(&range) {

@@ -6,11 +6,11 @@ use liana_model::command::{Outcome, Refusal};
 use raft::eraftpb;
 
 use super::state::{Context, Replica};
-use crate::disk::{Result, decode};
-use crate::event::{Event, Ticket};
-use crate::machine::{Entry, MAX_EFFORT, Verdict, is_pin};
+use crate::engine::{Result, decode};
+use crate::event::{Event, ReplyAddress};
 use crate::reader::Reader;
-use crate::scan::Pinned;
+use crate::scan::PinnedShard;
+use crate::state::{CommandResult, EntryPayload, MAX_EFFORT, is_pin};
 
 /// A replica applies no further entry in a flush once it has applied this much of its log, so that turns stay short.
 const APPLY_BYTES: usize = 8 << 10;
@@ -19,7 +19,7 @@ const APPLY_BYTES: usize = 8 << 10;
 #[derive(Default)]
 struct Effects {
     changes: Vec<Change>,
-    decided: Vec<(Ticket, Verdict)>,
+    decided: Vec<(ReplyAddress, CommandResult)>,
     effort: usize,
     bytes: usize,
 }
@@ -62,7 +62,7 @@ impl Replica {
         context: &mut Context,
     ) -> Result<()> {
         let entry = match self.machine.lookahead.take_entry() {
-            None if !data.is_empty() => Some(decode::<Entry>(&data)?),
+            None if !data.is_empty() => Some(decode::<EntryPayload>(&data)?),
             entry => entry,
         };
         if entry.as_ref().is_some_and(|entry| !self.machine.is_followed_by(entry)) {
@@ -71,7 +71,7 @@ impl Replica {
         }
         let carries_nonce = entry.as_ref().is_some_and(|entry| entry.recovery_nonces.contains(&self.nonce));
         let pins = entry.as_ref().is_some_and(|entry| entry.commands.iter().any(is_pin));
-        let former_members = Entry::regroups(&data).then(|| self.members().clone());
+        let former_members = EntryPayload::regroups(&data).then(|| self.members().clone());
 
         let (topology, changes) = (&self.host.topology, &mut effects.changes);
         let verdicts = self.machine.apply((index, term), entry, topology, context.draft, changes)?;
@@ -104,7 +104,7 @@ impl Replica {
         if self.watermark().version != version_before {
             context.events.push(Event::Advanced { shard, changes });
         }
-        let event = |(ticket, verdict)| Event::Decided { shard, ticket, verdict };
+        let event = |(ticket, verdict)| Event::Decided { shard, reply_to: ticket, result: verdict };
         context.events.extend(decided.into_iter().map(event));
     }
 
@@ -119,7 +119,7 @@ impl Replica {
     /// between two entries, every replica's part of the draft is whole.
     fn pin(&self, pin: u64, context: &mut Context) -> Result<()> {
         context.draft.write()?;
-        let pinned = Pinned { reader: Reader(context.draft.engine().snapshot()), area: self.area() };
+        let pinned = PinnedShard { reader: Reader(context.draft.engine().snapshot()), area: self.prefix() };
         context.events.push(Event::Pinned { shard: self.shard, pin, pinned });
         Ok(())
     }

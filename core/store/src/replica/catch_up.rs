@@ -41,7 +41,7 @@ impl Replica {
 
     /// Whether this replica leads, and has more of the log to send the peer than one append holds.
     pub(crate) fn is_far_ahead_of(&self, peer: NodeId) -> bool {
-        let progress = self.raft.raft.prs().get(raft_id(peer)).filter(|_| self.leads());
+        let progress = self.raft.raft.prs().get(raft_id(peer)).filter(|_| self.is_primary());
         let progress = progress.filter(|it| it.state != ProgressState::Snapshot);
         progress.is_some_and(|it| self.raft.store().bytes_from(it.next_idx) > self.host.settings.append_bytes)
     }

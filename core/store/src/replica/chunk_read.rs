@@ -5,13 +5,13 @@ use std::sync::Arc;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::raft::PackedRows;
 
-use crate::disk::keys::RawKey;
-use crate::disk::{Area, DiskError, Read, Result, Space};
+use crate::engine::keys::RawKey;
+use crate::engine::{CopyPrefix, DiskError, Read, Result, Space};
 
 pub struct ChunkRead {
     pub(super) purpose: Purpose,
     pub(super) view: Arc<dyn Read>,
-    pub(super) area: Area,
+    pub(super) area: CopyPrefix,
     /// Without the area's prefix, as are all keys here.
     pub(super) start: RawKey,
     pub(super) chunks: usize,
@@ -26,7 +26,7 @@ pub(super) struct Purpose {
     pub rewinds: u64,
 }
 
-pub struct ChunksFound {
+pub struct ChunkReadResult {
     pub(crate) shard: ShardId,
     pub(super) purpose: Purpose,
     /// `None` if the view is damaged.
@@ -43,21 +43,21 @@ pub(super) struct Rows {
 }
 
 impl ChunkRead {
-    pub fn run(self) -> Result<ChunksFound> {
+    pub fn run(self) -> Result<ChunkReadResult> {
         let chunks = match self.scan() {
             // The view is an old one, whose damage need not be the replica's. If it is, the engine reports it, and the
             // next tick sets the replica aside.
             Err(DiskError::Damaged(_)) => None,
             chunks => Some(chunks?),
         };
-        Ok(ChunksFound { shard: self.area.shard, purpose: self.purpose, chunks })
+        Ok(ChunkReadResult { shard: self.area.shard, purpose: self.purpose, chunks })
     }
 
     fn scan(&self) -> Result<Vec<Rows>> {
         let (start, end) = (self.area.key(&self.start), self.area.all().end);
         let (mut chunks, mut chunk) = (Vec::new(), Rows::default());
         self.view.scan(Space::Graph, &start[..]..&end[..], &mut |key, value| {
-            let key = &key[Area::PREFIX..];
+            let key = &key[CopyPrefix::PREFIX..];
             if chunk.bytes >= self.chunk_bytes {
                 chunk.next = Some(key.into());
                 if chunks.len() + 1 == self.chunks {
@@ -65,7 +65,7 @@ impl ChunkRead {
                 }
                 chunks.push(std::mem::take(&mut chunk));
             }
-            chunk.bytes += Area::PREFIX + key.len() + value.len();
+            chunk.bytes += CopyPrefix::PREFIX + key.len() + value.len();
             PackedRows::append(&mut chunk.rows, key, value);
             true
         })?;

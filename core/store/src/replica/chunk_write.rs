@@ -9,8 +9,8 @@ use bytes::Bytes;
 use liana_model::ShardId;
 use liana_protocol::peer::raft::PackedRows;
 
-use crate::disk::keys::RawKey;
-use crate::disk::{Area, DiskError, Engine, Read, Result, Space, Table, TableWriter};
+use crate::engine::keys::RawKey;
+use crate::engine::{CopyPrefix, DiskError, Engine, Read, Result, Space, Table, TableWriter};
 
 /// The state that is kept from one write of chunks to the next.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub struct ChunkWrite {
     /// Tells this snapshot from every other that the node has received.
     pub(super) receipt: u64,
     pub(super) engine: Arc<dyn Engine>,
-    pub(super) area: Area,
+    pub(super) area: CopyPrefix,
     pub(super) table: OpenTable,
     pub(super) table_bytes: usize,
     pub(super) chunks: Vec<PackedRows>,
@@ -36,7 +36,7 @@ pub struct ChunkWrite {
     pub(super) view: Option<Arc<dyn Read>>,
 }
 
-pub struct ChunksWritten {
+pub struct ChunkWriteResult {
     pub(crate) shard: ShardId,
     pub(super) receipt: u64,
     /// `None` if the chunks were malformed, or their rows were out of order.
@@ -47,7 +47,7 @@ pub struct ChunksWritten {
 }
 
 impl ChunkWrite {
-    pub fn run(mut self) -> Result<ChunksWritten> {
+    pub fn run(mut self) -> Result<ChunkWriteResult> {
         let (area_had_rows, mut finished) = (self.area_has_rows()?, Vec::new());
         let chunks = std::mem::take(&mut self.chunks);
         let (mut is_valid, end) = (true, self.area.all().end);
@@ -67,11 +67,11 @@ impl ChunkWrite {
         }
         let (shard, receipt, chunks) = (self.area.shard, self.receipt, chunks.len() as u64);
         let table = is_valid.then_some(self.table);
-        Ok(ChunksWritten { shard, receipt, table, finished, chunks, area_had_rows })
+        Ok(ChunkWriteResult { shard, receipt, table, finished, chunks, area_had_rows })
     }
 
     fn is_next(&self, key: &RawKey) -> bool {
-        *key > self.table.last_key && key.len() <= Area::LONGEST_KEY
+        *key > self.table.last_key && key.len() <= CopyPrefix::LONGEST_KEY
     }
 
     fn put(&mut self, key: RawKey, value: Bytes) -> Result<()> {

@@ -76,10 +76,10 @@ impl Election {
 
 impl Replica {
     pub(super) fn tick_raft(&mut self) {
-        self.election.tick(self.lead().is_some(), self.is_saving_vote());
+        self.election.tick(self.primary().is_some(), self.is_saving_vote());
         let log = &self.raft.raft.raft_log;
         let may_stand = self.is_recent(log.last_term(), log.last_index()) && self.could_win();
-        if !self.leads() && !may_stand {
+        if !self.is_primary() && !may_stand {
             // It only keeps time, so that a dead leader's lease runs out.
             self.raft.raft.election_elapsed += 1;
             return;
@@ -88,7 +88,7 @@ impl Replica {
             return;
         }
         self.raft.raft.set_randomized_election_timeout(self.election_timeout());
-        if self.members().electorate().eq([self.host.me]) && !self.leads() {
+        if self.members().all_voters().eq([self.host.me]) && !self.is_primary() {
             _ = self.raft.campaign();
         }
         let role = self.raft.raft.state;
@@ -111,7 +111,9 @@ impl Replica {
     /// several, counting the votes waits for the sync.
     pub(super) fn would_win_unsynced(&self) -> bool {
         let log = &self.raft.raft.raft_log;
-        !self.leads() && log.persisted < log.last_index() && self.members().electorate().eq([self.host.me])
+        !self.is_primary()
+            && log.persisted < log.last_index()
+            && self.members().all_voters().eq([self.host.me])
     }
 
     /// Whether a pre-vote could depose the candidate that this replica has voted for, just as it wins.
@@ -123,7 +125,8 @@ impl Replica {
     fn is_saving_vote(&self) -> bool {
         let is_grant = |message: &RaftMessage| message.kind == Kind::VoteResponse && message.reject.is_none();
         let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
-        self.is_saving_own_vote() || (self.lead().is_none() && waiting.any(|(_, message)| is_grant(message)))
+        self.is_saving_own_vote()
+            || (self.primary().is_none() && waiting.any(|(_, message)| is_grant(message)))
     }
 
     fn is_saving_own_vote(&self) -> bool {
@@ -161,7 +164,8 @@ impl Replica {
         let is_pre_vote = answer.kind == Kind::PreVoteResponse;
         // A pre-vote is granted for the term after this one.
         let is_for_this_round = answer.term == self.raft.raft.term + u64::from(is_pre_vote);
-        if !is_for_this_round || !self.members().votes(from) || (is_pre_vote && self.election.gives_way()) {
+        if !is_for_this_round || !self.members().is_voter(from) || (is_pre_vote && self.election.gives_way())
+        {
             return;
         }
         if !is_pre_vote && self.is_saving_own_vote() {
@@ -203,7 +207,7 @@ impl Replica {
     }
 
     fn stand_soon(&mut self) {
-        if self.lead().is_none() && self.raft.raft.state != StateRole::Candidate {
+        if self.primary().is_none() && self.raft.raft.state != StateRole::Candidate {
             let soon = self.election_timeout() - 1 - self.rank();
             self.raft.raft.election_elapsed = self.raft.raft.election_elapsed.max(soon);
         }
@@ -221,6 +225,6 @@ impl Replica {
     pub(super) fn rank_of(&self, voter: NodeId) -> usize {
         let target = self.host.topology.group(self.shard);
         let order = |node| (target.rank(node).unwrap_or(usize::MAX), node);
-        self.members().electorate().filter(|&other| order(other) < order(voter)).count()
+        self.members().all_voters().filter(|&other| order(other) < order(voter)).count()
     }
 }

@@ -6,7 +6,7 @@ use liana_protocol::peer::raft::{Kind, RaftMessage};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
-use crate::machine;
+use crate::state;
 
 /// No honest term or index comes near this, and below it Raft's sums cannot overflow.
 pub const MAX_COUNTER: u64 = 1 << 62;
@@ -35,7 +35,7 @@ pub fn node_id(id: u64) -> Option<NodeId> {
 
 /// Raft knows a change of the group by its entry's type, which is neither sent nor saved.
 pub fn typed(mut entry: Entry) -> Entry {
-    if machine::Entry::regroups(&entry.data) {
+    if state::EntryPayload::regroups(&entry.data) {
         entry.entry_type = EntryType::EntryConfChangeV2;
     }
     entry

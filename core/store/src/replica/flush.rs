@@ -12,9 +12,9 @@ use raft::eraftpb::{self, MessageType};
 use super::envelope::{self, Sender, node_id, raft_id};
 use super::proposals::Bundle;
 use super::state::{Context, Replica, Unsynced};
-use crate::disk::{Draft, Result, decode};
-use crate::event::{Event, Ticket};
-use crate::machine::{Entry, PrefetchQueue};
+use crate::engine::{Draft, Result, decode};
+use crate::event::{Event, ReplyAddress};
+use crate::state::{EntryPayload, PrefetchQueue};
 
 impl Replica {
     /// Returns whether it now waits for the sync numbered `sync`.
@@ -26,7 +26,7 @@ impl Replica {
     ) -> Result<bool> {
         self.release_log(context);
         self.log_proposals(context)?;
-        if self.leads() {
+        if self.is_primary() {
             self.currency.hear(self.raft.raft.raft_log.committed, context.now.steady);
             self.catch_up(sync, context.draft);
         }
@@ -47,9 +47,9 @@ impl Replica {
     }
 
     fn announce(&mut self, context: &mut Context) {
-        if self.announced != self.lead() {
-            self.announced = self.lead();
-            context.events.push(Event::Elected { shard: self.shard });
+        if self.announced != self.primary() {
+            self.announced = self.primary();
+            context.events.push(Event::PrimaryChanged { shard: self.shard });
         }
         let is_lost = self.loss(context.now).is_some();
         if is_lost && !self.announced_loss {
@@ -74,7 +74,7 @@ impl Replica {
     pub(crate) fn close(mut self, events: &mut Vec<Event>) {
         let shard = self.shard;
         let mut answer = |ticket, outcome: Outcome| {
-            events.push(Event::Decided { shard, ticket, verdict: outcome.into() });
+            events.push(Event::Decided { shard, reply_to: ticket, result: outcome.into() });
         };
         for ticket in self.proposals.abandon() {
             answer(ticket, Outcome::Unknown);
@@ -113,8 +113,9 @@ impl Replica {
 
     fn log_proposals(&mut self, context: &mut Context) -> Result<()> {
         if let Some(office) = self.office.as_mut().filter(|office| office.last_entry_at.is_none()) {
-            let last = self.raft.store().last_unapplied().map(|entry| decode::<Entry>(&entry.data));
-            office.follows = last.transpose()?.map_or(self.machine.position().nonce, |entry| entry.nonce);
+            let last = self.raft.store().last_unapplied().map(|entry| decode::<EntryPayload>(&entry.data));
+            office.previous_nonce =
+                last.transpose()?.map_or(self.machine.position().nonce, |entry| entry.nonce);
         }
         while let Some((term, bundle)) = self.proposals.next_bundle() {
             if let Err(bundle) = self.log_entry(term, bundle, context.now) {
@@ -133,12 +134,12 @@ impl Replica {
         let Some(office) = self.office.as_mut().filter(|office| office.term == term) else {
             return Err(bundle);
         };
-        let entry = Entry {
+        let entry = EntryPayload {
             members: office.regroup.take(),
             nonce: office.nonce,
-            follows: office.follows,
+            previous_nonce: office.previous_nonce,
             wall_us: now.wall_us,
-            passed: office.last_entry_at.map_or(0, |at| now.since(at)),
+            elapsed: office.last_entry_at.map_or(0, |at| now.since(at)),
             recovery_nonces: office.recovering_peers.nonces(),
             commands: std::mem::take(&mut bundle.commands),
         };
@@ -149,7 +150,7 @@ impl Replica {
         if entry.members.is_some() {
             office.regrouped_at = self.raft.raft.raft_log.last_index();
         }
-        office.follows = office.nonce;
+        office.previous_nonce = office.nonce;
         office.rounds.is_idle = false;
         office.first_entry_at.get_or_insert(now.steady);
         (office.last_entry_at, office.tick_due) = (Some(now.steady), false);
@@ -241,11 +242,12 @@ impl Replica {
 
     pub(super) fn conclude(
         &self,
-        tickets: impl IntoIterator<Item = Ticket>,
+        tickets: impl IntoIterator<Item = ReplyAddress>,
         outcome: &Outcome,
         context: &mut Context,
     ) {
-        let decided = |ticket| Event::Decided { shard: self.shard, ticket, verdict: outcome.clone().into() };
+        let decided =
+            |ticket| Event::Decided { shard: self.shard, reply_to: ticket, result: outcome.clone().into() };
         context.events.extend(tickets.into_iter().map(decided));
     }
 }

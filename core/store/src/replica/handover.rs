@@ -23,7 +23,7 @@ impl Replica {
         let fit = self.health(context.now) == Health::Current && reached && !self.host.stopping;
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(context.now.steady));
         let proven = self.fit_since.is_some_and(|since| context.now.since(since) >= PROVEN_FIT);
-        if let Some(lead) = self.lead().filter(|lead| proven && self.outranks(me, lead.node)) {
+        if let Some(lead) = self.primary().filter(|lead| proven && self.outranks(me, lead.node)) {
             self.send(lead.node, GroupMessage::Claim, context.links);
         }
     }
@@ -57,7 +57,7 @@ impl Replica {
             office.handover = None;
             self.raft.raft.abort_leader_transfer();
         } else if now.since(since) >= DRAIN
-            || (self.proposals.is_empty() && self.machine.backlogs().is_empty())
+            || (self.proposals.is_empty() && self.machine.outbox_backlogs().is_empty())
         {
             self.pass_lead(raft_id(heir));
         }

@@ -12,7 +12,7 @@ use liana_protocol::peer::raft::GroupMessage;
 use super::envelope::raft_id;
 use super::state::{Office, Replica};
 use super::timers::TICK;
-use crate::machine::Members;
+use crate::state::Members;
 
 /// A healthy majority answers every third tick.
 const DEAF_AFTER_TICKS: usize = 7;
@@ -53,7 +53,7 @@ impl Replica {
     /// To be called on each beat. It sends nothing while the disk is quick.
     pub(super) fn report_slow_sync(&self, links: &mut Links, now: Now) {
         let is_slow = self.unsynced.front().is_some_and(|oldest| now.since(oldest.since) >= TICK);
-        if let Some(primary) = self.lead().filter(|_| is_slow && !self.leads()) {
+        if let Some(primary) = self.primary().filter(|_| is_slow && !self.is_primary()) {
             self.send(primary.node, GroupMessage::Syncing { term: primary.term, stamp: now.steady }, links);
         }
     }

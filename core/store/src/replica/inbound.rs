@@ -11,8 +11,8 @@ use raft::{Progress, ProgressState, StateRole};
 
 use super::envelope::{self, MAX_COUNTER, raft_id};
 use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
-use crate::disk::Result;
-use crate::event::Ticket;
+use crate::engine::Result;
+use crate::event::ReplyAddress;
 
 impl Replica {
     pub(crate) fn proposal_footprint(&self) -> usize {
@@ -23,7 +23,7 @@ impl Replica {
     pub(crate) fn propose(
         &mut self,
         term: Option<u64>,
-        ticket: Option<Ticket>,
+        ticket: Option<ReplyAddress>,
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         let office = self.office.as_ref().filter(|office| term.is_none_or(|term| term == office.term));
@@ -90,7 +90,7 @@ impl Replica {
 
     /// A log that has an entry of that index and term is the committed one up to there, however old its disk. Raft
     /// learns of commits from votes in the same way, and also ends a candidacy if they may change the group.
-    pub(crate) fn remind(&mut self, LogPosition { term, index }: LogPosition) {
+    pub(crate) fn receive_reminder(&mut self, LogPosition { term, index }: LogPosition) {
         let may_regroup = self.raft.store().regroupings().next().is_some();
         let raft = &mut self.raft.raft;
         // To Raft, an entry that it lacks has term 0, and it would panic at committing one.
@@ -102,10 +102,10 @@ impl Replica {
 
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
     /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
-    pub(crate) fn link_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
+    pub(crate) fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
         self.forget_status(peer);
         self.send_status(|holder| holder == peer, links);
-        if up && self.members().votes(peer) {
+        if up && self.members().is_voter(peer) {
             self.meet_voter();
         }
         let raft = &mut self.raft.raft;
@@ -148,7 +148,9 @@ impl Replica {
             && match message.kind {
                 Kind::Append => in_order() && (message.log_term > 0 || message.index == 0),
                 Kind::Heartbeat => stale || message.commit <= last,
-                Kind::AppendResponse => message.term != raft.term || !self.leads() || message.index <= last,
+                Kind::AppendResponse => {
+                    message.term != raft.term || !self.is_primary() || message.index <= last
+                }
                 _ => true,
             }
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::envelope::typed;
 use super::outline::{Outline, Size, Span};
-use crate::disk::{Area, DiskError, Draft, Engine, Read, Result, Space, decode, keys};
+use crate::engine::{CopyPrefix, DiskError, Draft, Engine, Read, Result, Space, decode, keys};
 
 /// An empty peer is sent a snapshot rather than a longer log than this. A snapshot is throttled, and cheap to take
 /// in, while applying a log would hold up the fills of that node's other replicas.
@@ -35,7 +35,7 @@ pub struct Limits {
 }
 
 pub struct Log {
-    area: Area,
+    area: CopyPrefix,
     engine: Arc<dyn Engine>,
     /// The group when the log was opened.
     members: ConfState,
@@ -51,7 +51,12 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn open(engine: Arc<dyn Engine>, area: Area, members: ConfState, applied: (u64, u64)) -> Result<Log> {
+    pub fn open(
+        engine: Arc<dyn Engine>,
+        area: CopyPrefix,
+        members: ConfState,
+        applied: (u64, u64),
+    ) -> Result<Log> {
         let Header { term, vote, summary: outline } = read_header(&*engine, area)?;
         let (summarized, (unapplied, failure)) = (outline.last(), Default::default());
         let mut log = Log { area, engine, members, term, vote, outline, applied, unapplied, failure };
@@ -140,7 +145,7 @@ impl Log {
     }
 
     /// Starts again in `area`, after the snapshot that is there. The term and the vote are kept.
-    pub fn restart(&mut self, applied: (u64, u64), area: Area, draft: &mut Draft) {
+    pub fn restart(&mut self, applied: (u64, u64), area: CopyPrefix, draft: &mut Draft) {
         (self.area, self.outline) = (area, Outline::after(applied));
         (self.unapplied, self.applied) = (VecDeque::new(), applied);
         self.save_header(draft);
@@ -183,17 +188,17 @@ impl Log {
 }
 
 /// Writes an empty log that begins after the entry with this index and term.
-pub fn create(area: Area, base: (u64, u64), draft: &mut Draft) {
+pub fn create(area: CopyPrefix, base: (u64, u64), draft: &mut Draft) {
     let header = Header { term: base.1, vote: raft::INVALID_ID, summary: Outline::after(base) };
     draft.save(Space::Log, area.log_header(), &header);
 }
 
-pub fn read_term(engine: &dyn Read, area: Area) -> Result<u64> {
+pub fn read_term(engine: &dyn Read, area: CopyPrefix) -> Result<u64> {
     Ok(read_header(engine, area)?.term)
 }
 
 /// The entries after the index `applied`, up to the first that is missing.
-pub fn read_tail(engine: &dyn Read, area: Area, applied: u64) -> Result<Vec<Entry>> {
+pub fn read_tail(engine: &dyn Read, area: CopyPrefix, applied: u64) -> Result<Vec<Entry>> {
     let mut tail = Vec::new();
     read_entries(engine, area, applied + 1, u64::MAX, |entry| {
         let is_next = entry.index == applied + 1 + tail.len() as u64;
@@ -205,17 +210,17 @@ pub fn read_tail(engine: &dyn Read, area: Area, applied: u64) -> Result<Vec<Entr
     Ok(tail)
 }
 
-fn gap(area: Area) -> DiskError {
+fn gap(area: CopyPrefix) -> DiskError {
     DiskError::Invalid(format!("the log of shard {} has a gap", area.shard))
 }
 
-fn read_header(engine: &dyn Read, area: Area) -> Result<Header> {
+fn read_header(engine: &dyn Read, area: CopyPrefix) -> Result<Header> {
     engine.get(Space::Log, &area.log_header())?.map_or(Ok(Header::default()), |bytes| decode(&bytes))
 }
 
 fn read_entries(
     engine: &dyn Read,
-    area: Area,
+    area: CopyPrefix,
     low: u64,
     high: u64,
     mut visit: impl FnMut(Entry) -> bool,
@@ -305,17 +310,20 @@ pub fn snapshot_at((index, term): (u64, u64), members: ConfState) -> Snapshot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::MemoryEngine;
-    use crate::machine::{self, Members};
+    use crate::engine::MemoryEngine;
+    use crate::state::{self, Members};
 
     #[test]
     fn a_log_with_two_changes_of_the_group_knows_after_a_restart_that_the_first_is_committed() {
         let engine: Arc<dyn Engine> = Arc::new(MemoryEngine::default());
-        let open =
-            || Log::open(engine.clone(), Area { shard: 0, copy: 0 }, ConfState::default(), (0, 0)).unwrap();
+        let open = || {
+            Log::open(engine.clone(), CopyPrefix { shard: 0, copy: 0 }, ConfState::default(), (0, 0)).unwrap()
+        };
         let entry = |index| {
-            let entry =
-                machine::Entry { members: (index % 2 == 0).then(Members::default), ..Default::default() };
+            let entry = state::EntryPayload {
+                members: (index % 2 == 0).then(Members::default),
+                ..Default::default()
+            };
             Entry { index, term: 1, data: postcard::to_stdvec(&entry).unwrap().into(), ..Entry::default() }
         };
         let mut draft = Draft::new(engine.clone());

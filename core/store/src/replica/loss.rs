@@ -21,8 +21,8 @@ use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use super::state::{LEASE_TICKS, Replica};
 use crate::copies::SetAside;
-use crate::disk::Draft;
-use crate::machine::Members;
+use crate::engine::Draft;
+use crate::state::Members;
 
 impl Replica {
     pub fn history(&self) -> HistoryId {
@@ -75,7 +75,7 @@ impl Replica {
             return !self.must_be_intact().is_quorum(is_intact);
         }
         // An empty replica does not know who votes now. It leaves the verdict to the primary, if it hears one.
-        let hears_primary = self.lead().is_some() && self.raft.raft.election_elapsed < LEASE_TICKS;
+        let hears_primary = self.primary().is_some() && self.raft.raft.election_elapsed < LEASE_TICKS;
         let lacks_majority =
             |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| is_intact(node)).count() <= nodes.len();
         // While the shard moves, its new voters are all empty, and the old ones still have it.
@@ -87,13 +87,13 @@ impl Replica {
     /// if its disk were a copy from before the other voters rejoined. The operator must give the order again.
     pub(crate) fn distrust_unfinished_recovery(&mut self) {
         let wants_others = self.host.topology.group(self.shard).voters != [self.host.me];
-        if self.members().awaits_voters && self.members().votes(self.host.me) && wants_others {
+        if self.members().awaits_voters && self.members().is_voter(self.host.me) && wants_others {
             (self.inventory.rebuilding, self.recovering) = (true, true);
         }
     }
 
     /// Another node has seen the shard at this position.
-    pub(crate) fn observe(&mut self, position: Position) {
+    pub(crate) fn observe_position(&mut self, position: Position) {
         match self.relation(&position) {
             Relation::Diverged => self.diverge(),
             Relation::NotReached if position.history == self.history() => self.evidence.keep(position),
@@ -141,7 +141,7 @@ impl Replica {
             self.diverge();
         }
         for position in status.unjudged.into_iter().chain([status.position]) {
-            self.observe(position);
+            self.observe_position(position);
         }
     }
 

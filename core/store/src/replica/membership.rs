@@ -9,7 +9,7 @@ use liana_model::NodeId;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 
 use super::envelope::raft_id;
-use crate::machine::Members;
+use crate::state::Members;
 
 pub fn state(members: &Members) -> ConfState {
     let ids = |nodes: &[NodeId]| nodes.iter().copied().map(raft_id).collect();

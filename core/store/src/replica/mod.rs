@@ -31,8 +31,8 @@ mod state;
 mod timers;
 mod transfer;
 
-pub use chunk_read::{ChunkRead, ChunksFound};
-pub use chunk_write::{ChunkWrite, ChunksWritten};
+pub use chunk_read::{ChunkRead, ChunkReadResult};
+pub use chunk_write::{ChunkWrite, ChunkWriteResult};
 pub(crate) use envelope::MAX_COUNTER;
 pub(crate) use idle::Confirmation;
 pub(crate) use retention::fair_share;

@@ -1,7 +1,7 @@
-//! Keeps the state machine's lookahead in step with the log. [`crate::machine::prefetch`] explains the method.
+//! Keeps the state machine's lookahead in step with the log. [`crate::state::prefetch`] explains the method.
 
 use super::state::Replica;
-use crate::machine::{Fetched, PrefetchQueue};
+use crate::state::{Fetched, PrefetchQueue};
 
 /// A replica may prepare this much of its log even if the shared memory is used up. Otherwise it would apply only one
 /// small entry for each read of the disk.

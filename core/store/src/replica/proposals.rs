@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use liana_model::command::Command;
 
-use crate::event::Ticket;
+use crate::event::ReplyAddress;
 
 /// Commands join one entry until it is this large.
 const ENTRY_BYTES: usize = 128 << 10;
@@ -15,7 +15,7 @@ const BACKLOG_BYTES: usize = 8 << 20;
 #[derive(Default)]
 pub struct Bundle {
     pub commands: Vec<Command>,
-    pub tickets: Vec<Option<Ticket>>,
+    pub tickets: Vec<Option<ReplyAddress>>,
     /// Usually a little more than the commands take when they are encoded.
     pub bytes: usize,
     footprint: usize,
@@ -45,7 +45,7 @@ impl Proposals {
         self.bytes == 0
     }
 
-    pub fn push(&mut self, term: u64, ticket: Option<Ticket>, command: Command) {
+    pub fn push(&mut self, term: u64, ticket: Option<ReplyAddress>, command: Command) {
         if self.gathering.back().is_none_or(|(of, bundle)| *of != term || bundle.bytes >= ENTRY_BYTES) {
             self.gathering.push_back((term, Bundle::default()));
         }
@@ -73,7 +73,7 @@ impl Proposals {
 
     /// An entry was committed at this index and term. Returns its tickets if it is ours, and the tickets
     /// of entries that now never can be: no entry of an earlier term can come at or after it.
-    pub fn decide(&mut self, (index, term): (u64, u64)) -> (Vec<Option<Ticket>>, Vec<Ticket>) {
+    pub fn decide(&mut self, (index, term): (u64, u64)) -> (Vec<Option<ReplyAddress>>, Vec<ReplyAddress>) {
         let (mut ours, mut lost) = (Vec::new(), Vec::new());
         while self.logged.front().is_some_and(|(at, _)| at.1 < term || at.0 <= index) {
             let (at, bundle) = self.logged.pop_front().expect("there is a front");
@@ -88,7 +88,7 @@ impl Proposals {
     }
 
     /// A snapshot skipped over the log, so nobody here will learn what became of these.
-    pub fn abandon(&mut self) -> Vec<Ticket> {
+    pub fn abandon(&mut self) -> Vec<ReplyAddress> {
         let bundles: Vec<_> = self.logged.drain(..).map(|(_, bundle)| bundle).collect();
         bundles.iter().for_each(|bundle| self.release(bundle));
         bundles.into_iter().flat_map(|bundle| bundle.tickets).flatten().collect()

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::{Kind, RaftMessage};
 
-use crate::machine::Members;
+use crate::state::Members;
 
 /// A candidate's count of one round of votes or pre-votes.
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl Ballot {
             self.grants.clear();
         }
         self.grants.insert(from, grant);
-        let is_unanimous = self.grants.len() + 1 == members.electorate().count();
+        let is_unanimous = self.grants.len() + 1 == members.all_voters().count();
         let is_intact = |voter| !self.grants.get(&voter).map_or(rebuilding, |grant| grant.rebuilding);
         if is_unanimous && must_be_intact.is_quorum(is_intact) {
             return self.grants.clone().into_iter().collect();
@@ -115,7 +115,7 @@ impl RecoveringPeers {
     ) -> Vec<(NodeId, u64)> {
         let has = |voter| self.peers.get(&voter).map_or(0, |claim| claim.acknowledged).max(matched(voter));
         let is_intact = |voter| self.peers.get(&voter).is_none_or(|claim| !claim.rebuilding);
-        let unanimous = members.electorate().map(has).min().filter(|_| must_be_intact.is_quorum(is_intact));
+        let unanimous = members.all_voters().map(has).min().filter(|_| must_be_intact.is_quorum(is_intact));
         let ceiling = committed.max(unanimous.unwrap_or(0));
         self.peers.iter().map(|(&peer, claim)| (peer, claim.acknowledged.min(ceiling))).collect()
     }

@@ -15,8 +15,8 @@ use raft::ProgressState;
 use super::envelope::raft_id;
 use super::membership;
 use super::state::Replica;
-use crate::disk::{DiskError, Result, decode};
-use crate::machine::{Entry, Members};
+use crate::engine::{DiskError, Result, decode};
+use crate::state::{EntryPayload, Members};
 
 impl Replica {
     /// To be called on each beat.
@@ -51,7 +51,7 @@ impl Replica {
             let ready = has_committed_jointly && members.is_quorum(|node| self.keeps_up(node));
             return ready.then_some(Members { outgoing: Vec::new(), learners, ..stamped });
         }
-        let learners: Vec<_> = placement.holders().filter(|&node| !members.votes(node)).collect();
+        let learners: Vec<_> = placement.holders().filter(|&node| !members.is_voter(node)).collect();
         if !are_same(&learners, &members.learners) {
             return Some(Members { learners, ..stamped });
         }
@@ -61,7 +61,7 @@ impl Replica {
             let (voters, outgoing) = (voters.clone(), members.voters.clone());
             // After a recovery any majority is better than one voter, and a voter may be gone for good.
             let ready = members.awaits_voters
-                || voters.iter().all(|&node| members.votes(node) || self.keeps_up(node));
+                || voters.iter().all(|&node| members.is_voter(node) || self.keeps_up(node));
             let joint = Members { voters, outgoing, learners, awaits_voters: false, ..stamped };
             return (ready && joint.is_quorum(|node| self.keeps_up(node))).then_some(joint);
         }
@@ -101,7 +101,7 @@ impl Replica {
                 office.recovering_peers.forget(gone);
                 office.snapshot_orders.remove(&gone);
             }
-            if !members.votes(self.host.me) {
+            if !members.is_voter(self.host.me) {
                 let term = self.raft.raft.term;
                 self.raft.raft.become_follower(term, raft::INVALID_ID);
             }
@@ -121,11 +121,14 @@ impl Replica {
     /// Nor can one let go of the only voter of a recovery, whose copy may be the last.
     pub(crate) fn is_unwanted(&self) -> bool {
         let topology = &self.host.topology;
-        let logged =
-            self.raft.store().regroupings().filter_map(|entry| decode::<Entry>(&entry.data).ok()?.members);
+        let logged = self
+            .raft
+            .store()
+            .regroupings()
+            .filter_map(|entry| decode::<EntryPayload>(&entry.data).ok()?.members);
         !topology.placement(self.shard).holders().any(|node| node == self.host.me)
             && self.inventory.set_aside().is_empty()
-            && !(self.members().awaits_voters && self.members().votes(self.host.me))
+            && !(self.members().awaits_voters && self.members().is_voter(self.host.me))
             && logged.map(|members| members.epoch).fold(self.members().epoch, u64::max) <= topology.epoch()
     }
 }

@@ -26,7 +26,7 @@ impl Replica {
         if self.inventory.diverged {
             return;
         }
-        if self.leads() {
+        if self.is_primary() {
             let matched = |node| self.raft.raft.prs().get(raft_id(node)).map_or(0, |peer| peer.matched);
             self.replicated = self.replicated.max(self.members().all().map(matched).min().unwrap_or(0));
         }
@@ -62,7 +62,7 @@ impl Replica {
     /// while the first answers of its term are on their way.
     fn longest_lag(&self, context: &Context) -> usize {
         let raft = &self.raft.raft;
-        let peers = self.members().all().filter(|&peer| self.leads() && context.links.is_up(peer));
+        let peers = self.members().all().filter(|&peer| self.is_primary() && context.links.is_up(peer));
         let matched = peers.filter_map(|peer| Some(raft.prs().get(raft_id(peer))?.matched));
         matched.min().map_or(0, |least| raft.raft_log.last_index().saturating_sub(least) as usize)
     }

@@ -16,15 +16,15 @@ use liana_protocol::peer::Links;
 use liana_protocol::peer::raft::{Chunk, GroupMessage, PackedRows};
 use raft::eraftpb::{Message, MessageType};
 
-use super::chunk_write::{ChunkWrite, ChunksWritten, OpenTable};
+use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
 use super::envelope::{MAX_COUNTER, raft_id};
 use super::log::snapshot_at;
 use super::membership;
 use super::state::{Context, Replica};
 use super::transfer::RESUME_WITHIN;
-use crate::disk::{Engine, Result, Space};
+use crate::engine::{Engine, Result, Space};
 use crate::event::Event;
-use crate::machine::Machine;
+use crate::state::Machine;
 
 /// A source never has more chunks of one transfer unacknowledged.
 pub const WINDOW: u64 = 32;
@@ -131,7 +131,7 @@ impl Replica {
         })
     }
 
-    pub(crate) fn finish_chunk_write(&mut self, work: ChunksWritten, context: &mut Context) -> Result<()> {
+    pub(crate) fn finish_chunk_write(&mut self, work: ChunkWriteResult, context: &mut Context) -> Result<()> {
         let Some(mut incoming) = self.incoming.take_if(|it| it.receipt == work.receipt) else {
             return Ok(());
         };
@@ -206,7 +206,7 @@ impl Replica {
         self.inventory.save(context.draft);
         context.draft.clear_area(old);
         self.review_evidence();
-        context.events.push(Event::Replaced { shard: self.shard });
+        context.events.push(Event::SnapshotInstalled { shard: self.shard });
         let abandoned = self.proposals.abandon();
         self.conclude(abandoned, &Outcome::Unknown, context);
         tracing::info!(self.shard, "installed a snapshot");

@@ -9,10 +9,10 @@ use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
 use liana_protocol::peer::{Links, Message};
 
-use super::chunk_read::{ChunkRead, ChunksFound};
+use super::chunk_read::{ChunkRead, ChunkReadResult};
 use super::state::{Context, Replica};
 use super::transfer::Outgoing;
-use crate::disk::Engine;
+use crate::engine::Engine;
 
 impl Replica {
     pub fn is_transferring(&self) -> bool {
@@ -71,7 +71,7 @@ impl Replica {
         room: impl Fn(NodeId) -> usize,
         engine: &dyn Engine,
     ) -> Option<ChunkRead> {
-        let state = (self.area(), self.applied().index);
+        let state = (self.prefix(), self.applied().index);
         let is_due = |transfer: &&Outgoing| {
             let Outgoing { primary, order, .. } = transfer;
             transfer.has_more()
@@ -89,8 +89,8 @@ impl Replica {
     }
 
     /// Sends the chunks, and returns their size.
-    pub(crate) fn finish_chunk_read(&mut self, found: ChunksFound, context: &mut Context) -> usize {
-        let ChunksFound { purpose, chunks, .. } = found;
+    pub(crate) fn finish_chunk_read(&mut self, found: ChunkReadResult, context: &mut Context) -> usize {
+        let ChunkReadResult { purpose, chunks, .. } = found;
         let Some(transfer) = self.transfers.get_mut(&purpose.to).filter(|it| it.purpose() == purpose) else {
             return 0;
         };

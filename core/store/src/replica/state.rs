@@ -25,10 +25,10 @@ use super::snapshot::Incoming;
 use super::snapshot_orders::Ordered;
 use super::transfer::Outgoing;
 use crate::copies::Inventory;
-use crate::disk::{Area, DiskError, Draft, Engine, Result};
+use crate::engine::{CopyPrefix, DiskError, Draft, Engine, Result};
 use crate::event::Event;
-use crate::machine::{Backlog, Machine, Members};
-use crate::settings::{Settings, Start};
+use crate::settings::{Settings, StartMode};
+use crate::state::{Machine, Members, OutboxBacklog};
 
 /// A leader that has not heard from a majority for this many ticks steps down, and a voter that has
 /// heard from a leader within as many ignores candidates.
@@ -62,7 +62,7 @@ pub struct Office {
     /// Random, so that it tells this term from one of the same number that the voters have forgotten.
     pub nonce: u32,
     /// The nonce in the last entry of the log.
-    pub follows: u32,
+    pub previous_nonce: u32,
     pub recovering_peers: RecoveringPeers,
     pub hearing: Hearing,
     pub rounds: Rounds,
@@ -168,7 +168,7 @@ impl Replica {
         Ok(Replica {
             shard,
             raft,
-            recovering: host.settings.start != Start::Trusted
+            recovering: host.settings.start != StartMode::Trusted
                 || machine.applied().0 == 0
                 || inventory.rebuilding,
             trusted_after: None,
@@ -218,23 +218,23 @@ impl Replica {
         LogPosition { term, index }
     }
 
-    pub fn area(&self) -> Area {
-        self.machine.area()
+    pub fn prefix(&self) -> CopyPrefix {
+        self.machine.prefix()
     }
 
     /// The inverse writes in its outbox, by destination.
-    pub fn backlogs(&self) -> &BTreeMap<ShardId, Backlog> {
-        self.machine.backlogs()
+    pub fn outbox_backlogs(&self) -> &BTreeMap<ShardId, OutboxBacklog> {
+        self.machine.outbox_backlogs()
     }
 
-    pub fn backlog(&self, to: ShardId) -> Backlog {
-        self.machine.backlog(to)
+    pub fn outbox_backlog(&self, to: ShardId) -> OutboxBacklog {
+        self.machine.outbox_backlog(to)
     }
 
     pub fn health(&self, now: Now) -> Health {
         match self.host.settings.start {
             _ if self.loss(now).is_some() => Health::Lost,
-            Start::ReadOnly => Health::ReadOnly,
+            StartMode::ReadOnly => Health::ReadOnly,
             _ if self.recovering => Health::Recovering,
             _ if self.currency.is_current(now) => Health::Current,
             _ => Health::Behind,
@@ -242,11 +242,11 @@ impl Replica {
     }
 
     /// Who leads the group, as far as this replica knows.
-    pub fn lead(&self) -> Option<Lead> {
+    pub fn primary(&self) -> Option<Lead> {
         node_id(self.raft.raft.leader_id).map(|node| Lead { node, term: self.raft.raft.term })
     }
 
-    pub fn leads(&self) -> bool {
+    pub fn is_primary(&self) -> bool {
         self.raft.raft.state == StateRole::Leader
     }
 
@@ -256,7 +256,7 @@ impl Replica {
     }
 
     /// How many copies of the shard this node has set aside.
-    pub fn copies_set_aside(&self) -> usize {
+    pub fn quarantined_copies(&self) -> usize {
         self.inventory.set_aside().len()
     }
 
@@ -289,7 +289,7 @@ impl Replica {
 
     /// To be called after anything that can change Raft's role.
     pub(super) fn note_role(&mut self) {
-        let term = self.leads().then_some(self.raft.raft.term);
+        let term = self.is_primary().then_some(self.raft.raft.term);
         if term != self.office.as_ref().map(|office| office.term) {
             let commits = [self.raft.raft.raft_log.last_index(); 4];
             self.office = term.map(|term| Office {

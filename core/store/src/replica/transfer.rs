@@ -10,8 +10,8 @@ use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::{Chunk, PackedRows, SnapshotOrder};
 
 use super::chunk_read::{ChunkRead, Purpose, Rows};
-use crate::disk::keys::RawKey;
-use crate::disk::{Area, Engine, Read};
+use crate::engine::keys::RawKey;
+use crate::engine::{CopyPrefix, Engine, Read};
 
 /// How long the receiver may be silent, or out of reach.
 const TIMEOUT: Millis = 10_000;
@@ -42,7 +42,7 @@ pub struct Outgoing {
 
 struct View {
     rows: Arc<dyn Read>,
-    area: Area,
+    area: CopyPrefix,
     applied: u64,
 }
 
@@ -100,7 +100,7 @@ impl Outgoing {
     pub fn next_read(
         &mut self,
         engine: &dyn Engine,
-        (area, applied): (Area, u64),
+        (area, applied): (CopyPrefix, u64),
         chunks: usize,
         chunk_bytes: usize,
     ) -> ChunkRead {

@@ -8,10 +8,10 @@ use liana_model::history::{HistoryId, Position};
 
 use super::Store;
 use crate::copies::Inventory;
-use crate::disk::{DiskError, RawKey, Read, ReadableRows, Result, Space, StoreDamage, keys, overlap};
+use crate::engine::{DiskError, RawKey, Read, ReadableRows, Result, Space, StoreDamage, keys, overlap};
 use crate::event::Event;
 use crate::replica::Replica;
-use crate::settings::Start;
+use crate::settings::StartMode;
 
 /// How many replicas have been found damaged since the store was opened, and how many have been rebuilt.
 #[derive(Default)]
@@ -86,7 +86,7 @@ impl Store {
 
     fn replace_damaged(&mut self, shard: ShardId, reason: &str) -> Result<()> {
         // The replica may have stopped in the middle of an entry. The copy keeps only whole ones.
-        self.draft.forget(Space::Graph, &self.replicas[&shard].area().all());
+        self.draft.forget(Space::Graph, &self.replicas[&shard].prefix().all());
         let (inventory, position) = self.close(shard);
         self.set_aside_damaged(inventory, position, reason)
     }
@@ -110,7 +110,7 @@ impl Store {
             return Ok(());
         };
         if replica.history() == HistoryId::NONE {
-            if self.host.settings.start != Start::ReadOnly {
+            if self.host.settings.start != StartMode::ReadOnly {
                 replica.inventory_mut().history = history;
                 self.touched.insert(shard);
             }

@@ -7,7 +7,7 @@ use liana_protocol::peer::Links;
 use liana_protocol::peer::raft::GroupMessage;
 
 use super::Store;
-use crate::disk::Result;
+use crate::engine::Result;
 use crate::replica::{Context, Replica};
 
 impl Store {
@@ -58,32 +58,32 @@ impl Store {
     }
 
     /// A follower has seen the shard at this position. That may show a loss, or a later history.
-    pub fn observe(&mut self, shard: ShardId, position: Position) -> Result<()> {
+    pub fn observe_position(&mut self, shard: ShardId, position: Position) -> Result<()> {
         self.follow_history(shard, position.history)?;
         let takes_part = self.takes_part();
         if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) {
-            replica.observe(position);
+            replica.observe_position(position);
             self.touched.insert(shard);
         }
         Ok(())
     }
 
     /// Before it restarted, the replica had reported that position to a follower.
-    pub fn remind(&mut self, shard: ShardId, reported: Position) {
+    pub fn receive_reminder(&mut self, shard: ShardId, reported: Position) {
         let takes_part = self.takes_part();
         let replica = self.replicas.get_mut(&shard).filter(|replica| replica.history() == reported.history);
         let Some(replica) = replica else { return };
         replica.note_reported(reported);
         if takes_part {
-            replica.remind(reported.entry);
+            replica.receive_reminder(reported.entry);
             self.touched.insert(shard);
         }
     }
 
     /// The link to the peer has come up, or gone down.
-    pub fn link_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
+    pub fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
         if self.host.topology.node(peer).role == Role::Leader {
-            self.replicas.values_mut().for_each(|replica| replica.link_changed(peer, up, links));
+            self.replicas.values_mut().for_each(|replica| replica.connection_changed(peer, up, links));
         }
     }
 }

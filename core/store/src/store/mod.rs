@@ -18,15 +18,15 @@ use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Health, Links};
 
 pub use self::damage::DamageCount;
-pub use self::operator::OrderResult;
+pub use self::operator::OperatorResult;
 use self::proposal_budget::ProposalBudget;
 use crate::assignment::ShardSet;
-use crate::disk::{DiskError, Draft, Engine, Result, Space, keys};
-use crate::event::{Event, Ticket};
-use crate::machine::PrefetchQueue;
+use crate::engine::{DiskError, Draft, Engine, Result, Space, keys};
+use crate::event::{Event, ReplyAddress};
 use crate::reader::Reader;
 use crate::replica::{Context, Host, Replica, TICK, fair_share};
-use crate::settings::{Settings, Start};
+use crate::settings::{Settings, StartMode};
+use crate::state::PrefetchQueue;
 
 /// Once a turn has written this much, the other replicas wait for the next. Misses are answered between
 /// turns, so catching up with a long log must not make one turn long.
@@ -126,7 +126,7 @@ impl Store {
 
     /// An inverse write that the replica has issued to the shard `to`, and not yet settled.
     pub fn inverse_write(&self, replica: &Replica, to: ShardId, sequence: u64) -> Result<InverseWrite> {
-        let write = self.draft.load(replica.area().inverse_write(to, sequence))?;
+        let write = self.draft.load(replica.prefix().inverse_write(to, sequence))?;
         write
             .ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
     }
@@ -136,7 +136,7 @@ impl Store {
         &mut self,
         shard: ShardId,
         term: Option<u64>,
-        ticket: Option<Ticket>,
+        ticket: Option<ReplyAddress>,
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         if !self.reserve_for_proposal(shard, &command) {
@@ -153,7 +153,7 @@ impl Store {
     }
 
     fn takes_part(&self) -> bool {
-        self.host.settings.start != Start::ReadOnly
+        self.host.settings.start != StartMode::ReadOnly
     }
 
     /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
@@ -218,7 +218,7 @@ impl Store {
 
     /// Whether a flush has left work that followers may be waiting for. A recovering replica has
     /// just started, and they will not turn to it until it has caught up.
-    pub fn has_backlog(&self) -> bool {
+    pub fn has_apply_backlog(&self) -> bool {
         self.touched.iter().filter_map(|shard| self.replicas.get(shard)).any(|it| !it.is_recovering())
     }
 

@@ -7,11 +7,11 @@ use liana_protocol::peer::Health;
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::disk::{Draft, ReadableRows, Result};
+use crate::engine::{Draft, ReadableRows, Result};
 use crate::replica::{MAX_COUNTER, Replica};
 
 /// The outer error is the disk's, and ends the store. The inner one refuses the order, and changes nothing.
-pub type OrderResult = Result<std::result::Result<(), Declined>>;
+pub type OperatorResult = Result<std::result::Result<(), Declined>>;
 
 impl Store {
     /// A replica may already have heard of `history` from a peer that got the order sooner.
@@ -52,7 +52,7 @@ impl Store {
         })
     }
 
-    pub fn recover(&mut self, order: Recovery, now: Now) -> OrderResult {
+    pub fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
         if let Err(declined) = self.check_recovery(&order, now) {
             return Ok(Err(declined));
         }
@@ -98,7 +98,7 @@ impl Store {
     fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
         // The shard may have moved away. A copy that is kept here may still be its best one, or its last.
         let replica = self.replica(order.shard).ok_or(Declined::NoSuchCopy)?;
-        if replica.area().copy != order.copy && !has_set_aside(replica, order.copy) {
+        if replica.prefix().copy != order.copy && !has_set_aside(replica, order.copy) {
             return Err(Declined::NoSuchCopy);
         }
         if order.above_term.max(order.above_version) >= MAX_COUNTER - 1 {
@@ -112,7 +112,7 @@ impl Store {
     }
 
     /// Deletes a copy that was set aside.
-    pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OrderResult {
+    pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OperatorResult {
         if !self.takes_part() {
             return Ok(Err(Declined::ReadOnly));
         }
@@ -129,7 +129,7 @@ impl Store {
         self.touched.insert(shard);
         self.deleted.push(shard);
         // The copy may have been all that kept a replica here.
-        self.adopt(self.topology().clone())?;
+        self.adopt_config(self.topology().clone())?;
         self.write_and_sync().map(Ok)
     }
 }
@@ -146,7 +146,7 @@ mod tests {
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
 
     use super::*;
-    use crate::disk::{MemoryEngine, Space};
+    use crate::engine::{MemoryEngine, Space};
     use crate::settings::Settings;
 
     #[test]
@@ -166,7 +166,7 @@ mod tests {
         };
         let early = order_for(&store.copies().unwrap()[0]);
 
-        let area = store.replica(early.shard).unwrap().area();
+        let area = store.replica(early.shard).unwrap().prefix();
         engine.damage(Space::Graph, area.item(Key::object(1))..area.item(Key::object(9)));
         engine.scrub();
         assert_eq!(store.recover(early, Now::default()).unwrap(), Err(Declined::MoreDamage));

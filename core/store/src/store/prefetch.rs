@@ -1,7 +1,7 @@
 //! The reads that the store's owner runs for it, so that entries are applied from memory.
 
 use super::Store;
-use crate::machine::prefetch::{PrefetchRead, PrefetchResults};
+use crate::state::prefetch::{PrefetchRead, PrefetchResults};
 
 impl Store {
     /// To be called after each flush. The reads may run on any thread and finish in any order, but entries wait

@@ -9,10 +9,10 @@ use liana_model::history::{HistoryId, Position};
 
 use super::Store;
 use crate::copies::Inventory;
-use crate::disk::{DiskError, ReadableRows, Result, Space, keys};
-use crate::machine::Machine;
+use crate::engine::{DiskError, ReadableRows, Result, Space, keys};
 use crate::replica::{Host, Replica};
-use crate::settings::Start;
+use crate::settings::StartMode;
+use crate::state::Machine;
 
 impl Store {
     pub fn topology(&self) -> &Arc<Topology> {
@@ -20,12 +20,12 @@ impl Store {
     }
 
     /// A later shape that this node's replica of the catalog has committed. To be called after a flush.
-    pub fn committed_shape(&self) -> Result<Option<Topology>> {
+    pub fn committed_config(&self) -> Result<Option<Topology>> {
         let catalog = self.replica(self.topology().catalog_shard());
         let Some(catalog) = catalog.filter(|catalog| catalog.shape_epoch() > self.topology().epoch()) else {
             return Ok(None);
         };
-        let bytes = match self.draft.get(catalog.area().shape()) {
+        let bytes = match self.draft.get(catalog.prefix().shape()) {
             // The next tick sets the replica aside, and the shape still spreads from the other nodes.
             Err(DiskError::Damaged(_)) => return Ok(None),
             bytes => bytes?,
@@ -39,9 +39,9 @@ impl Store {
 
     /// Opens the replicas that the shape adds, and deletes those that it lets go. The shape is saved in the same
     /// write, since it is what keeps a replica that was deleted and is begun again from voting for a stale log.
-    pub fn adopt(&mut self, topology: Arc<Topology>) -> Result<()> {
+    pub fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.set_host(Host { topology: topology.clone(), ..(*self.host).clone() });
-        if topology.epoch() > 0 && self.host.settings.start != Start::ReadOnly {
+        if topology.epoch() > 0 && self.host.settings.start != StartMode::ReadOnly {
             let unwanted = self.replicas.values().filter(|replica| replica.is_unwanted());
             unwanted.map(Replica::shard).collect::<Vec<_>>().into_iter().for_each(|shard| self.delete(shard));
             self.draft.put(Space::Log, keys::adopted_shape(self.shards.worker() as u16), topology.encode());
@@ -61,7 +61,7 @@ impl Store {
     /// Whether adopting the same shape again would delete a replica that was kept when the shape arrived, for example
     /// for a damaged copy that has been deleted since. A replica that still votes may be needed to finish a recovery.
     pub fn has_replica_to_delete(&self) -> bool {
-        self.replicas().any(|replica| replica.is_unwanted() && !replica.members().votes(self.host.me))
+        self.replicas().any(|replica| replica.is_unwanted() && !replica.members().is_voter(self.host.me))
     }
 
     /// The replicas deleted since the last call. The engine frees their room sooner if it is told.
@@ -75,7 +75,7 @@ impl Store {
     }
 
     /// Whether it leads a shard that another could.
-    pub fn has_lead_to_pass(&self) -> bool {
+    pub fn has_primary_to_hand_over(&self) -> bool {
         self.replicas().any(|replica| replica.heir().is_some())
     }
 
@@ -96,7 +96,7 @@ impl Store {
         let topology = saved.filter(|saved| saved.epoch() > given.epoch()).map_or(given, Arc::new);
         self.set_host(Host { topology: topology.clone(), ..(*self.host).clone() });
         self.open_saved_replicas()?;
-        self.adopt(topology)
+        self.adopt_config(topology)
     }
 
     fn latest_saved_shape(&self) -> Result<Option<Topology>> {

@@ -6,8 +6,8 @@ use liana_model::{NodeId, Now};
 use liana_protocol::peer::Links;
 
 use super::Store;
-use crate::disk::Result;
-use crate::replica::{ChunkRead, ChunkWrite, ChunksFound, ChunksWritten, Context, WINDOW};
+use crate::engine::Result;
+use crate::replica::{ChunkRead, ChunkReadResult, ChunkWrite, ChunkWriteResult, Context, WINDOW};
 
 /// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. So a receiver sets its
 /// senders' pace, and its memory is bounded.
@@ -29,7 +29,12 @@ impl Store {
             .collect()
     }
 
-    pub fn finish_chunk_write(&mut self, written: ChunksWritten, links: &mut Links, now: Now) -> Result<()> {
+    pub fn finish_chunk_write(
+        &mut self,
+        written: ChunkWriteResult,
+        links: &mut Links,
+        now: Now,
+    ) -> Result<()> {
         let shard = written.shard;
         let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
         self.touched.insert(shard);
@@ -68,7 +73,7 @@ impl Store {
         read
     }
 
-    pub fn finish_chunk_read(&mut self, found: ChunksFound, links: &mut Links, now: Now) {
+    pub fn finish_chunk_read(&mut self, found: ChunkReadResult, links: &mut Links, now: Now) {
         self.is_reading_chunks = false;
         if let Some(replica) = self.replicas.get_mut(&found.shard) {
             self.touched.insert(found.shard);

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use liana_leader::{Dispatcher, Settings};
-use liana_store::{Assignment, Start};
+use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
 use super::disk_queues::DiskThreads;
@@ -18,9 +18,9 @@ use crate::net::Mesh;
 use crate::plan::Plan;
 
 /// Returns when the node is stopping, or when a disk that had failed works again.
-pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Start) -> Result<(), Stop> {
+pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: StartMode) -> Result<(), Stop> {
     let budget = LeaderBudget::new(plan.options.memory, memory::available());
-    let read_only = start == Start::ReadOnly;
+    let read_only = start == StartMode::ReadOnly;
     let rocks = Rocks::open(folder.path(), budget.store, read_only, plan.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), plan.options.scrub_rate));
     let settings = Settings {
@@ -39,7 +39,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         },
     };
     let (assignment, poll) =
-        (Assignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);
+        (WorkerAssignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);
     let (node, inboxes) = Node::open(plan, rocks, &assignment, settings, &poll)?;
     let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
     let network = Network::new(&node, Dispatcher::new(plan.me, node.topology(), assignment), mesh);

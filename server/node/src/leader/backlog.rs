@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use liana_store::disk::Result;
+use liana_store::engine::Result;
 
 /// A backlog gets this many times as long as the rest of the turn took, up to a limit.
 const SHARE: u32 = 3;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use liana_leader::ReadBatch;
-use liana_store::disk::{Result, keys_of_replica};
+use liana_store::engine::{Result, keys_of_replica};
 
 use super::disk_queues::{DiskQueues, SyncRequest, Upkeep};
 use super::node::Node;

@@ -18,24 +18,24 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use liana_model::cluster::Role;
-use liana_store::Start;
-use liana_store::disk::DiskError;
+use liana_store::StartMode;
+use liana_store::engine::DiskError;
 
 use self::node::Stop;
 use crate::disk::DataFolder;
 use crate::plan::Plan;
 
 pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
-    let mut start = if plan.options.trust_disk { Start::Trusted } else { Start::Recovering };
-    if start == Start::Trusted {
+    let mut start = if plan.options.trust_disk { StartMode::Trusted } else { StartMode::Recovering };
+    if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
     while !plan.is_stopping() {
-        plan.metrics.disk_failed.set((start == Start::ReadOnly).into());
+        plan.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
         let stop = assembly::run(plan, folder, listener, start);
         plan.metrics.tier(Role::Leader).ready.set(0);
         start = match stop {
-            Ok(()) => Start::Recovering,
+            Ok(()) => StartMode::Recovering,
             Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
                 bail!(
                     "{error}. Nothing was changed; run the release that wrote {}",
@@ -43,7 +43,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
                 )
             }
             Err(Stop::Network(error)) => return Err(error.into()),
-            Err(Stop::Disk(error @ DiskError::Failed(_))) if start == Start::ReadOnly => {
+            Err(Stop::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {
                 return Err(error.into());
             }
             Err(Stop::Disk(error @ DiskError::Failed(_))) => {
@@ -51,12 +51,12 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
                     "{error}. This node takes no writes until {} has room and works",
                     plan.options.data.display()
                 );
-                Start::ReadOnly
+                StartMode::ReadOnly
             }
             // The store is new or needs a repair, and either way must be written to before it can be read.
-            Err(Stop::Disk(DiskError::Damaged(_))) if start == Start::ReadOnly => {
+            Err(Stop::Disk(DiskError::Damaged(_))) if start == StartMode::ReadOnly => {
                 std::thread::sleep(Duration::from_secs(1));
-                if folder.takes_writes() { Start::Recovering } else { Start::ReadOnly }
+                if folder.takes_writes() { StartMode::Recovering } else { StartMode::ReadOnly }
             }
             Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
                 bail!("{error}. Nothing was deleted from {}", plan.options.data.display())

@@ -8,7 +8,7 @@ use liana_leader::Dispatcher;
 use liana_model::cluster::Role;
 use liana_model::{Millis, Now};
 use liana_store::TICK;
-use liana_store::disk;
+use liana_store::engine;
 use mio::{Events, Poll};
 
 use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
@@ -53,7 +53,7 @@ impl<'a> Network<'a> {
     }
 
     /// Returns how long the thread may sleep.
-    fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> disk::Result<Duration> {
+    fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> engine::Result<Duration> {
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.note(event, now));
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
@@ -76,7 +76,7 @@ impl<'a> Network<'a> {
     }
 
     /// Returns how long this thread may sleep as the owner of a worker.
-    fn feed_workers(&mut self, ticking: bool, scheduler: &Scheduler) -> disk::Result<Duration> {
+    fn feed_workers(&mut self, ticking: bool, scheduler: &Scheduler) -> engine::Result<Duration> {
         let (mut fed, mut bytes) = (Vec::new(), 0);
         for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
             let inputs = self.dispatcher.mux.take_inputs(worker);

@@ -7,8 +7,8 @@ use std::thread::Scope;
 use crossbeam_utils::sync::Parker;
 use liana_leader::{Leader, Settings};
 use liana_model::cluster::Topology;
-use liana_store::Assignment;
-use liana_store::disk::DiskError;
+use liana_store::WorkerAssignment;
+use liana_store::engine::DiskError;
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
@@ -56,7 +56,7 @@ impl<'a> Node<'a> {
     pub fn open(
         plan: &'a Plan,
         rocks: Arc<Rocks>,
-        assignment: &Assignment,
+        assignment: &WorkerAssignment,
         settings: Settings,
         poll: &Poll,
     ) -> Result<(Self, Vec<Receiving>), Stop> {

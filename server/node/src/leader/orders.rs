@@ -2,7 +2,7 @@
 
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
-use liana_store::disk::Result;
+use liana_store::engine::Result;
 
 use super::disk_queues::DiskThreads;
 use super::node::Node;

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use crossbeam_utils::sync::Parker;
 use liana_leader::{Leader, Output};
-use liana_store::disk::Result;
+use liana_store::engine::Result;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::network::Network;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use liana_leader::{Leader, Output};
 use liana_model::Now;
 use liana_store::TICK;
-use liana_store::disk::Result;
+use liana_store::engine::Result;
 
 use super::backlog::flush_within_share;
 use super::disk_queues::{DiskThreads, Upkeep};
@@ -79,7 +79,7 @@ impl<'a> Worker<'a> {
             // The sync goes first, because it takes longer than the reads that its entries need.
             self.request_sync(leader);
             reads.into_iter().for_each(|batch| self.disk.read(self.number, batch));
-            Ok(!is_backed_up && leader.store().has_backlog())
+            Ok(!is_backed_up && leader.store().has_apply_backlog())
         })?;
         Ok(is_backed_up)
     }

@@ -7,7 +7,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{Command, ObjectEdit, Operation, Write};
 use liana_model::history::HistoryId;
 use liana_model::{Id, Key, Millis, ShardId, Version};
-use liana_store::Entry;
+use liana_store::EntryPayload;
 
 use super::inverse_writes::InverseWrites;
 use super::items::WriteId;
@@ -51,11 +51,11 @@ impl Model {
         Model { items, ledger, losses, former, topology, shards, inverse_writes, now: 0, types, effects: 0 }
     }
 
-    pub(super) fn apply(&mut self, shard: ShardId, entry: Entry, now: Micros) -> Checked {
+    pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
         self.now = now;
         let state = &mut self.shards[usize::from(shard)];
         state.version = entry.wall_us.max(state.version + 1);
-        (state.wall_us, state.age) = (entry.wall_us, state.age + entry.passed);
+        (state.wall_us, state.age) = (entry.wall_us, state.age + entry.elapsed);
         let age = state.age;
         for command in entry.commands {
             match command {

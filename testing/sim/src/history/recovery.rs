@@ -8,7 +8,7 @@ use liana_model::object::Object;
 use liana_model::query::{MAX_LIMIT, Query};
 use liana_model::recovery::{CopyReport, Unreadable};
 use liana_model::{Key, ShardId, Version};
-use liana_store::{Backlog, Reader, Replica, Store};
+use liana_store::{OutboxBacklog, Reader, Replica, Store};
 
 use super::items::{Items, State, Value};
 use super::model::{Model, Shard};
@@ -131,9 +131,9 @@ impl Model {
         self.shards[usize::from(shard)] = Shard { version, wall_us, age, last_id, last_sequence };
         let had_forked = self.losses.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
-            let Backlog { settled, issued } = replica.backlog(other);
+            let OutboxBacklog { settled, issued } = replica.outbox_backlog(other);
             self.inverse_writes.entry((shard, other)).or_default().restart(settled, issued);
-            let cursor = replica.cursor(reader, other).expect("a recovered shard is readable");
+            let cursor = replica.outbox_cursor(reader, other).expect("a recovered shard is readable");
             let incoming = self.inverse_writes.entry((other, shard)).or_default();
             incoming.waived = incoming.waived.max(if had_forked { incoming.last } else { incoming.done });
             (incoming.done, incoming.done_before_jump) = (cursor.received, cursor.received_before_jump);
@@ -149,7 +149,7 @@ fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTre
         broken!(Promise::NoSilentLoss, "shard {} is unreadable after its recovery", replica.shard())
     };
     for (key, rows) in counts.into_iter().filter(|(key, _)| *key != Key::CATALOG) {
-        let item = || reader.items(std::iter::once((replica.area(), key))).expect("it was read").remove(0);
+        let item = || reader.items(std::iter::once((replica.prefix(), key))).expect("it was read").remove(0);
         let head = item().fill(0).expect("it was read");
         let (version, value) = if key.is_object() {
             let object = Object::decode(&head).expect("an object has only its head");

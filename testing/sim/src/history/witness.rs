@@ -70,7 +70,7 @@ impl Witness {
             }
             self.histories[usize::from(shard)] = history;
             self.watch_log(node, replica, model, now)?;
-            if let Some(Lead { term, .. }) = replica.lead().filter(|_| replica.leads()) {
+            if let Some(Lead { term, .. }) = replica.primary().filter(|_| replica.is_primary()) {
                 // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
                 let first = self.leaders.insert((shard, history, term), node).unwrap_or(node);
                 demand!(
@@ -88,7 +88,7 @@ impl Witness {
         let (shard, history) = (replica.shard(), replica.history());
         let present = self.histories[usize::from(shard)];
         let is_accounted_for = if history == HistoryId::NONE {
-            replica.watermark().version == 0 && !replica.leads()
+            replica.watermark().version == 0 && !replica.is_primary()
         } else {
             present == HistoryId::NONE || history == present || self.former.contains_key(&(shard, history))
         };
@@ -176,7 +176,7 @@ impl Witness {
 fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
     for later in index + 1..=replica.applied().index {
         if let (_, Some(entry)) = replica.applied_entry(later)? {
-            return Some(entry.follows);
+            return Some(entry.previous_nonce);
         }
     }
     Some(replica.position().nonce)
@@ -184,7 +184,7 @@ fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
 
 fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
     let truth = model.items.last_where(key, |state| state.version <= replica.watermark().version);
-    let item = reader.items(std::iter::once((replica.area(), key))).ok()?.pop()?;
+    let item = reader.items(std::iter::once((replica.prefix(), key))).ok()?.pop()?;
     if key.is_object() {
         let expected = match &truth.value {
             Value::Object { kind, data } => {

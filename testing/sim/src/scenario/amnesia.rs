@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_model::cluster::Role;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
-use liana_store::disk::MemoryEngine;
+use liana_store::engine::MemoryEngine;
 
 use crate::cluster::Cluster;
 

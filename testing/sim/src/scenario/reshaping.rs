@@ -64,7 +64,7 @@ pub(super) fn check_subscriptions(stage: &Stage) -> Checked {
             let right = target.has(node)
                 && members.all().count() == target.replicas().count()
                 && target.replicas().all(|member| {
-                    members.has(member) && members.votes(member) == target.rank(member).is_some()
+                    members.has(member) && members.is_voter(member) == target.rank(member).is_some()
                 });
             demand!(
                 right,

@@ -3,7 +3,7 @@
 use liana_model::cluster::Role;
 use liana_model::{NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
-use liana_store::disk::Area;
+use liana_store::engine::CopyPrefix;
 
 use super::amnesia::Amnesia;
 use super::faults::Fault::{self, *};
@@ -88,13 +88,13 @@ impl Storm {
     }
 }
 
-fn standing(node: NodeId, cluster: &Cluster) -> Vec<(bool, bool, Area)> {
+fn standing(node: NodeId, cluster: &Cluster) -> Vec<(bool, bool, CopyPrefix)> {
     let (replicas, now) = (
         cluster.world.store(node).into_iter().flat_map(|store| store.replicas()),
         cluster.world.clocks(node),
     );
     replicas
-        .map(|replica| (replica.leads(), replica.health(now) == Health::Recovering, replica.area()))
+        .map(|replica| (replica.is_primary(), replica.health(now) == Health::Recovering, replica.prefix()))
         .collect()
 }
 

@@ -5,7 +5,7 @@ use liana_leader::{Leader, operator};
 use liana_model::history::Position;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
 use liana_model::{NodeId, ShardId};
-use liana_store::{OrderResult, Store};
+use liana_store::{OperatorResult, Store};
 
 use super::machine::Process;
 use super::state::World;
@@ -54,7 +54,7 @@ impl World {
         &mut self,
         node: NodeId,
         what: &str,
-        order: impl FnOnce(&mut [&mut Leader]) -> OrderResult,
+        order: impl FnOnce(&mut [&mut Leader]) -> OperatorResult,
     ) -> Checked<Result<(), Declined>> {
         let (machine, outside) = self.strike(node, what);
         machine.wake(outside);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_model::NodeId;
-use liana_store::disk::{Batch, Engine, MemoryEngine, RawKey, Space, StoreDamage};
+use liana_store::engine::{Batch, Engine, MemoryEngine, RawKey, Space, StoreDamage};
 
 use super::state::World;
 

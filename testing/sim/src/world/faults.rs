@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use liana_model::NodeId;
 use liana_model::history::HistoryId;
-use liana_store::Start;
-use liana_store::disk::MemoryEngine;
+use liana_store::StartMode;
+use liana_store::engine::MemoryEngine;
 
 use super::machine::{Machine, Process};
 use super::outside::{Outside, Weather};
@@ -20,7 +20,9 @@ impl World {
     pub fn start(&mut self, node: NodeId) -> Checked {
         match self.is_running(node) || self.machine(node).scrapped {
             true => Ok(()),
-            false => self.machines[usize::from(node)].start(Start::Recovering, &self.plan, &mut self.outside),
+            false => {
+                self.machines[usize::from(node)].start(StartMode::Recovering, &self.plan, &mut self.outside)
+            }
         }
     }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use liana_leader::{Dispatcher, Input, Leader, Output, ReadResults, Settings};
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
-use liana_store::disk::{MemoryEngine, Result};
-use liana_store::{Assignment, Replica, Store};
+use liana_store::engine::{MemoryEngine, Result};
+use liana_store::{Replica, Store, WorkerAssignment};
 
 use super::mesh::Mesh;
 use super::outside::{DiskWork, Event, Outside};
@@ -61,7 +61,7 @@ impl LeaderProcess {
     ) -> Result<LeaderProcess> {
         let mut dice = Dice::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| dice.roll(..workers) as u16).collect();
-        let (assignment, mut workers) = (Assignment::from_table(&table), Vec::new());
+        let (assignment, mut workers) = (WorkerAssignment::from_table(&table), Vec::new());
         for shards in assignment.sets() {
             let nonce = if workers.is_empty() { nonce } else { dice.roll(..) };
             workers.push(Worker::new(Leader::open(
@@ -225,8 +225,8 @@ impl<'a> Stores<'a> {
         counts.fold((0, 0), |(found, repaired), count| (found + count.found, repaired + count.repaired))
     }
 
-    pub fn has_lead_to_pass(self) -> bool {
-        self.iter().any(Store::has_lead_to_pass)
+    pub fn has_primary_to_hand_over(self) -> bool {
+        self.iter().any(Store::has_primary_to_hand_over)
     }
 }
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use liana_leader::Leader;
 use liana_model::cluster::{Role, Topology};
 use liana_model::{NodeId, Now};
-use liana_store::Start;
-use liana_store::disk::{DiskError, MemoryEngine};
+use liana_store::StartMode;
+use liana_store::engine::{DiskError, MemoryEngine};
 
 use super::follower::FollowerProcess;
 use super::leader::{self, LeaderProcess};
@@ -84,11 +84,11 @@ impl Machine {
         Now { steady: (now - self.started_at) / MS, wall_us: (EPOCH + now).saturating_add_signed(self.skew) }
     }
 
-    pub fn start(&mut self, start: Start, plan: &Plan, outside: &mut Outside) -> Checked {
+    pub fn start(&mut self, start: StartMode, plan: &Plan, outside: &mut Outside) -> Checked {
         outside.trace(self.me, format_args!("starts, {start:?}"));
         let (topology, nonce) = (self.file.clone(), outside.dice.roll(..));
         (self.life, self.started_at, self.tick_due) = (self.life + 1, outside.now(), false);
-        (self.powered, self.paused, self.read_only) = (true, false, start == Start::ReadOnly);
+        (self.powered, self.paused, self.read_only) = (true, false, start == StartMode::ReadOnly);
         self.mesh = Mesh::new(self.me);
         outside.reports.note_start(self.me);
         self.process = Some(match topology.node(self.me).role {
@@ -102,7 +102,7 @@ impl Machine {
                 match LeaderProcess::open(&self.disk, topology, (self.me, plan.workers), nonce, settings) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
-                        return self.start(Start::ReadOnly, plan, outside);
+                        return self.start(StartMode::ReadOnly, plan, outside);
                     }
                     Err(error) => broken!(Promise::NoCrash, "node {} cannot start: {error}", self.me),
                 }
@@ -176,7 +176,7 @@ impl Machine {
                 }
                 Err(DiskError::Failed(_)) if !self.read_only => {
                     self.kill(outside);
-                    return self.start(Start::ReadOnly, plan, outside).map(|()| false);
+                    return self.start(StartMode::ReadOnly, plan, outside).map(|()| false);
                 }
                 Err(error) => broken!(Promise::NoCrash, "node {node}: {error}"),
             },

@@ -171,7 +171,7 @@ impl World {
     pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
         let replicas =
             self.topology().placement(shard).holders().filter_map(|node| self.store(node)?.replica(shard));
-        let leads = replicas.filter(|replica| replica.leads()).filter_map(|replica| replica.lead());
+        let leads = replicas.filter(|replica| replica.is_primary()).filter_map(|replica| replica.primary());
         leads.max_by_key(|lead| lead.term).map(|lead| lead.node)
     }
 

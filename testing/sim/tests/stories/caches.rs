@@ -62,7 +62,11 @@ fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
         |heard: &(_, _, Message)| heard.1 == HOME.leader && matches!(heard.2, Message::Propose(_));
     assert!(cluster.world.wiretap().into_iter().filter(is_barrier).count() >= 2);
     assert!(
-        cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD)).is_some_and(|it| it.leads())
+        cluster
+            .world
+            .store(HOME.leader)
+            .and_then(|store| store.replica(SHARD))
+            .is_some_and(|it| it.is_primary())
     );
     assert_eq!(gist(cluster.reply(fresh)?), "UNAVAILABLE");
     assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "old");

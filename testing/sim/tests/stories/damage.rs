@@ -5,7 +5,7 @@ use liana_protocol::peer::Health;
 use liana_sim::clients::Expectations;
 use liana_sim::world::BadBlock;
 use liana_sim::{Checked, Cluster, MS, Promise, SECOND, newcomer};
-use liana_store::disk::Space;
+use liana_store::engine::Space;
 
 use crate::cast::*;
 use crate::injuries::*;

@@ -2,7 +2,7 @@ use liana_model::cluster::Survive;
 use liana_sim::clients::Reply;
 use liana_sim::world::{Pace, Plan};
 use liana_sim::{Checked, Cluster, SECOND};
-use liana_store::disk::MemoryEngine;
+use liana_store::engine::MemoryEngine;
 
 use crate::cast::*;
 

@@ -61,7 +61,7 @@ fn set_sync_time(cluster: &mut Cluster, nodes: &[NodeId], sync: Micros) {
 
 fn term(cluster: &Cluster) -> Option<u64> {
     let primary = cluster.world.store(cluster.world.leader_of(SHARD)?)?.replica(SHARD)?;
-    Some(primary.lead()?.term)
+    Some(primary.primary()?.term)
 }
 
 /// Each sync takes between a quarter of the time given and all of it, and most wait for an earlier one too.

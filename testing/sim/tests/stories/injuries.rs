@@ -5,7 +5,7 @@ use liana_model::recovery::{CopyNumber, CopyState};
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_sim::world::{BadBlock, Plan};
 use liana_sim::{Checked, Cluster, SECOND};
-use liana_store::disk::{MemoryEngine, RawKey, Space};
+use liana_store::engine::{MemoryEngine, RawKey, Space};
 
 use crate::cast::*;
 
@@ -22,7 +22,8 @@ pub fn lone_server() -> Plan {
 
 /// The keys of the node's live copy, in order. The first in the graph space records the copy's progress.
 pub fn rows(cluster: &Cluster, node: NodeId, shard: ShardId, space: Space) -> Vec<RawKey> {
-    let area = cluster.world.store(node).and_then(|store| store.replica(shard)).expect("it is there").area();
+    let area =
+        cluster.world.store(node).and_then(|store| store.replica(shard)).expect("it is there").prefix();
     cluster.world.disk(node).keys(space).into_iter().filter(|key| area.all().contains(key)).collect()
 }
 

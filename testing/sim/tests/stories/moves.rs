@@ -102,7 +102,7 @@ fn a_region_s_only_leader_answers_misses_for_as_long_as_it_hands_over() -> Check
         readers.miss_for(SECOND, &mut cluster)?;
         cluster.world.warn(leader);
         let is_leading =
-            |cluster: &Cluster| cluster.world.store(leader).is_some_and(|it| it.has_lead_to_pass());
+            |cluster: &Cluster| cluster.world.store(leader).is_some_and(|it| it.has_primary_to_hand_over());
         while is_leading(&cluster) {
             readers.miss_once(&mut cluster)?;
         }

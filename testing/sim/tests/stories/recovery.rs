@@ -7,7 +7,7 @@ use liana_model::{Id, Key};
 use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
 use liana_sim::world::{BadBlock, World};
 use liana_sim::{Checked, Cluster, MS, SECOND};
-use liana_store::disk::{Space, keys_of_inventory};
+use liana_store::engine::{Space, keys_of_inventory};
 
 use crate::cast::*;
 use crate::injuries::*;

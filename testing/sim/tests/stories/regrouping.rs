@@ -21,7 +21,7 @@ fn replica(cluster: &Cluster, node: NodeId) -> Option<&Replica> {
 
 /// Whether, as far as the node has applied its log, these are the only voters.
 fn has_voters(cluster: &Cluster, node: NodeId, voters: [NodeId; 3]) -> bool {
-    replica(cluster, node).is_some_and(|it| it.members().electorate().all(|voter| voters.contains(&voter)))
+    replica(cluster, node).is_some_and(|it| it.members().all_voters().all(|voter| voters.contains(&voter)))
 }
 
 #[track_caller]

@@ -118,7 +118,7 @@ fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() 
         cluster.run_for(SECOND)?;
 
         let store = cluster.world.store(HOME.leader).expect("it is running");
-        assert!(store.replicas().all(|replica| replica.backlogs().is_empty()));
+        assert!(store.replicas().all(|replica| replica.outbox_backlogs().is_empty()));
         assert!(store.iter().all(|store| store.blocking_reads() == 0));
     }
     cluster.audit()

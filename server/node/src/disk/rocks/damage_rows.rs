@@ -5,7 +5,7 @@
 //! again. A report must not become unreadable then, because a worker that has yet to open would take it for absent.
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, RawKey, Result, Space, StoreDamage};
+use liana_store::engine::{Batch, DiskError, RawKey, Result, Space, StoreDamage};
 
 use super::errors::classify;
 use super::instance::Instance;

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use liana_store::disk::DiskError;
+use liana_store::engine::DiskError;
 use rocksdb::ErrorKind;
 use rustix::io::Errno;
 

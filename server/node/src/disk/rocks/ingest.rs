@@ -16,7 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use liana_store::disk::{Batch, DiskError, RawKey, Result, Space, Table, TableFile, TableWriter};
+use liana_store::engine::{Batch, DiskError, RawKey, Result, Space, Table, TableFile, TableWriter};
 use rocksdb::{ErrorKind, IngestExternalFileOptions, Options, SstFileWriter};
 
 use super::Rocks;

@@ -10,7 +10,7 @@
 use std::fs;
 use std::path::Path;
 
-use liana_store::disk::{Result, StoreDamage};
+use liana_store::engine::{Result, StoreDamage};
 
 use super::errors::{failed, is_bad_sector};
 use super::files::{self, CURRENT, Files, if_present, manifest_name};

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
-use liana_store::disk::{Batch, RawKey, Result, Space};
+use liana_store::engine::{Batch, RawKey, Result, Space};
 use rocksdb::properties::{
     ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
 };

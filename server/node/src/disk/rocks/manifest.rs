@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
-use liana_store::disk::{DiskError, RawKey, Result, Space};
+use liana_store::engine::{DiskError, RawKey, Result, Space};
 
 use super::errors::failed;
 use super::files::manifest_name;

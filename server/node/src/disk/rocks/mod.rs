@@ -36,7 +36,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
-use liana_store::disk::{
+use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, TableWriter, Visit,
 };
 use rocksdb::ReadOptions;

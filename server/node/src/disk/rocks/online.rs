@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_store::disk::{DiskError, RawKey, Result};
+use liana_store::engine::{DiskError, RawKey, Result};
 
 use super::Rocks;
 use super::damage_rows;

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use liana_store::disk::{DiskError, Result};
+use liana_store::engine::{DiskError, Result};
 
 use super::errors::failed;
 use super::files::{Files, manifest_name, wal_name};

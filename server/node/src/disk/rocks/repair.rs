@@ -9,7 +9,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use liana_store::disk::{DiskError, RawKey, Result, StoreDamage};
+use liana_store::engine::{DiskError, RawKey, Result, StoreDamage};
 
 use super::damage_rows;
 use super::errors::{failed, tables_named};

@@ -7,7 +7,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use liana_store::disk::{DiskError, Result, StoreDamage};
+use liana_store::engine::{DiskError, Result, StoreDamage};
 use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, WriteBatch};
 
 use super::damage_rows;

@@ -9,7 +9,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use liana_store::disk::{DiskError, Result};
+use liana_store::engine::{DiskError, Result};
 
 use super::Rocks;
 use super::table::{TableFile, TableReader};

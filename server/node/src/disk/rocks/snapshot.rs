@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use liana_store::disk::{DiskError, RawKey, Read, Result, Space, Visit};
+use liana_store::engine::{DiskError, RawKey, Read, Result, Space, Visit};
 use rocksdb::{ReadOptions, Snapshot};
 
 use super::Rocks;

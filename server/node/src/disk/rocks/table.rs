@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use liana_store::disk::{DiskError, RawKey, Result};
+use liana_store::engine::{DiskError, RawKey, Result};
 use rocksdb::{BlockBasedOptions, Cache, DB, DBPath, DBRawIterator, Options, ReadOptions};
 use xxhash_rust::xxh3::xxh3_64;
 

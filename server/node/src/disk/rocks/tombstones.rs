@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use liana_store::disk::RawKey;
+use liana_store::engine::RawKey;
 use rustix::time::{ClockId, clock_gettime};
 
 /// The most hidden keys in a row that an ordinary scan is expected to meet.

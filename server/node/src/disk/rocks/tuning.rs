@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use liana_store::disk::Space;
+use liana_store::engine::Space;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
     DBCompressionType, DBRecoveryMode, LogLevel, Options,

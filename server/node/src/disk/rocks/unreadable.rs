@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use liana_store::disk::{DiskError, RawKey, Result, Space};
+use liana_store::engine::{DiskError, RawKey, Result, Space};
 
 /// Where the list is saved. The key sorts after every range that the store uses.
 pub const ROW: (Space, &[u8]) = (Space::Log, &[0xff; 33]);

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_store::disk::{RawKey, Result, Space, StoreDamage, Visit};
+use liana_store::engine::{RawKey, Result, Space, StoreDamage, Visit};
 use rocksdb::{DBPinnableSlice, ErrorKind, ReadOptions};
 
 use super::damage_rows;

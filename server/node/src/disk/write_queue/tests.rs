@@ -1,4 +1,4 @@
-use liana_store::disk::MemoryEngine;
+use liana_store::engine::MemoryEngine;
 
 use super::*;
 

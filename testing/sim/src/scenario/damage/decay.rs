@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use liana_model::cluster::Role;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
-use liana_store::disk::{MemoryEngine, keys_of_replica};
+use liana_store::engine::{MemoryEngine, keys_of_replica};
 
 use super::injury::{Injury, draw_block, is_damaged};
 use crate::cluster::Cluster;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use liana_model::cluster::Role;
 use liana_model::{NodeId, RegionId, ShardId};
 use liana_store::Members;
-use liana_store::disk::MemoryEngine;
+use liana_store::engine::MemoryEngine;
 
 use super::injury::{Injury, draw_block_in};
 use super::repair::scrub_all;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::{NodeId, ShardId};
-use liana_store::disk::{MemoryEngine, RawKey, Space, keys_of_inventory, keys_of_replica};
+use liana_store::engine::{MemoryEngine, RawKey, Space, keys_of_inventory, keys_of_replica};
 
 use crate::dice::Dice;
 use crate::violation::Checked;
@@ -59,7 +59,7 @@ pub fn draw_block(
 
 /// Draws a block that lies in one shard, and covers some of the node's live copy of it, or its inventory.
 pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, dice: &mut Dice) -> Option<BadBlock> {
-    let (live, all) = (world.store(node)?.replica(shard)?.area().all(), keys_of_replica(shard));
+    let (live, all) = (world.store(node)?.replica(shard)?.prefix().all(), keys_of_replica(shard));
     let is_live = |key: &RawKey| live.contains(key) || keys_of_inventory(shard).contains(key);
     Some(draw_block(world.disk(node), is_live, dice)?.within(&all))
 }
@@ -67,7 +67,7 @@ pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, dice: &mut Dic
 /// Whether a bad block, found or not, covers some of the node's replica of the shard.
 pub fn is_damaged(shard: ShardId, node: NodeId, world: &World) -> bool {
     let (disk, replica) = (world.disk(node), world.store(node).and_then(|store| store.replica(shard)));
-    let rows = replica.map_or(keys_of_replica(shard), |replica| replica.area().all());
+    let rows = replica.map_or(keys_of_replica(shard), |replica| replica.prefix().all());
     disk.is_damaged(Space::Graph, &rows)
         || disk.is_damaged(Space::Log, &rows)
         || disk.is_damaged(Space::Log, &keys_of_inventory(shard))

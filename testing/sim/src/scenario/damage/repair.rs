@@ -114,7 +114,7 @@ pub fn check_repaired(cluster: &Cluster) -> Checked {
     for node in world.tier(Role::Leader) {
         for replica in replicas(node) {
             demand!(
-                replica.copies_set_aside() == 0 && !is_damaged(replica.shard(), node, world),
+                replica.quarantined_copies() == 0 && !is_damaged(replica.shard(), node, world),
                 Promise::Convergence,
                 "{node} is left with damage to shard {}, and {:?}",
                 replica.shard(),

@@ -3,7 +3,7 @@
 use liana_model::cluster::Role;
 use liana_model::recovery::{CopyReport, CopyState};
 use liana_model::{NodeId, ShardId};
-use liana_store::disk::keys_of_replica;
+use liana_store::engine::keys_of_replica;
 
 use super::disaster::{Aftermath, heal_except};
 use super::injury::draw_block;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use liana_store::disk::Table;
+use liana_store::engine::Table;
 use prometheus::Registry;
 use tempfile::TempDir;
 
@@ -35,7 +35,7 @@ fn key(shard: u16, row: u32) -> RawKey {
 }
 
 fn keys_of(shard: u16) -> Range<RawKey> {
-    liana_store::disk::keys_of_replica(shard)
+    liana_store::engine::keys_of_replica(shard)
 }
 
 /// It does not compress, so that a test can find it in a file.

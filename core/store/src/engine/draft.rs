@@ -11,9 +11,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::batch::{Batch, Space};
-use super::engine::Engine;
 use super::error::{DiskError, Result};
-use super::keys::{self, Area, RawKey};
+use super::keys::{self, CopyPrefix, RawKey};
+use super::traits::Engine;
 
 pub struct Draft {
     engine: Arc<dyn Engine>,
@@ -75,7 +75,7 @@ impl Draft {
         self.batch.cleared.push((space, range));
     }
 
-    pub fn clear_area(&mut self, area: Area) {
+    pub fn clear_area(&mut self, area: CopyPrefix) {
         self.clear(Space::Graph, area.all());
         self.clear(Space::Log, area.all());
     }

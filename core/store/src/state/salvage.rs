@@ -15,7 +15,7 @@ use liana_model::object::Object;
 use liana_model::{Id, Key, Version};
 
 use super::Machine;
-use crate::disk::{Area, Draft, Read, ReadableRows, Result, Space, keys};
+use crate::engine::{CopyPrefix, Draft, Read, ReadableRows, Result, Space, keys};
 
 impl Machine {
     /// The highest version in the copy. If the row that records it is missing or may be stale, every item is read.
@@ -76,7 +76,7 @@ impl Machine {
 /// Any of a long list's three kinds of row may be the only one that is left.
 fn find_long_lists(
     rows: &ReadableRows,
-    area: Area,
+    area: CopyPrefix,
     lists: &RangeInclusive<Key>,
     found: &mut BTreeSet<Key>,
 ) -> Result<()> {
@@ -97,7 +97,7 @@ fn find_long_lists(
     Ok(())
 }
 
-fn readable_links(rows: &ReadableRows, area: Area, list: Key) -> Result<BTreeMap<Position, Bytes>> {
+fn readable_links(rows: &ReadableRows, area: CopyPrefix, list: Key) -> Result<BTreeMap<Position, Bytes>> {
     let head = rows.get(Space::Graph, &area.item(list))?.unwrap_or_default();
     let in_head = List::decode(&head).links.map(|link| (link.position, Bytes::copy_from_slice(link.data)));
     let mut links: BTreeMap<_, _> = in_head.collect();

@@ -7,7 +7,7 @@ use liana_model::command::Digest;
 use liana_model::{Millis, Version};
 
 use super::writer::Writer;
-use crate::disk::Result;
+use crate::engine::Result;
 
 /// The five minutes in which a retry may be sent, the minute that it may take to expire, and slack.
 const ERA: Millis = 7 * 60_000;

@@ -30,12 +30,12 @@ pub use self::admin_commands::is_pin;
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
-pub use self::outbox::{Backlog, Cursor};
+pub use self::outbox::{OutboxBacklog, OutboxCursor};
 pub use self::prefetch::{Fetched, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
+pub use self::writer::{CommandResult, PendingInverse};
 use self::writer::{Progress, Writer};
-pub use self::writer::{Verdict, Waiting};
-use crate::disk::{Area, Draft, Read, Result, Space, decode};
+use crate::engine::{CopyPrefix, Draft, Read, Result, Space, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte. Past this much, an entry's other such
 /// commands are refused, to be sent again, and a turn's other entries wait for the next.
@@ -43,33 +43,33 @@ pub const MAX_EFFORT: usize = 512 << 10;
 
 /// The data of a log entry. One with no commands is a *tick*, which only moves the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Entry {
-    /// The group from this entry on. It comes first, so that [`Entry::regroups`] need decode nothing.
+pub struct EntryPayload {
+    /// The group from this entry on. It comes first, so that [`EntryPayload::regroups`] need decode nothing.
     pub members: Option<Members>,
     /// The nonce of the proposer's term, and the nonce in the entry before this one. They chain the entries, so a
     /// replica never applies an entry on top of another history's.
     pub nonce: u32,
-    pub follows: u32,
+    pub previous_nonce: u32,
     pub wall_us: u64,
     /// The steady time since the proposer's last entry of this term.
-    pub passed: Millis,
+    pub elapsed: Millis,
     /// The boot nonces of the replicas that the proposer knew to be recovering.
     pub recovery_nonces: Vec<u64>,
     pub commands: Vec<Command>,
 }
 
-impl Entry {
+impl EntryPayload {
     pub fn regroups(data: &[u8]) -> bool {
         data.first() == Some(&1)
     }
 }
 
 pub struct Machine {
-    area: Area,
+    area: CopyPrefix,
     progress: Progress,
     members: Members,
     failover_log: FailoverLog,
-    backlogs: BTreeMap<ShardId, Backlog>,
+    backlogs: BTreeMap<ShardId, OutboxBacklog>,
     ids: UpcomingIds,
     pub lookahead: Lookahead,
     /// Of the last entry applied; see [`MAX_EFFORT`].
@@ -77,7 +77,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn open(engine: &dyn Read, area: Area, topology: &Topology) -> Result<Machine> {
+    pub fn open(engine: &dyn Read, area: CopyPrefix, topology: &Topology) -> Result<Machine> {
         let members = match engine.get(Space::Graph, &area.members())? {
             Some(bytes) => decode(&bytes)?,
             None => Members::first(topology.first_group(area.shard)),
@@ -97,7 +97,7 @@ impl Machine {
         })
     }
 
-    pub fn area(&self) -> Area {
+    pub fn prefix(&self) -> CopyPrefix {
         self.area
     }
 
@@ -120,8 +120,8 @@ impl Machine {
         &self.failover_log
     }
 
-    pub fn is_followed_by(&self, entry: &Entry) -> bool {
-        entry.follows == self.progress.nonce
+    pub fn is_followed_by(&self, entry: &EntryPayload) -> bool {
+        entry.previous_nonce == self.progress.nonce
     }
 
     pub fn watermark(&self) -> Watermark {
@@ -146,11 +146,11 @@ impl Machine {
     pub fn apply(
         &mut self,
         (index, term): (u64, u64),
-        entry: Option<Entry>,
+        entry: Option<EntryPayload>,
         topology: &Topology,
         draft: &mut Draft,
         changes: &mut Vec<Change>,
-    ) -> Result<Vec<Verdict>> {
+    ) -> Result<Vec<CommandResult>> {
         (self.progress.index, self.progress.term, self.effort) = (index, term, 0);
         let mut verdicts = Vec::new();
         if let Some(mut entry) = entry {
@@ -188,15 +188,15 @@ impl Machine {
 }
 
 impl Writer<'_> {
-    fn advance_clocks(&mut self, entry: &Entry) {
+    fn advance_clocks(&mut self, entry: &EntryPayload) {
         let Watermark { version, age, .. } = self.progress.watermark;
         let version = entry.wall_us.max(version.saturating_add(1));
         self.progress.watermark =
-            Watermark { version, wall_us: entry.wall_us, age: age.saturating_add(entry.passed) };
+            Watermark { version, wall_us: entry.wall_us, age: age.saturating_add(entry.elapsed) };
         self.forget_old_keys(age);
     }
 
-    fn execute(&mut self, command: Command) -> Result<Verdict> {
+    fn execute(&mut self, command: Command) -> Result<CommandResult> {
         Ok(match command {
             Command::Write(write) => return self.write(write),
             Command::Mirror { from, confirmed, first, writes } => {
@@ -210,7 +210,7 @@ impl Writer<'_> {
         })
     }
 
-    fn write(&mut self, Write { operation, once, expires }: Write) -> Result<Verdict> {
+    fn write(&mut self, Write { operation, once, expires }: Write) -> Result<CommandResult> {
         if self.progress.watermark.age > expires {
             return Ok(Outcome::Refused(Refusal::Expired).into());
         }
@@ -234,7 +234,8 @@ impl Writer<'_> {
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };
-        if let Verdict::Final(Outcome::Done(receipt)) | Verdict::Mirroring(Waiting { receipt, .. }) = &verdict
+        if let CommandResult::Final(Outcome::Done(receipt))
+        | CommandResult::AwaitsInverse(PendingInverse { receipt, .. }) = &verdict
         {
             let Receipt { result, version, .. } = *receipt;
             self.remember(once, result, version);

@@ -31,7 +31,7 @@ fn under(prefix: RawKey) -> Range<RawKey> {
 
 /// Where one [copy](crate::copies) of a shard lies: its state in the graph space, and its log in the log space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Area {
+pub struct CopyPrefix {
     pub(crate) shard: ShardId,
     pub(crate) copy: CopyNumber,
 }
@@ -50,7 +50,7 @@ enum Table {
     Time,
 }
 
-impl Area {
+impl CopyPrefix {
     pub(crate) const PREFIX: usize = 3;
     pub(crate) const LONGEST_KEY: usize = 32;
 
@@ -62,7 +62,7 @@ impl Area {
     /// It is inlined so that each part is copied with its length known.
     #[inline(always)]
     fn of(self, table: Table, parts: &[&[u8]]) -> RawKey {
-        let (mut key, mut length) = ([0; 32], Area::PREFIX + 1);
+        let (mut key, mut length) = ([0; 32], CopyPrefix::PREFIX + 1);
         let [high, low] = self.shard.to_be_bytes();
         key[..length].copy_from_slice(&[high, low, self.copy, table as u8]);
         for part in parts {
@@ -148,7 +148,7 @@ impl Area {
 }
 
 /// The log space.
-impl Area {
+impl CopyPrefix {
     /// The term, the vote and the start of the log.
     pub(crate) fn log_header(self) -> RawKey {
         self.key(&[])
@@ -160,7 +160,7 @@ impl Area {
 }
 
 /// Converts between ranges of keys and ranges of items, to tell what damage has touched.
-impl Area {
+impl CopyPrefix {
     /// The objects and list heads whose rows may lie in the range.
     pub(crate) fn items_in(self, range: &Range<RawKey>) -> Option<RangeInclusive<Key>> {
         self.keys_in(Table::Item, range)
@@ -201,7 +201,7 @@ pub fn id_of_time(key: &[u8]) -> Id {
 /// The item that a head, a link's row or a link's time belongs to. A shorter key is padded with zeros.
 pub fn key_of_row(key: &[u8]) -> Key {
     let mut bytes = [0; 10];
-    bytes.iter_mut().zip(key.iter().skip(Area::PREFIX + 1)).for_each(|(to, from)| *to = *from);
+    bytes.iter_mut().zip(key.iter().skip(CopyPrefix::PREFIX + 1)).for_each(|(to, from)| *to = *from);
     let [id @ .., high, low] = bytes;
     Key::list(Id::from_be_bytes(id), u16::from_be_bytes([high, low]))
 }
@@ -244,7 +244,7 @@ pub fn disk_probe() -> RawKey {
 
 /// In the log space, before the shard's areas: a range that holds only the key of its inventory.
 pub fn inventory(shard: ShardId) -> Range<RawKey> {
-    join(&[&shard.to_be_bytes()])..Area { shard, copy: 0 }.log_header()
+    join(&[&shard.to_be_bytes()])..CopyPrefix { shard, copy: 0 }.log_header()
 }
 
 pub fn index_of_entry(key: &[u8]) -> u64 {

@@ -10,7 +10,7 @@ use liana_model::slot::{BLOCK, ids_in_block};
 use liana_model::{Id, Key, ShardId};
 
 use super::writer::Writer;
-use crate::disk::Result;
+use crate::engine::Result;
 
 /// Far above the ids that people count up to, and still exact as a JavaScript number.
 const FIRST_ID: Id = 1 << 50;

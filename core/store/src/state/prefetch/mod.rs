@@ -30,8 +30,8 @@ use self::queue::{Memory, Request, Wanted};
 use self::read_set::Lookup;
 use self::rows::Handle;
 pub use self::rows::{RowCache, Rows};
-use super::{Entry, Machine};
-use crate::disk::decode;
+use super::{EntryPayload, Machine};
+use crate::engine::decode;
 
 /// What a replica has prepared for the entries that it has not applied yet.
 #[derive(Default)]
@@ -50,7 +50,7 @@ struct Prepared {
     /// Unique on the node and rising, so that a late read is never taken for that of another entry.
     number: u64,
     /// `None` if the entry is empty, or is left for the replica to reject.
-    entry: Option<Entry>,
+    entry: Option<EntryPayload>,
     bytes: usize,
     new_objects: usize,
     read_set: Vec<Handle>,
@@ -84,7 +84,7 @@ impl Lookahead {
     }
 
     /// The next entry, if it has been decoded.
-    pub fn take_entry(&mut self) -> Option<Entry> {
+    pub fn take_entry(&mut self) -> Option<EntryPayload> {
         self.entries.front_mut()?.entry.take()
     }
 
@@ -142,7 +142,7 @@ impl Lookahead {
 impl Machine {
     /// Starts the reads for the entry that follows [`Lookahead::last`], or the last one applied.
     pub fn prepare(&mut self, at: (u64, u64), data: &[u8], topology: &Topology, queue: &mut PrefetchQueue) {
-        let entry: Option<Entry> = if data.is_empty() { None } else { decode(data).ok() };
+        let entry: Option<EntryPayload> = if data.is_empty() { None } else { decode(data).ok() };
         let commands = entry.as_ref().map_or(&[][..], |entry| &entry.commands);
         let (lookups, new_objects) = self.read_set(commands, topology);
 

@@ -5,8 +5,8 @@ use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, Report, Write};
 use liana_model::{Id, Key, Millis};
 
-use crate::disk::{Area, RawKey};
-use crate::machine::{Machine, links, once};
+use crate::engine::{CopyPrefix, RawKey};
+use crate::state::{Machine, links, once};
 
 pub enum Lookup {
     Row(RawKey),
@@ -18,7 +18,7 @@ pub enum Lookup {
 }
 
 struct ReadSet<'a> {
-    area: Area,
+    area: CopyPrefix,
     topology: &'a Topology,
     age: Millis,
     lookups: Vec<Lookup>,

@@ -11,7 +11,7 @@ use liana_model::list::{Capacity, Link, List, Position};
 use liana_model::{Id, Key, Version};
 
 use super::writer::Writer;
-use crate::disk::Result;
+use crate::engine::Result;
 
 const HEAD: Capacity = Capacity { links: 64, bytes: 4 << 10 };
 

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ids::UpcomingIds;
 use super::members::Members;
-use super::outbox::Backlog;
+use super::outbox::OutboxBacklog;
 use super::prefetch::Rows;
-use crate::disk::Area;
+use crate::engine::CopyPrefix;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
@@ -34,14 +34,14 @@ pub struct Progress {
 
 /// What came of a command on the shard that ordered it.
 #[derive(Debug)]
-pub enum Verdict {
+pub enum CommandResult {
     Final(Outcome),
-    Mirroring(Waiting),
+    AwaitsInverse(PendingInverse),
 }
 
 /// A write that is saved here, and may be acknowledged once another shard has applied its inverse write.
 #[derive(Debug)]
-pub struct Waiting {
+pub struct PendingInverse {
     pub receipt: Receipt,
     pub to: ShardId,
     pub sequence: u64,
@@ -50,10 +50,10 @@ pub struct Waiting {
 }
 
 pub struct Writer<'a> {
-    pub area: Area,
+    pub area: CopyPrefix,
     pub progress: &'a mut Progress,
     pub members: &'a Members,
-    pub backlogs: &'a mut BTreeMap<ShardId, Backlog>,
+    pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,
@@ -78,14 +78,14 @@ impl Writer<'_> {
     }
 }
 
-impl From<Outcome> for Verdict {
-    fn from(outcome: Outcome) -> Verdict {
-        Verdict::Final(outcome)
+impl From<Outcome> for CommandResult {
+    fn from(outcome: Outcome) -> CommandResult {
+        CommandResult::Final(outcome)
     }
 }
 
-impl From<Receipt> for Verdict {
-    fn from(receipt: Receipt) -> Verdict {
-        Verdict::Final(Outcome::Done(receipt))
+impl From<Receipt> for CommandResult {
+    fn from(receipt: Receipt) -> CommandResult {
+        CommandResult::Final(Outcome::Done(receipt))
     }
 }

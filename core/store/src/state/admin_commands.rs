@@ -5,7 +5,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome};
 use smallvec::SmallVec;
 
-use super::writer::{Verdict, Writer};
+use super::writer::{CommandResult, Writer};
 
 pub fn is_pin(command: &Command) -> bool {
     matches!(command, Command::Write(write) if matches!(write.operation, Operation::AdminCommand { admin_command: AdminCommand::Pin, .. }))
@@ -29,7 +29,7 @@ impl Writer<'_> {
         }
     }
 
-    pub fn admin_command(&mut self, admin_command: AdminCommand) -> Verdict {
+    pub fn admin_command(&mut self, admin_command: AdminCommand) -> CommandResult {
         let version = self.progress.watermark.version;
         match admin_command {
             AdminCommand::Pin => self.receipt(self.progress.index, version).into(),

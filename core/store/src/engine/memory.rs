@@ -8,10 +8,10 @@ use bytes::Bytes;
 use imbl::OrdMap;
 
 use super::batch::{Batch, Space};
-use super::engine::{Engine, Read, Visit};
 use super::error::{DiskError, Result};
 use super::keys::RawKey;
 use super::keys::overlap;
+use super::traits::{Engine, Read, Visit};
 
 #[derive(Clone, Default)]
 struct Image {

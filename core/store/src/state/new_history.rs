@@ -9,8 +9,8 @@ use liana_model::command::InverseWrite;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{Id, NodeId, Version};
 
-use super::{Backlog, Machine, Members};
-use crate::disk::{Draft, Result, Space};
+use super::{Machine, Members, OutboxBacklog};
+use crate::engine::{Draft, Result, Space};
 
 /// An import may have pushed the ids above the clock. They then keep that lead, and gain this much more. The lead is
 /// added to the new version, because two recoveries from one copy must not hand out the same ids.
@@ -67,7 +67,7 @@ impl Machine {
                 }
             }
             if issued > start {
-                self.backlogs.insert(to, Backlog { settled: start, issued });
+                self.backlogs.insert(to, OutboxBacklog { settled: start, issued });
                 self.progress.last_sequence = self.progress.last_sequence.max(issued);
             }
         }

@@ -8,9 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::batch::Space;
-use super::engine::{Engine, Read, Visit};
 use super::error::{DiskError, Result};
 use super::keys::{RawKey, overlap};
+use super::traits::{Engine, Read, Visit};
 
 pub struct ReadableRows<'a> {
     engine: &'a dyn Engine,

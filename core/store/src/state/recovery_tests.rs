@@ -10,7 +10,7 @@ use liana_model::list::{List, Position};
 use liana_model::{Id, Key};
 
 use super::*;
-use crate::disk::{MemoryEngine, ReadableRows};
+use crate::engine::{MemoryEngine, ReadableRows};
 
 const FOLLOWS: LinkType = LinkType { id: 1, inverse: Some(2) };
 
@@ -25,13 +25,13 @@ impl Shard {
     fn new(shard: ShardId) -> Shard {
         let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
         let (topology, engine) = (Topology::new(spec).unwrap(), Arc::new(MemoryEngine::default()));
-        let machine = Machine::open(&*engine, Area { shard, copy: 0 }, &topology).unwrap();
+        let machine = Machine::open(&*engine, CopyPrefix { shard, copy: 0 }, &topology).unwrap();
         Shard { topology, draft: Draft::new(engine.clone()), engine, machine }
     }
 
     fn apply(&mut self, command: Command) {
         let (entry, index) =
-            (Entry { commands: vec![command], ..Entry::default() }, self.machine.applied().0);
+            (EntryPayload { commands: vec![command], ..EntryPayload::default() }, self.machine.applied().0);
         self.machine
             .apply((index + 1, 1), Some(entry), &self.topology, &mut self.draft, &mut Vec::new())
             .unwrap();
@@ -47,7 +47,7 @@ impl Shard {
     /// Sends the waiting inverse writes one at a time, and does not record that they arrived.
     fn deliver_to(&self, other: &mut Shard) {
         let (from, to) = (self.machine.area.shard, other.machine.area.shard);
-        let Backlog { issued, settled } = self.machine.backlog(to);
+        let OutboxBacklog { issued, settled } = self.machine.outbox_backlog(to);
         for first in settled + 1..=issued {
             let writes = vec![self.draft.load(self.machine.area.inverse_write(to, first)).unwrap().unwrap()];
             other.apply(Command::Mirror { from, confirmed: settled, first, writes });

@@ -34,19 +34,19 @@ impl Members {
     }
 
     /// Everyone who has a vote.
-    pub fn electorate(&self) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn all_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().copied().chain(self.retiring())
     }
 
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.electorate().chain(self.learners.iter().copied())
+        self.all_voters().chain(self.learners.iter().copied())
     }
 
     pub fn has(&self, node: NodeId) -> bool {
         self.all().any(|member| member == node)
     }
 
-    pub fn votes(&self, node: NodeId) -> bool {
+    pub fn is_voter(&self, node: NodeId) -> bool {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 

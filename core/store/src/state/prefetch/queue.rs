@@ -9,7 +9,7 @@ use liana_model::{Map, ShardId};
 use smallvec::{SmallVec, smallvec};
 
 use super::rows::Handle;
-use crate::disk::{DiskError, Engine, RawKey, Read, Result, Space};
+use crate::engine::{DiskError, Engine, RawKey, Read, Result, Space};
 
 /// One reader thread takes this many lookups at a time.
 const BATCH: usize = 64;

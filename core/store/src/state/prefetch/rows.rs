@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
 
-use crate::disk::{Draft, RawKey, Result, Space, decode};
+use crate::engine::{Draft, RawKey, Result, Space, decode};
 
 /// A cache that has grown past this many rows is freed when it empties.
 const FEW_ROWS: usize = 64;

@@ -7,8 +7,8 @@ use liana_model::command::{Assignment, Digest, InverseWrite, LinkEdit, Operation
 use liana_model::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
-use super::writer::{Verdict, Writer};
-use crate::disk::Result;
+use super::writer::{CommandResult, Writer};
+use crate::engine::Result;
 
 type Edge = (Id, LinkType, Id);
 type Assignments = SmallVec<[Assignment; 4]>;
@@ -28,7 +28,7 @@ impl Writer<'_> {
         edit: LinkEdit,
         far: Option<ShardId>,
         once: Option<Digest>,
-    ) -> Result<Verdict> {
+    ) -> Result<CommandResult> {
         let named = Key::list(edge.0, edge.1.id);
         let adding = matches!(edit, LinkEdit::Add { .. });
         let (near, distant): (Assignments, Assignments) =
@@ -59,7 +59,7 @@ impl Writer<'_> {
         operation: &Operation,
         far: Option<ShardId>,
         digest: Digest,
-    ) -> Verdict {
+    ) -> CommandResult {
         let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
         let report = (!self.is_local(*id1)).then_some(Report::Replay(digest));
         self.issue(far, InverseWrite { assignments: SmallVec::new(), report, first_number: None }, receipt)

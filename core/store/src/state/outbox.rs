@@ -6,7 +6,7 @@
 //!
 //! Thousands of shards make millions of pairs, so a pair with nothing on its way costs no memory and no work:
 //!
-//! - A source knows only its [`Backlog`] for each destination that has one, and finds those at a start by scanning
+//! - A source knows only its [`OutboxBacklog`] for each destination that has one, and finds those at a start by scanning
 //!   the outbox. A new backlog is numbered from above every number that the shard has used. So numbers rise, and are
 //!   consecutive within a backlog. Each delivery says which number is the last confirmed, and the cursor jumps there.
 //! - A cursor is a row like any other, and is prefetched when a delivery needs it.
@@ -18,27 +18,27 @@ use liana_model::{ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
-use super::writer::{Verdict, Waiting, Writer};
-use crate::disk::{Area, Read, Result, Space, keys};
+use super::writer::{CommandResult, PendingInverse, Writer};
+use crate::engine::{CopyPrefix, Read, Result, Space, keys};
 
 /// The inverse writes to one shard that are not settled have the numbers `settled + 1..=issued`.
 #[derive(Clone, Copy, Debug)]
-pub struct Backlog {
+pub struct OutboxBacklog {
     pub settled: u64,
     pub issued: u64,
 }
 
 /// How far a shard has applied the inverse writes of one source.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Cursor {
+pub struct OutboxCursor {
     pub received: u64,
     /// What `received` was when the source's numbers last jumped.
     pub received_before_jump: u64,
 }
 
-impl Backlog {
-    fn empty_at(sequence: u64) -> Backlog {
-        Backlog { settled: sequence, issued: sequence }
+impl OutboxBacklog {
+    fn empty_at(sequence: u64) -> OutboxBacklog {
+        OutboxBacklog { settled: sequence, issued: sequence }
     }
 
     pub fn count(&self) -> u64 {
@@ -46,11 +46,11 @@ impl Backlog {
     }
 }
 
-pub fn read_backlogs(engine: &dyn Read, area: Area) -> Result<BTreeMap<ShardId, Backlog>> {
+pub fn read_backlogs(engine: &dyn Read, area: CopyPrefix) -> Result<BTreeMap<ShardId, OutboxBacklog>> {
     let (range, mut backlogs) = (area.outbox(), BTreeMap::new());
     engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, _| {
         let (to, sequence) = keys::place_in_outbox(key);
-        backlogs.entry(to).or_insert(Backlog::empty_at(sequence.saturating_sub(1))).issued = sequence;
+        backlogs.entry(to).or_insert(OutboxBacklog::empty_at(sequence.saturating_sub(1))).issued = sequence;
         true
     })?;
     Ok(backlogs)
@@ -58,12 +58,12 @@ pub fn read_backlogs(engine: &dyn Read, area: Area) -> Result<BTreeMap<ShardId, 
 
 impl Machine {
     /// The backlogs that are not empty, by destination.
-    pub fn backlogs(&self) -> &BTreeMap<ShardId, Backlog> {
+    pub fn outbox_backlogs(&self) -> &BTreeMap<ShardId, OutboxBacklog> {
         &self.backlogs
     }
 
-    pub fn backlog(&self, to: ShardId) -> Backlog {
-        self.backlogs.get(&to).copied().unwrap_or(Backlog::empty_at(self.progress.last_sequence))
+    pub fn outbox_backlog(&self, to: ShardId) -> OutboxBacklog {
+        self.backlogs.get(&to).copied().unwrap_or(OutboxBacklog::empty_at(self.progress.last_sequence))
     }
 
     pub fn last_sequence(&self) -> u64 {
@@ -72,13 +72,13 @@ impl Machine {
 }
 
 impl Writer<'_> {
-    pub fn issue(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> Verdict {
-        let backlog = self.backlogs.entry(to).or_insert(Backlog::empty_at(self.progress.last_sequence));
+    pub fn issue(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
+        let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.progress.last_sequence));
         backlog.issued = backlog.issued.saturating_add(1);
         let sequence = backlog.issued;
         self.progress.last_sequence = self.progress.last_sequence.max(sequence);
         self.rows.save(self.area.inverse_write(to, sequence), &write);
-        Verdict::Mirroring(Waiting { receipt, to, sequence, write })
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
     }
 
     pub fn settle(&mut self, to: ShardId, through: u64) {
@@ -100,9 +100,9 @@ impl Writer<'_> {
         first: u64,
         writes: Vec<InverseWrite>,
     ) -> Result<Outcome> {
-        let mut cursor: Cursor = self.rows.load(self.area.cursor(from))?.unwrap_or_default();
+        let mut cursor: OutboxCursor = self.rows.load(self.area.cursor(from))?.unwrap_or_default();
         if confirmed > cursor.received {
-            cursor = Cursor { received: confirmed, received_before_jump: cursor.received };
+            cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received };
         }
         let mut reports = Vec::new();
         if let Some(applied) = cursor.received.saturating_add(1).checked_sub(first) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use liana_model::Map;
 
-use super::keys::{Area, RawKey};
+use super::keys::{CopyPrefix, RawKey};
 
 /// The log is written once and soon deleted, and the graph is read for ever, so they are kept apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,8 +18,8 @@ impl Space {
     /// How many bytes of a key say which shard and which table it belongs to.
     pub fn table_prefix(self) -> usize {
         match self {
-            Space::Graph => Area::PREFIX + 1,
-            Space::Log => Area::PREFIX,
+            Space::Graph => CopyPrefix::PREFIX + 1,
+            Space::Log => CopyPrefix::PREFIX,
         }
     }
 }

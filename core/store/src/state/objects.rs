@@ -10,7 +10,7 @@ use liana_model::{Id, Key, Version, json};
 
 use super::MAX_EFFORT;
 use super::writer::Writer;
-use crate::disk::Result;
+use crate::engine::Result;
 
 /// A merge takes about as long as reading its object this many times.
 const READS_PER_REWRITE: usize = 8;

@@ -68,7 +68,7 @@ class Cluster:
 
     def reads(self, ports):
         """How many items each of the followers with these cluster ports has read."""
-        shape = self.db.execute_command("SHAPE.GET")
+        shape = self.db.execute_command("CONFIG.GET")
         nodes = re.findall(r'"cluster_client":"[^"]*:(\d+)","http":"([^"]*)"', shape)
         return Counter({int(port): self._reads_at(http) for port, http in nodes if int(port) in ports})
 

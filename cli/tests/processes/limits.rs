@@ -54,7 +54,7 @@ fn idle_connections_on_every_port_leave_the_store_the_files_that_it_needs() {
     let serve = format!("serve --data data --port {}", site.port);
     let _server = Process::spawn_with_file_limit(&site.path("."), &serve, FILE_LIMIT).ready();
     let mut db = Client::connect(&site.address());
-    let shape = Topology::decode(&db.call::<Vec<u8>>("SHAPE.GET")).unwrap();
+    let shape = Topology::decode(&db.call::<Vec<u8>>("CONFIG.GET")).unwrap();
     let peer_port = shape.node(0).peer.clone().unwrap();
 
     for address in [site.address(), db.http_of("follower").remove(0), peer_port] {

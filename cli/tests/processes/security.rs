@@ -209,7 +209,7 @@ async fn the_rust_client_gets_in_over_tls_and_tells_each_refusal_apart() {
     assert!(reader.read(item::object(1)).await.unwrap().is_some());
     assert!(matches!(reader.delete_object(1).await, Err(Error::NoPermission(_))));
     for command in
-        ["SHARD.PIN 0", "SHARD.SCAN 0 1 0", "SHARD.RESERVE 0 0", "SHARD.DRAIN 0 1", "SHARD.REPLICAS 0"]
+        ["SHARD.READVIEW 0", "SHARD.SCAN 0 1 0", "SHARD.RESERVE 0 0", "OUTBOX.DRAIN 0 1", "SHARD.REPLICAS 0"]
     {
         assert_eq!(cluster.client(&cluster.passwords[1]).refusal(command), "NOPERM");
     }

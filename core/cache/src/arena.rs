@@ -22,7 +22,7 @@ const QUEUES: usize = SIZES + 1;
 
 /// How long an entry that nobody reads is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stay {
+pub enum Retention {
     Full,
     /// An eighth as long as the largest entries.
     Brief,
@@ -131,11 +131,11 @@ impl Arena {
         self.segments.len() - self.unused.len() + 1024 > 1 << SEGMENT_BITS
     }
 
-    pub fn append(&mut self, entry: Entry, stay: Stay) -> Location {
+    pub fn append(&mut self, entry: Entry, stay: Retention) -> Location {
         let size = entry.size();
         let queue = match stay {
-            Stay::Full => ((size / HEADER).ilog2() as usize).min(SIZES - 1),
-            Stay::Brief => SIZES,
+            Retention::Full => ((size / HEADER).ilog2() as usize).min(SIZES - 1),
+            Retention::Brief => SIZES,
         };
         self.clock += size as u64;
         let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
@@ -160,7 +160,7 @@ impl Arena {
     /// their segment is evicted.
     pub fn replace(&mut self, at: Location, entry: Entry) -> Location {
         if self.entry(at).size() != entry.size() {
-            return self.append(entry, Stay::Full);
+            return self.append(entry, Retention::Full);
         }
         let (header, rest) = self.segments[at.segment as usize][at.offset as usize..].split_at_mut(HEADER);
         header.copy_from_slice(&entry.header());

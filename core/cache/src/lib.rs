@@ -20,7 +20,7 @@ use liana_model::slot::Slot as HashSlot;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, ShardId};
 
-pub use crate::arena::Stay;
+pub use crate::arena::Retention;
 use crate::arena::{Arena, Entry};
 use crate::generations::Generations;
 pub use crate::index::Hint;
@@ -66,7 +66,7 @@ impl Cache {
     /// A hit waits for memory three times: for the key's slot, for the start of its entry, and for the rest.
     /// These three start those fetches early, so that the waits for many keys overlap.
     #[inline]
-    pub fn prefetch_slot(&self, key: Key) {
+    pub fn prefetch_bucket(&self, key: Key) {
         self.index.prefetch(key);
     }
 
@@ -85,7 +85,7 @@ impl Cache {
 
     /// Like [`Cache::get`], and quicker if the hint is right. The caller has worked out the id's hash slot already.
     #[inline]
-    pub fn get_by(&self, hint: Hint, shard: ShardId, hash_slot: HashSlot, key: Key) -> Option<&[u8]> {
+    pub fn get_with_hint(&self, hint: Hint, shard: ShardId, hash_slot: HashSlot, key: Key) -> Option<&[u8]> {
         match self.index.follow(hint).map(|slot| (slot, self.arena.entry(slot.location()))) {
             Some(found) if found.1.key == key => read(self.generations.of_slot(shard, hash_slot), found),
             _ => self.get(shard, key),
@@ -93,11 +93,11 @@ impl Cache {
     }
 
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
-        self.insert_for(Stay::Full, shard, key, state);
+        self.insert_for(Retention::Full, shard, key, state);
     }
 
     /// `stay` matters only if the key is new.
-    pub fn insert_for(&mut self, stay: Stay, shard: ShardId, key: Key, state: &[u8]) {
+    pub fn insert_for(&mut self, stay: Retention, shard: ShardId, key: Key, state: &[u8]) {
         if state.len() > self.first_limit / LARGEST_SHARE {
             return self.remove(key);
         }
@@ -124,23 +124,23 @@ impl Cache {
     }
 
     /// Stops trusting all of a shard's entries, at once. Eviction collects them later.
-    pub fn distrust(&mut self, shard: ShardId) {
+    pub fn invalidate_shard(&mut self, shard: ShardId) {
         if !self.generations.raise_shard(shard) {
             self.empty();
         }
     }
 
     /// Stops trusting one item's entry, or those of a whole slot.
-    pub fn release(&mut self, subscription: Subscription) {
+    pub fn invalidate_subscription(&mut self, subscription: Subscription) {
         match subscription {
             Subscription::Item(key) => self.remove(key),
-            Subscription::Whole(slot) if self.generations.raise_slot(slot) => {}
-            Subscription::Whole(_) => self.empty(),
+            Subscription::WholeSlot(slot) if self.generations.raise_slot(slot) => {}
+            Subscription::WholeSlot(_) => self.empty(),
         }
     }
 
     /// Whether the item has an entry that was read since the last call, or since eviction last spared it.
-    pub fn take_reads(&self, shard: ShardId, key: Key) -> bool {
+    pub fn take_was_read(&self, shard: ShardId, key: Key) -> bool {
         let Some((slot, entry)) = self.index.find(key, &self.arena) else { return false };
         let was_read = slot.reads() > 0;
         slot.set_reads(0);
@@ -154,7 +154,7 @@ impl Cache {
     }
 
     /// Like [`Cache::get`], but it also returns an entry that is no longer trusted. Such an entry was once the item's state.
-    pub fn get_even_if_distrusted(&self, key: Key) -> Option<&[u8]> {
+    pub fn get_even_if_invalidated(&self, key: Key) -> Option<&[u8]> {
         let (slot, entry) = self.index.find(key, &self.arena)?;
         slot.set_reads(slot.reads() + 1);
         Some(entry.state)
@@ -217,7 +217,7 @@ impl Cache {
             match self.index.at(entry.key, at) {
                 Some(slot) if sparing && slot.reads() > 0 => {
                     slot.set_reads(slot.reads() - 1);
-                    slot.move_to(self.arena.append(entry, Stay::Full));
+                    slot.move_to(self.arena.append(entry, Retention::Full));
                 }
                 Some(_) => self.index.remove(entry.key, at),
                 None => {}

@@ -1,7 +1,7 @@
 use std::collections::HashMap;
 
 use liana_model::change::Effect;
-use liana_model::list::{List, Position};
+use liana_model::list::{LinkPosition, List};
 use proptest::prelude::*;
 
 use super::*;
@@ -41,7 +41,7 @@ fn a_small_entry_outlives_the_large_ones_that_came_with_it() {
 fn an_entry_that_a_change_does_not_follow_is_dropped() {
     let (mut cache, key) = (Cache::new(1 << 20, 1, 0), Key::list(1, 1));
     let like = |follows, version| {
-        let added = Some((Position { time: version, id2: version }, Default::default()));
+        let added = Some((LinkPosition { time: version, id2: version }, Default::default()));
         Change { key, version, effect: Effect::List { follows, removed: None, added } }
     };
     cache.insert(0, key, &[]);
@@ -56,11 +56,11 @@ fn a_distrusted_entry_stays_distrusted_when_the_generations_wrap() {
     let mut cache = Cache::new(1 << 20, 2, 0);
     cache.insert(0, Key::object(1), b"old");
     cache.insert(1, Key::object(2), b"fine");
-    cache.distrust(0);
+    cache.invalidate_shard(0);
     assert_eq!(cache.get(1, Key::object(2)), Some(&b"fine"[..]));
     for _ in 0..=u16::MAX {
         assert_eq!(cache.get(0, Key::object(1)), None);
-        cache.distrust(0);
+        cache.invalidate_shard(0);
     }
 }
 

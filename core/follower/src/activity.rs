@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use liana_health::Latencies;
 use liana_model::Millis;
-use liana_protocol::client::Code;
+use liana_protocol::resp::Code;
 
 #[derive(Debug, Default)]
 pub struct Activity {

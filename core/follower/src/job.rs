@@ -3,7 +3,7 @@
 use liana_model::command::Receipt;
 use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
-use liana_protocol::client::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 use crate::record::Seen;

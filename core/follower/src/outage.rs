@@ -1,7 +1,7 @@
 //! Why a shard takes no writes.
 
 use liana_model::{Millis, NodeId, Now, ShardId};
-use liana_protocol::client::{Code, Error};
+use liana_protocol::resp::{Code, Error};
 
 use crate::job::shard_is_lost;
 use crate::source::Source;

@@ -1,7 +1,7 @@
 //! Works out a partition's [`Status`] from its sources and watermarks.
 
 use liana_health::FollowerReport;
-use liana_health::admin::Seen;
+use liana_health::admin::SeenPosition;
 use liana_model::Now;
 use liana_model::history::HistoryId;
 
@@ -34,8 +34,8 @@ fn is_ready(uplink: &Uplink, view: &View, now: Now) -> bool {
     })
 }
 
-fn seen(uplink: &Uplink, view: &View) -> Vec<Seen> {
-    let seen = |shard| Seen {
+fn seen(uplink: &Uplink, view: &View) -> Vec<SeenPosition> {
+    let seen = |shard| SeenPosition {
         shard,
         position: uplink.source(shard).furthest(),
         wall_us: view.watermark(shard).wall_us,

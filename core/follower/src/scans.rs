@@ -6,10 +6,10 @@ use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::list::List;
 use liana_model::object::Object;
-use liana_model::scan::{NoPage, Page};
+use liana_model::scan::{Page, ScanError};
 use liana_model::{Key, Now};
-use liana_protocol::client::{Code, Error, Reply};
 use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error, Reply};
 
 use crate::job::{Content, ScanJob, error_reply};
 use crate::partitions::usage::Use;
@@ -49,14 +49,14 @@ impl Scans {
         });
     }
 
-    pub fn scanned(&mut self, request: u64, page: Result<Page, NoPage>, uplink: &mut Uplink) {
+    pub fn scanned(&mut self, request: u64, page: Result<Page, ScanError>, uplink: &mut Uplink) {
         let Some((job, _)) = self.waiting.remove(&request) else { return };
         let page = page.map_err(|reason| match reason {
-            NoPage::Behind => Code::Unavailable.because("the replica has not yet come to the pin"),
-            NoPage::Gone => {
-                Code::Err.because("the replica no longer holds the pin; start again from SHARD.PIN")
+            ScanError::Behind => Code::Unavailable.because("the replica has not yet come to the pin"),
+            ScanError::Gone => {
+                Code::Err.because("the replica no longer holds the pin; start again from SHARD.READVIEW")
             }
-            NoPage::Busy => busy(),
+            ScanError::Busy => busy(),
         });
         let schema = uplink.shared.schema();
         answer(&job, page.and_then(|page| render(&job, page, &schema.catalog)), uplink);

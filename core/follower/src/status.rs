@@ -1,7 +1,7 @@
 //! Whether the follower's shards are ready, and how far they lag.
 
 use liana_health::FollowerReport;
-use liana_health::admin::Seen;
+use liana_health::admin::SeenPosition;
 use liana_model::cluster::Topology;
 
 /// The status of one partition, or the sum for all partitions.
@@ -10,7 +10,7 @@ pub struct Status {
     /// Every shard that is awake streams from the nearest replica, and is led from its home.
     pub is_ready: bool,
     /// The furthest position that this follower has been shown, for each shard that it has ever heard.
-    pub seen: Vec<Seen>,
+    pub seen: Vec<SeenPosition>,
     /// How many shards should have a stream by now.
     pub(crate) expected: usize,
     pub(crate) report: FollowerReport,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
-use liana_protocol::peer::{Links, Message, Proposal};
+use liana_protocol::peer::{Connections, Message, Proposal};
 
 use crate::activity::Activity;
 use crate::interest::Awake;
@@ -32,7 +32,7 @@ pub struct Uplink {
     pub jobs: Vec<Job>,
     /// A shard has been given a route, and the other partitions have yet to hear of it.
     pub has_new_route: bool,
-    pub links: Links,
+    pub links: Connections,
     /// The region's leaders. The follower keeps a link to each, so that a shard that wakes need not wait for a dial.
     pub near_leaders: Vec<NodeId>,
     /// For every shard, though only the partition's own are used.

@@ -127,7 +127,7 @@ impl View {
     }
 
     pub(crate) fn release(&mut self, shard: ShardId, subscription: Subscription) {
-        self.cache.release(subscription);
+        self.cache.invalidate_subscription(subscription);
         self.subscriptions[usize::from(shard)].remove(subscription);
     }
 
@@ -143,14 +143,14 @@ impl View {
         let watermark = self.watermark(shard).version;
         let versions = &mut self.before_fallback[usize::from(shard)];
         versions.through = versions.through.max(watermark);
-        self.cache.distrust(shard);
+        self.cache.invalidate_shard(shard);
         self.subscriptions[usize::from(shard)].clear();
     }
 
     /// The item's entry from before the shard fell back, if that is newer than the watermark. No stream keeps it up to date,
     /// but it was committed, and it is newer than anything that the present source has.
     pub(crate) fn newer_state(&self, shard: ShardId, key: Key) -> Option<State<'_>> {
-        let bytes = self.cache.get_even_if_distrusted(key)?;
+        let bytes = self.cache.get_even_if_invalidated(key)?;
         // An absent object has no version, so nothing shows how new its entry is.
         let version = Seen::in_state(shard, key, bytes, 0).version;
         let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];

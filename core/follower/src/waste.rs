@@ -59,11 +59,11 @@ impl Waste {
         }
         for key in changes.iter().map(|change| change.key).filter(|&key| key != Key::CATALOG) {
             let Some((subscription, fills)) = view.subscriptions(shard).find(key) else { continue };
-            if view.cache.take_reads(shard, key) {
+            if view.cache.take_was_read(shard, key) {
                 self.runs.remove(&(shard, subscription));
             } else if self.ends_patience((shard, subscription), fills, uplink.now.steady) {
                 self.runs.remove(&(shard, subscription));
-                uplink.send(shard, &Message::Release { shard, subscription });
+                uplink.send(shard, &Message::DropSubscription { shard, subscription });
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What `liana bootstrap` and `liana recover` ask of a node over HTTP, and the orders that they give it.
 
 use liana_model::ShardId;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
 use serde::{Deserialize, Serialize};
 
@@ -21,16 +21,16 @@ pub struct Inventory {
     /// A leader's copies, the ones that it has set aside included.
     pub copies: Vec<CopyReport>,
     /// How far a follower has seen each shard. A shard that it has never seen is left out.
-    pub seen: Vec<Seen>,
+    pub seen: Vec<SeenPosition>,
     /// The paths of the folders in which a leader keeps the originals of damaged files.
     pub damaged_folders: Vec<String>,
 }
 
 /// The furthest point of a shard's history that a follower has been shown.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Seen {
+pub struct SeenPosition {
     pub shard: ShardId,
-    pub position: Position,
+    pub position: ShardPosition,
     /// The Unix time, in microseconds, of the entry at that position.
     pub wall_us: u64,
 }
@@ -64,7 +64,7 @@ pub enum Outcome {
 
 impl Inventory {
     /// Where each copy stands, and how far each shard has been seen.
-    pub fn positions(&self) -> impl Iterator<Item = &Position> {
+    pub fn positions(&self) -> impl Iterator<Item = &ShardPosition> {
         self.copies.iter().map(|copy| &copy.position).chain(self.seen.iter().map(|seen| &seen.position))
     }
 }

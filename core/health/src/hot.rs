@@ -21,9 +21,9 @@ pub struct HotItem {
 
 /// Recent samples: when each was taken, its item, and how many reads it stands for.
 #[derive(Default)]
-pub struct Heat(VecDeque<(Millis, Key, u64)>);
+pub struct ReadSamples(VecDeque<(Millis, Key, u64)>);
 
-impl Heat {
+impl ReadSamples {
     pub fn add(&mut self, now: Millis, key: Key, reads: u64) {
         if self.0.len() == MAX_SAMPLES {
             self.0.pop_front();

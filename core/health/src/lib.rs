@@ -15,7 +15,7 @@ mod status;
 mod traffic;
 
 pub use figures::Figures;
-pub use hot::{Heat, HotItem};
+pub use hot::{HotItem, ReadSamples};
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
 pub use report::{Condition, DamageReport, FollowerReport, Member, ReplicaReport, Report};

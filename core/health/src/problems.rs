@@ -44,8 +44,8 @@ pub fn of_cluster<'a>(
     let mut lines = of_lost_shards(shards);
     lines.extend(of_restarted_shards(shards));
     for (state, problem) in [
-        (ShardState::Leaderless, "no leader"),
-        (ShardState::Recovering, "recovered, but no writes until its voters are rebuilt"),
+        (ShardState::NoPrimary, "no leader"),
+        (ShardState::AwaitingVoters, "recovered, but no writes until its voters are rebuilt"),
         (ShardState::UnderReplicated, "under-replicated"),
     ] {
         let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());

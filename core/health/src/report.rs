@@ -51,7 +51,7 @@ pub struct DamageReport {
     /// How many replicas are now being rebuilt from their peers, or wait to be.
     pub rebuilding: usize,
     /// How many damaged or superseded copies the node keeps.
-    pub copies_set_aside: usize,
+    pub copies_quarantined: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ pub struct ReplicaReport {
     /// One that has restarted may not answer reads until it has caught up.
     pub may_answer: bool,
     /// The term in which it leads, if it does.
-    pub leads: Option<u64>,
+    pub primary_term: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
     pub lag_ms: Millis,
@@ -107,7 +107,7 @@ impl DamageReport {
             found: self.found + other.found,
             repaired: self.repaired + other.repaired,
             rebuilding: self.rebuilding + other.rebuilding,
-            copies_set_aside: self.copies_set_aside + other.copies_set_aside,
+            copies_quarantined: self.copies_quarantined + other.copies_quarantined,
         }
     }
 }

@@ -14,8 +14,8 @@ pub struct ShardStatus {
     pub loss: Option<Loss>,
     /// `None` if no replica answered.
     pub home: Option<String>,
-    pub leader: Option<String>,
-    pub led_from: Option<String>,
+    pub primary: Option<String>,
+    pub primary_region: Option<String>,
     pub replicas: usize,
     pub current: usize,
     #[serde(skip)]
@@ -31,13 +31,13 @@ pub enum ShardState {
     /// The shard refuses reads and writes, because it may lack writes that were acknowledged.
     Lost,
     #[default]
-    Leaderless,
+    NoPrimary,
     /// An operator has recovered it, and it takes no writes until a majority of its voters are rebuilt.
-    Recovering,
+    AwaitingVoters,
     UnderReplicated,
     /// Led from outside its home. Its writes are slower, and no less safe.
     Away,
-    Well,
+    Healthy,
 }
 
 /// A leader that was cut off may not know yet that it is deposed, so the latest term is believed.
@@ -55,13 +55,14 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             if replica.loss().is_some() && shard.loss != Some(Loss::Divergence) {
                 shard.loss = replica.loss();
             }
-            let leads = current && replica.leads > *term;
+            let leads = current && replica.primary_term > *term;
             if leads || shard.home.is_none() {
                 (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
             }
             if leads {
-                (*term, shard.awaits_voters) = (replica.leads, replica.awaits_voters);
-                (shard.leader, shard.led_from) = (Some(member.name.clone()), Some(member.region.clone()));
+                (*term, shard.awaits_voters) = (replica.primary_term, replica.awaits_voters);
+                (shard.primary, shard.primary_region) =
+                    (Some(member.name.clone()), Some(member.region.clone()));
             }
         }
     }
@@ -70,19 +71,19 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
 
 fn conclude(mut shard: ShardStatus) -> ShardStatus {
     // A replica that is cut off may still believe in a lost majority. A primary that commits disproves it.
-    if shard.loss == Some(Loss::Majority) && shard.leader.is_some() {
+    if shard.loss == Some(Loss::Majority) && shard.primary.is_some() {
         shard.loss = None;
     }
     ShardStatus { state: state(&shard), ..shard }
 }
 
 fn state(shard: &ShardStatus) -> ShardState {
-    match &shard.led_from {
+    match &shard.primary_region {
         _ if shard.loss.is_some() => ShardState::Lost,
-        None => ShardState::Leaderless,
-        _ if shard.awaits_voters => ShardState::Recovering,
+        None => ShardState::NoPrimary,
+        _ if shard.awaits_voters => ShardState::AwaitingVoters,
         _ if shard.current < shard.replicas => ShardState::UnderReplicated,
         region if *region != shard.home => ShardState::Away,
-        _ => ShardState::Well,
+        _ => ShardState::Healthy,
     }
 }

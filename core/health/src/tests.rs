@@ -15,7 +15,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             group: 3,
             condition: Condition::Current,
             may_answer: true,
-            leads,
+            primary_term: leads,
             awaits_voters: false,
             lag_ms: 90,
         };
@@ -40,9 +40,9 @@ fn a_silent_leader_leaves_its_shards_under_replicated() {
 #[test]
 fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
     let mut cluster = cluster();
-    report(&mut cluster[1]).replicas[0].leads = Some(2);
+    report(&mut cluster[1]).replicas[0].primary_term = Some(2);
     let status = Status::new(&cluster);
-    assert_eq!(status.shards[0].leader.as_deref(), Some("west-leader"));
+    assert_eq!(status.shards[0].primary.as_deref(), Some("west-leader"));
     assert_eq!((status.shards[0].state, status.problems.len()), (ShardState::Away, 0));
 }
 
@@ -127,7 +127,7 @@ fn one_slow_read_in_fifty_shows_at_p99_and_not_at_the_median() {
 
 #[test]
 fn an_item_is_hot_when_it_is_seen_again_and_again_and_cools_when_it_is_not() {
-    let mut heat = Heat::default();
+    let mut heat = ReadSamples::default();
     for second in 0..5 {
         heat.add(second * 1000, Key::object(1), 100);
         heat.add(second * 1000, Key::object(100 + second), 1000);

@@ -92,7 +92,7 @@ impl Delivery {
             let (pair, attempt) = ((source_of_inverse(request), to), attempt_of_inverse(request));
             let Some(channel) = self.channels.get_mut(&pair) else { continue };
             match outcome {
-                Outcome::Mirrored { through, watermark, reports } => {
+                Outcome::InversesApplied { through, watermark, versions: reports } => {
                     channel.confirm(pair, through, watermark, &reports, router, now);
                     self.due.push(pair);
                 }
@@ -123,7 +123,7 @@ impl Delivery {
                 let pair = (replica.shard(), to);
                 let channel = former.remove(&pair).unwrap_or_default();
                 if channel.confirmed > backlog.settled {
-                    settlements.push((pair.0, Command::Settle { to, through: channel.confirmed }));
+                    settlements.push((pair.0, Command::TrimOutbox { to, through: channel.confirmed }));
                 }
                 if channel.sent < backlog.issued {
                     self.due.push(pair);
@@ -160,7 +160,7 @@ impl Channel {
         self.has_sent_all = self.sent >= last;
         if !writes.is_empty() {
             let request = inverse_request(from, self.attempt);
-            let command = Command::Mirror { from, confirmed: self.confirmed, first, writes };
+            let command = Command::InverseWrites { from, confirmed: self.confirmed, first, writes };
             router.send_inverse(Proposal { shard: to, origin: router.me, request, term: None, command }, now);
         }
         Ok(())
@@ -194,9 +194,9 @@ impl Channel {
             let PendingInverse { receipt, sequence, ref write, .. } = client.waiting;
             let report =
                 reports.binary_search_by_key(&sequence, |report| report.0).ok().map(|at| reports[at].1);
-            match if write.report.is_some() { report } else { Some(receipt.version) } {
+            match if write.version_request.is_some() { report } else { Some(receipt.version) } {
                 Some(version) => {
-                    let receipt = Receipt { version, mirror: Some((to, watermark)), ..receipt };
+                    let receipt = Receipt { version, inverse: Some((to, watermark)), ..receipt };
                     router.answer(from, client.ticket, Outcome::Done(receipt));
                 }
                 // Only the delivery that applies a write gets its report, and that answer may still be coming by a slower route.

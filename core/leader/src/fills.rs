@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
-use liana_cache::{Cache, Stay};
+use liana_cache::{Cache, Retention};
 use liana_model::change::{Change, Effect};
 use liana_model::list::{Capacity, FIRST_PAGE, List};
 use liana_model::query::Query;
 use liana_model::{Key, Map, NodeId, ShardId};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use liana_store::Store;
 use smallvec::SmallVec;
 
@@ -117,13 +117,19 @@ impl Fills {
 
     /// The shard's state was replaced. Its followers will ask again on their new streams.
     pub fn distrust(&mut self, shard: ShardId) {
-        self.cache.distrust(shard);
+        self.cache.invalidate_shard(shard);
         self.list_filters.distrust(shard);
         self.pending.retain(|_, pending| pending.shard != shard);
         self.hedges.retain(|_, of| *of != shard);
     }
 
-    pub fn finish(&mut self, results: ItemsFound, store: &Store, streams: &mut Streams, links: &mut Links) {
+    pub fn finish(
+        &mut self,
+        results: ItemsFound,
+        store: &Store,
+        streams: &mut Streams,
+        links: &mut Connections,
+    ) {
         for ((_, job), states) in results.jobs.into_iter().zip(results.found) {
             self.reads.finish(&job);
             let Job { shard, key, task } = job;
@@ -204,7 +210,7 @@ impl Fills {
         };
         let state = state.and_then(|state| catch_up(state, &missed));
         if let Some(state) = &state {
-            let stay = if number.is_multiple_of(KEEP_ONE_IN) { Stay::Full } else { Stay::Brief };
+            let stay = if number.is_multiple_of(KEEP_ONE_IN) { Retention::Full } else { Retention::Brief };
             self.cache.insert_for(stay, shard, key, state);
         }
         for (follower, depth) in waiters {

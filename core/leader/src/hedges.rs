@@ -9,7 +9,7 @@ use liana_model::history::Relation;
 use liana_model::list::List;
 use liana_model::query::Query;
 use liana_model::{Key, NodeId, Now, ShardId};
-use liana_protocol::peer::{Hedge, HedgeAnswer, Links, Message};
+use liana_protocol::peer::{Connections, Hedge, HedgeAnswer, Message};
 use liana_store::Replica;
 
 use crate::fills::Fills;
@@ -20,7 +20,14 @@ use crate::reads::{Job, Task};
 const BUSY: usize = 512;
 
 impl Fills {
-    pub fn hedge(&mut self, follower: NodeId, hedge: Hedge, replica: &Replica, links: &mut Links, now: Now) {
+    pub fn hedge(
+        &mut self,
+        follower: NodeId,
+        hedge: Hedge,
+        replica: &Replica,
+        links: &mut Connections,
+        now: Now,
+    ) {
         let (Hedge { request, key, queries, from }, shard) = (hedge, replica.shard());
         let mut states = None;
         if replica.may_answer(now)
@@ -44,7 +51,7 @@ impl Fills {
         (follower, request): (NodeId, u64),
         states: Option<Vec<Bytes>>,
         replica: Option<&Replica>,
-        links: &mut Links,
+        links: &mut Connections,
     ) {
         if let (Some(_), Some(replica)) = (self.hedges.remove(&(follower, request)), replica) {
             send(follower, request, states, replica, links);
@@ -62,7 +69,13 @@ impl Fills {
     }
 }
 
-fn send(follower: NodeId, request: u64, states: Option<Vec<Bytes>>, replica: &Replica, links: &mut Links) {
+fn send(
+    follower: NodeId,
+    request: u64,
+    states: Option<Vec<Bytes>>,
+    replica: &Replica,
+    links: &mut Connections,
+) {
     let (states, watermark) = (states.unwrap_or_default(), replica.watermark().version);
     links.send(
         follower,

@@ -6,8 +6,8 @@
 //! in order of id, a stretch at a time, and the Bloom filter answers for the ids that it has passed.
 
 use bytes::Bytes;
+use liana_model::bloom::{BloomFilter, BloomHash};
 use liana_model::change::{Change, Effect};
-use liana_model::filter::{Filter, Mark};
 use liana_model::list::{Links, List};
 use liana_model::query::Query;
 use liana_model::{Id, Key, Map, ShardId};
@@ -34,7 +34,7 @@ pub struct Stretch {
 
 struct ListFilter {
     shard: ShardId,
-    ids: Filter,
+    ids: BloomFilter,
     /// How many more ids it has room for.
     room: u64,
     /// The stretch that it waits for.
@@ -44,7 +44,7 @@ struct ListFilter {
 
 impl ListFilter {
     fn may_have(&self, id: Id) -> bool {
-        self.next.is_some_and(|next| id >= next.from) || self.ids.may_have(Mark::of_id(id))
+        self.next.is_some_and(|next| id >= next.from) || self.ids.may_contain(BloomHash::of_id(id))
     }
 }
 
@@ -66,8 +66,8 @@ impl ListFilters {
         let list_filter = self.list_filters.get_mut(&key)?;
         list_filter.used_at = self.ticks;
         let answer = |query: &Query| {
-            let Query::Pick(ids) = query else { return select(query, list) };
-            select(&Query::pick(ids.iter().copied().filter(|&id| list_filter.may_have(id))), list)
+            let Query::ByIds(ids) = query else { return select(query, list) };
+            select(&Query::by_ids(ids.iter().copied().filter(|&id| list_filter.may_have(id))), list)
         };
         queries.iter().map(answer).collect()
     }
@@ -78,7 +78,7 @@ impl ListFilters {
 
     /// Counts a question that went to the store. Returns whether the list should have a Bloom filter.
     pub fn deserves(&mut self, key: Key, queries: &[Query]) -> bool {
-        if self.has(key) || !queries.iter().any(|query| matches!(query, Query::Pick(_))) {
+        if self.has(key) || !queries.iter().any(|query| matches!(query, Query::ByIds(_))) {
             return false;
         }
         let count = self.questions.entry(key).or_default();
@@ -100,7 +100,7 @@ impl ListFilters {
         let bytes = usize::try_from(room * BYTES_PER_LINK).ok().filter(|bytes| used + bytes <= MAX_BYTES)?;
         let next = Some(Stretch { walk, from: 0, limit: (room / STRETCHES + self.heat) as usize });
         self.list_filters
-            .insert(key, ListFilter { shard, ids: Filter::new(bytes), room, next, used_at: self.ticks });
+            .insert(key, ListFilter { shard, ids: BloomFilter::new(bytes), room, next, used_at: self.ticks });
         next
     }
 
@@ -113,7 +113,7 @@ impl ListFilters {
             return None;
         };
         let mut ids = ids.as_chunks().0.iter().copied().map(Id::from_le_bytes);
-        ids.clone().for_each(|id| list_filter.ids.insert(Mark::of_id(id)));
+        ids.clone().for_each(|id| list_filter.ids.insert(BloomHash::of_id(id)));
         let after_last = ids.nth(stretch.limit - 1).and_then(|last| last.checked_add(1));
         list_filter.next = after_last.map(|from| Stretch { from, ..stretch });
         list_filter.next
@@ -124,7 +124,7 @@ impl ListFilters {
         if let Effect::List { added: Some((position, _)), .. } = change.effect
             && let Some(list_filter) = self.list_filters.get_mut(&change.key)
         {
-            list_filter.ids.insert(Mark::of_id(position.id2));
+            list_filter.ids.insert(BloomHash::of_id(position.id2));
             list_filter.room = list_filter.room.saturating_sub(1);
         }
     }

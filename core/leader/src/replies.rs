@@ -3,14 +3,14 @@
 use bytes::Bytes;
 use liana_cache::Cache;
 use liana_model::{Key, NodeId, ShardId};
-use liana_protocol::peer::{Links, Message, StreamEvent};
+use liana_protocol::peer::{Connections, Message, StreamEvent};
 
 use crate::streams::{Outlet, Streams};
 
 pub struct Replies<'a> {
     pub shard: ShardId,
     pub streams: &'a mut Streams,
-    pub links: &'a mut Links,
+    pub links: &'a mut Connections,
 }
 
 impl Replies<'_> {
@@ -32,7 +32,7 @@ impl Replies<'_> {
         let Some(states) = states.filter(|_| !self.links.is_congested(follower)) else {
             return self.shed(follower, key, Some(request));
         };
-        let answer = StreamEvent::Answer { request, states, is_cut };
+        let answer = StreamEvent::Answer { request, states, is_truncated: is_cut };
         self.streams.answer(self.shard, follower, key, answer, &mut Outlet { links: self.links, cache });
     }
 

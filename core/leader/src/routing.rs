@@ -8,7 +8,7 @@ use std::sync::Arc;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::{Health, Lead, Links, Message, Proposal};
+use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
 
 /// A shard takes no more writes whose inverses would join a backlog this long.
@@ -31,7 +31,7 @@ pub struct Router {
     pub me: NodeId,
     pub topology: Arc<Topology>,
     pub store: Store,
-    pub links: Links,
+    pub links: Connections,
     /// Messages for the node's other workers.
     pub local: Vec<Message>,
     /// The outcomes of this worker's own proposals, with the shard and the request.
@@ -46,7 +46,7 @@ pub struct Router {
 
 impl Router {
     pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
-        let links = Links::new(topology.nodes().len());
+        let links = Connections::new(topology.nodes().len());
         Router {
             me,
             links,
@@ -60,7 +60,7 @@ impl Router {
         }
     }
 
-    pub fn reachable_lead(&self, shard: ShardId) -> Option<Lead> {
+    pub fn reachable_lead(&self, shard: ShardId) -> Option<Primary> {
         self.store
             .replica(shard)?
             .primary()
@@ -80,7 +80,7 @@ impl Router {
                 self.store.propose(shard, proposal.term, Some(ticket), proposal.command)
             }
             Some(_) if self.draining && matches!(proposal.command, Command::Write(_)) => {
-                Err(Refusal::NoLeader)
+                Err(Refusal::NoPrimary)
             }
             Some(node) if via == proposal.origin && self.links.is_congested(node) => Err(Refusal::Overloaded),
             Some(node) if via == proposal.origin => {
@@ -88,7 +88,7 @@ impl Router {
                 self.links.send(node, &Message::Propose(proposal));
                 Ok(())
             }
-            _ => Err(Refusal::NoLeader),
+            _ => Err(Refusal::NoPrimary),
         };
         if let Err(refusal) = result {
             self.answer(shard, ticket, Outcome::Refused(refusal));
@@ -112,7 +112,7 @@ impl Router {
         let via = usize::from(attempt_of_inverse(request)).checked_rem(others.len()).map(|turn| others[turn]);
         let open = via.filter(|&via| !self.links.is_congested(via));
         if !open.is_some_and(|via| self.links.send(via, &Message::Propose(proposal))) {
-            self.pass_back(shard, me, request, Outcome::Refused(Refusal::NoLeader));
+            self.pass_back(shard, me, request, Outcome::Refused(Refusal::NoPrimary));
         }
     }
 
@@ -154,7 +154,7 @@ impl Router {
             let is_client =
                 |&node: &NodeId| self.links.is_up(node) && self.topology.node(node).role == Role::Follower;
             let followers: Vec<_> = nodes.filter(is_client).collect();
-            self.links.broadcast(followers.into_iter(), &Message::Severed { leader });
+            self.links.broadcast(followers.into_iter(), &Message::ForwardingFailed { leader });
         }
     }
 

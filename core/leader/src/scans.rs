@@ -4,9 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::scan::{NoPage, Page, Pin, Scan};
+use liana_model::scan::{Page, ReadViewId, Scan, ScanError};
 use liana_model::{Millis, NodeId, Now, ShardId};
-use liana_protocol::peer::{Links, Message};
+use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
 use liana_store::{PinnedShard, Store};
 
@@ -20,7 +20,7 @@ const MAX_READING: usize = 16;
 #[derive(Default)]
 pub struct Scans {
     /// With when each was last used.
-    pins: BTreeMap<(ShardId, Pin), (PinnedShard, Millis)>,
+    pins: BTreeMap<(ShardId, ReadViewId), (PinnedShard, Millis)>,
     pub queued: Vec<PageRead>,
     reading: usize,
 }
@@ -41,8 +41,8 @@ pub struct PageFound {
 }
 
 impl Scans {
-    pub fn keep(&mut self, shard: ShardId, pin: Pin, pinned: PinnedShard, now: Now) {
-        let others = self.pins.range((shard, 0)..=(shard, Pin::MAX));
+    pub fn keep(&mut self, shard: ShardId, pin: ReadViewId, pinned: PinnedShard, now: Now) {
+        let others = self.pins.range((shard, 0)..=(shard, ReadViewId::MAX));
         if others.clone().count() >= PINS_PER_SHARD {
             let idlest = others.min_by_key(|(_, (_, used_at))| used_at).map(|(&key, _)| key);
             idlest.map(|key| self.pins.remove(&key));
@@ -63,27 +63,30 @@ impl Scans {
         (follower, request): (NodeId, u64),
         scan: Scan,
         store: &Store,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
-        let refusal = match self.pins.get_mut(&(scan.shard, scan.pin)) {
-            Some(_) if self.reading >= MAX_READING || links.is_congested(follower) => NoPage::Busy,
+        let refusal = match self.pins.get_mut(&(scan.shard, scan.read_view)) {
+            Some(_) if self.reading >= MAX_READING || links.is_congested(follower) => ScanError::Busy,
             Some((pinned, used_at)) => {
                 (*used_at, self.reading) = (now.steady, self.reading + 1);
                 return self.queued.push(PageRead { follower, request, scan, pinned: pinned.clone() });
             }
-            None if store.replica(scan.shard).is_some_and(|replica| replica.applied().index < scan.pin) => {
-                NoPage::Behind
+            None if store
+                .replica(scan.shard)
+                .is_some_and(|replica| replica.applied().index < scan.read_view) =>
+            {
+                ScanError::Behind
             }
-            None => NoPage::Gone,
+            None => ScanError::Gone,
         };
         links.send(follower, &Message::Scanned { request, page: Err(refusal) });
     }
 
-    pub fn finish(&mut self, PageFound { follower, request, page }: PageFound, links: &mut Links) {
+    pub fn finish(&mut self, PageFound { follower, request, page }: PageFound, links: &mut Connections) {
         self.reading -= 1;
         if links.is_up(follower) {
-            links.send(follower, &Message::Scanned { request, page: page.ok_or(NoPage::Gone) });
+            links.send(follower, &Message::Scanned { request, page: page.ok_or(ScanError::Gone) });
         }
     }
 }

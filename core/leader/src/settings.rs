@@ -8,13 +8,13 @@ pub struct Settings {
     /// The most of those changes that a follower is sent at once.
     pub largest_replay_bytes: usize,
     /// An item is hot with more changes than this in a tick, or more searches for a link in a second.
-    pub heat: u64,
+    pub hot_threshold: u64,
     pub store: liana_store::Settings,
 }
 
 impl Settings {
     /// As many as a merged change has links.
-    pub const HEAT: u64 = 64;
+    pub const HOT_THRESHOLD: u64 = 64;
     /// Three quarters of what a link may hold.
     pub const LARGEST_REPLAY_BYTES: usize = 96 << 20;
 

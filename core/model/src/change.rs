@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::list::{Capacity, Link, List, Position};
+use crate::list::{Capacity, Link, LinkPosition, List};
 use crate::{Key, Version};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,7 @@ pub enum Effect {
     /// The item's new state: an object's, or a list's after many changes that were merged.
     State(Bytes),
     /// Replacing a link both removes and adds.
-    List { follows: Version, removed: Option<Position>, added: Option<(Position, Bytes)> },
+    List { follows: Version, removed: Option<LinkPosition>, added: Option<(LinkPosition, Bytes)> },
 }
 
 impl Change {

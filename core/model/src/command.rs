@@ -19,7 +19,7 @@ pub enum Command {
     /// Changes nothing. Its outcome names a version that covers every write acknowledged before it.
     Barrier,
     /// Inverse writes from the outbox of the shard `from`, numbered from `first`.
-    Mirror {
+    InverseWrites {
         from: ShardId,
         /// The sender will never send this number or a lower one again. The receiver already has all such
         /// writes, unless an operator has recovered one of the two shards.
@@ -28,7 +28,7 @@ pub enum Command {
         writes: Vec<InverseWrite>,
     },
     /// The shard `to` has applied this shard's inverse writes, up to and including `through`.
-    Settle {
+    TrimOutbox {
         to: ShardId,
         through: u64,
     },
@@ -70,8 +70,8 @@ pub enum Operation {
         admin_command: AdminCommand,
     },
     /// Makes this the cluster's shape, if its epoch is the next.
-    Reshape {
-        shape: Bytes,
+    Reconfigure {
+        config: Bytes,
     },
 }
 
@@ -79,14 +79,14 @@ pub enum Operation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminCommand {
     /// Every replica keeps its state as of this entry, to be scanned. The result names the pin.
-    Pin,
+    OpenReadView,
     /// Is answered once that shard has applied every inverse write in this one's outbox.
-    Drain(ShardId),
+    DrainOutbox(ShardId),
     /// No id up to this one will be handed out. The result is the highest that is now spoken for.
-    Reserve(Id),
+    ReserveIds(Id),
     /// Asks whether the group is what the shape of this epoch wants. If so, the result and the version are this
     /// entry's index and term; if not, both are 0.
-    Arrived(u64),
+    CheckArrived(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,7 +111,7 @@ pub enum LinkEdit {
 
 /// Sets the link to `id2` in one list to a time and data, or removes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Assignment {
+pub struct LinkAssignment {
     pub list: Key,
     pub id2: Id,
     pub value: Option<(u64, Bytes)>,
@@ -121,15 +121,15 @@ pub struct Assignment {
 /// empty one, and so waits for those before it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InverseWrite {
-    pub assignments: SmallVec<[Assignment; 1]>,
+    pub assignments: SmallVec<[LinkAssignment; 1]>,
     /// Set when the list that the client named is on the far shard, which then supplies the version.
-    pub report: Option<Report>,
+    pub version_request: Option<VersionRequest>,
     /// The sequence number that it was issued with, if a recovery has since given it another.
     pub first_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Report {
+pub enum VersionRequest {
     /// The list's version after the write, to be remembered under the digest.
     Version { list: Key, once: Option<Digest> },
     /// The version that was remembered.
@@ -149,10 +149,10 @@ pub enum Outcome {
     Unknown,
     /// Answers [`Command::Mirror`]: every inverse write up to `through` is saved, at or before `watermark`.
     /// `reports` has a version for each numbered write that asked for one, and was new.
-    Mirrored {
+    InversesApplied {
         through: u64,
         watermark: Version,
-        reports: Vec<(u64, Version)>,
+        versions: Vec<(u64, Version)>,
     },
 }
 
@@ -163,12 +163,12 @@ pub struct Receipt {
     /// A copy of the ordering shard has the write once its watermark is here.
     pub watermark: Version,
     /// The same for the shard of the inverse link.
-    pub mirror: Option<(ShardId, Version)>,
+    pub inverse: Option<(ShardId, Version)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    NoLeader,
+    NoPrimary,
     Overloaded,
     Expired,
     /// It would rewrite much, and its log entry has had its share of such writes.
@@ -191,7 +191,7 @@ impl Operation {
         use ObjectEdit::{Merge, Put, Update};
         64 + match self {
             Operation::Add { data, .. }
-            | Operation::Reshape { shape: data }
+            | Operation::Reconfigure { config: data }
             | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
             | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
             _ => 0,
@@ -214,8 +214,10 @@ impl Command {
     pub fn size(&self) -> usize {
         match self {
             Command::Write(write) => write.operation.size(),
-            Command::Mirror { writes, .. } => 16 + writes.iter().map(InverseWrite::size).sum::<usize>(),
-            Command::Barrier | Command::Settle { .. } => 16,
+            Command::InverseWrites { writes, .. } => {
+                16 + writes.iter().map(InverseWrite::size).sum::<usize>()
+            }
+            Command::Barrier | Command::TrimOutbox { .. } => 16,
         }
     }
 }

@@ -45,7 +45,7 @@ impl fmt::Display for HistoryId {
 
 /// A committed point in a shard's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Position {
+pub struct ShardPosition {
     pub history: HistoryId,
     /// The nonce of the primary that proposed the entry which set `version`.
     pub nonce: u32,
@@ -91,7 +91,7 @@ impl FailoverLog {
     }
 
     /// Judges the position `other` for a replica that has this failover log and stands at `own`.
-    pub fn relation(&self, own: &Position, other: &Position) -> Relation {
+    pub fn relation(&self, own: &ShardPosition, other: &ShardPosition) -> Relation {
         if other.history != own.history {
             return if other.history < own.history { Relation::Obsolete } else { Relation::NotReached };
         }
@@ -116,12 +116,12 @@ impl FailoverLog {
 mod tests {
     use super::*;
 
-    fn position(nonce: u32, (term, index): (u64, u64), version: Version) -> Position {
-        Position { history: HistoryId(5), nonce, entry: LogPosition { term, index }, version }
+    fn position(nonce: u32, (term, index): (u64, u64), version: Version) -> ShardPosition {
+        ShardPosition { history: HistoryId(5), nonce, entry: LogPosition { term, index }, version }
     }
 
     /// The primary with nonce 1 committed up to version 100, and the one with nonce 2 has reached 300.
-    fn relation_to(other: Position) -> Relation {
+    fn relation_to(other: ShardPosition) -> Relation {
         let mut log = FailoverLog::default();
         log.end_term(1, 100);
         log.relation(&position(2, (2, 30), 300), &other)
@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn a_position_from_before_a_recovery_or_from_a_forgotten_term_is_no_evidence() {
-        let before_recovery = Position { history: HistoryId(4), ..position(9, (2, 90), 250) };
+        let before_recovery = ShardPosition { history: HistoryId(4), ..position(9, (2, 90), 250) };
         assert_eq!(relation_to(before_recovery), Relation::Obsolete);
 
         let mut log = FailoverLog::default();

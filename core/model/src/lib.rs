@@ -4,11 +4,11 @@
 //! the wire and in both caches, so a fill is a copy and never a conversion. The empty string is the
 //! state of an absent object, and of a list that was never written.
 
+pub mod bloom;
 pub mod catalog;
 pub mod change;
 pub mod cluster;
 pub mod command;
-pub mod filter;
 pub mod history;
 pub mod json;
 pub mod list;

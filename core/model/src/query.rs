@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Id;
-use crate::list::{Capacity, Links, List, Position};
+use crate::list::{Capacity, LinkPosition, Links, List};
 
 pub const MAX_LIMIT: u64 = 10_000;
 
@@ -31,12 +31,12 @@ pub enum Query {
     },
     /// The links after `position` whose time is at least `low`.
     After {
-        position: Position,
+        position: LinkPosition,
         low: u64,
         limit: u64,
     },
     /// The links to these ids, which are sorted and distinct.
-    Pick(SmallVec<[Id; 2]>),
+    ByIds(SmallVec<[Id; 2]>),
 }
 
 /// The links that answer a query.
@@ -59,11 +59,11 @@ impl<'a> Selection<'a> {
 }
 
 impl Query {
-    pub fn pick(ids: impl IntoIterator<Item = Id>) -> Query {
+    pub fn by_ids(ids: impl IntoIterator<Item = Id>) -> Query {
         let mut ids: SmallVec<_> = ids.into_iter().collect();
         ids.sort_unstable();
         ids.dedup();
-        Query::Pick(ids)
+        Query::ByIds(ids)
     }
 
     /// The most links that a store would walk to answer the queries. A search for one id counts as ten.
@@ -71,7 +71,7 @@ impl Query {
         let walk = |query: &Query| match *query {
             Query::Range { offset, limit } => offset.saturating_add(limit),
             Query::After { limit, .. } => limit,
-            Query::Pick(ref ids) => 10 * ids.len() as u64,
+            Query::ByIds(ref ids) => 10 * ids.len() as u64,
             Query::Object | Query::Count => 0,
         };
         queries.into_iter().map(walk).fold(0, u64::saturating_add)
@@ -83,10 +83,10 @@ impl Query {
         let (low, limit) = match *self {
             Query::Range { limit, .. } => (0, limit),
             Query::After { low, limit, .. } => (low, limit),
-            Query::Pick(ref ids) => {
+            Query::ByIds(ref ids) => {
                 let found: BTreeSet<Id> = page.links.map(|link| link.position.id2).collect();
                 let rest: SmallVec<_> = ids.iter().copied().filter(|id| !found.contains(id)).collect();
-                return (!rest.is_empty()).then_some(Query::Pick(rest));
+                return (!rest.is_empty()).then_some(Query::ByIds(rest));
             }
             Query::Object | Query::Count => return None,
         };
@@ -115,7 +115,7 @@ impl Query {
                 });
                 (len == limit || too_old || list.is_whole()).then(|| Selection { len, bytes: bytes.into() })
             }
-            Query::Pick(ref ids) => {
+            Query::ByIds(ref ids) => {
                 let found = pick(links, ids);
                 (found.len == ids.len() as u64 || list.is_whole()).then_some(found)
             }
@@ -134,7 +134,7 @@ impl Query {
                 let starts_inside = list.links.last().is_some_and(|link| link.position >= *position);
                 starts_inside.then_some(list.held.saturating_add(*limit))?
             }
-            (Query::Pick(_), Some(list)) => (list.count <= WHOLE_FOR_PICK).then_some(list.count)?,
+            (Query::ByIds(_), Some(list)) => (list.count <= WHOLE_FOR_PICK).then_some(list.count)?,
             _ => 0,
         };
         // A cold list is probably short, so even a huge limit is worth one fill.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
-use crate::history::{FailoverLog, HistoryId, Position};
+use crate::history::{FailoverLog, HistoryId, ShardPosition};
 use crate::{Id, ShardId, Version};
 
 /// Tells apart the copies of one shard on one node.
@@ -41,7 +41,7 @@ pub struct CopyReport {
     pub number: CopyNumber,
     pub state: CopyState,
     /// How far the copy has applied its log. Only the history is set if that cannot be read.
-    pub position: Position,
+    pub position: ShardPosition,
     /// The Unix time, in microseconds, of the last entry that it applied.
     pub wall_us: u64,
     /// How many more entries its log holds. A recovery applies them too.

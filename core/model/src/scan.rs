@@ -7,23 +7,23 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::list::Position;
+use crate::list::LinkPosition;
 use crate::{Key, ShardId};
 
 /// The index of the log entry that made a pin.
-pub type Pin = u64;
+pub type ReadViewId = u64;
 
 /// Where a page starts: at the first item from `key` on, and within a list, `after` that position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub key: Key,
-    pub after: Position,
+    pub after: LinkPosition,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     pub shard: ShardId,
-    pub pin: Pin,
+    pub read_view: ReadViewId,
     pub cursor: Cursor,
     /// Leave out the items, and send only their checksum.
     pub digest: bool,
@@ -38,7 +38,7 @@ pub struct Page {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum NoPage {
+pub enum ScanError {
     /// The replica has not yet applied the pin's entry.
     Behind,
     /// It let the pin lapse, or has restarted, or skipped that entry by a snapshot.
@@ -50,7 +50,7 @@ impl Cursor {
     pub const START: Cursor = Cursor::at(Key::object(0));
 
     pub const fn at(key: Key) -> Cursor {
-        Cursor { key, after: Position::TOP }
+        Cursor { key, after: LinkPosition::TOP }
     }
 
     /// Reads what [`fmt::Display`] wrote, or `0` for the start.
@@ -60,7 +60,7 @@ impl Cursor {
         match numbers?[..] {
             [0] => Some(Cursor::START),
             [id, kind, time, id2] => {
-                Some(Cursor { key: Key::list(id, kind.try_into().ok()?), after: Position { time, id2 } })
+                Some(Cursor { key: Key::list(id, kind.try_into().ok()?), after: LinkPosition { time, id2 } })
             }
             _ => None,
         }

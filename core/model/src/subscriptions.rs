@@ -14,7 +14,7 @@ use crate::{Key, Map};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Subscription {
     Item(Key),
-    Whole(Slot),
+    WholeSlot(Slot),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ impl Subscription {
     pub fn slot(self) -> Slot {
         match self {
             Subscription::Item(key) => slot_of(key.id),
-            Subscription::Whole(slot) => slot,
+            Subscription::WholeSlot(slot) => slot,
         }
     }
 }
@@ -64,7 +64,7 @@ impl Subscriptions {
     /// An item cannot be taken out of a whole slot, and stays held.
     pub fn remove(&mut self, subscription: Subscription) {
         let is_gone = match (subscription, self.slots.get_mut(&subscription.slot())) {
-            (Subscription::Whole(_), _) => true,
+            (Subscription::WholeSlot(_), _) => true,
             (Subscription::Item(key), Some(Held::Items(items))) => {
                 items.retain(|&item| item != key);
                 items.is_empty()
@@ -85,7 +85,7 @@ impl Subscriptions {
     pub fn find(&self, key: Key) -> Option<(Subscription, u64)> {
         let slot = slot_of(key.id);
         match self.slots.get(&slot)? {
-            Held::Whole { fills } => Some((Subscription::Whole(slot), *fills)),
+            Held::Whole { fills } => Some((Subscription::WholeSlot(slot), *fills)),
             Held::Items(items) => items.contains(&key).then_some((Subscription::Item(key), 1)),
         }
     }
@@ -95,7 +95,7 @@ impl Subscriptions {
         self.find(key).is_some()
     }
 
-    pub fn touches(&self, slot: Slot) -> bool {
+    pub fn has_any_in_slot(&self, slot: Slot) -> bool {
         self.slots.contains_key(&slot)
     }
 
@@ -119,10 +119,10 @@ mod tests {
 
         [first, third].into_iter().for_each(|key| _ = subscriptions.insert(key));
         subscriptions.remove(Subscription::Item(fourth));
-        assert_eq!(subscriptions.find(fourth), Some((Subscription::Whole(slot_of(7)), 3)));
+        assert_eq!(subscriptions.find(fourth), Some((Subscription::WholeSlot(slot_of(7)), 3)));
         assert!(!subscriptions.has(Key::object(8)));
 
-        subscriptions.remove(Subscription::Whole(slot_of(7)));
+        subscriptions.remove(Subscription::WholeSlot(slot_of(7)));
         assert_eq!(subscriptions, Subscriptions::new(2));
     }
 

@@ -1,7 +1,7 @@
 //! What the store tells its owner.
 
 use liana_model::change::Change;
-use liana_model::scan::Pin;
+use liana_model::scan::ReadViewId;
 use liana_model::{NodeId, ShardId, Watermark};
 
 use crate::scan::PinnedShard;
@@ -47,7 +47,7 @@ pub enum Event {
     },
     Pinned {
         shard: ShardId,
-        pin: Pin,
+        pin: ReadViewId,
         pinned: PinnedShard,
     },
     /// Who leads the group may have changed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use liana_model::list::{Capacity, Link, Links, List, Position};
+use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
 use liana_model::query::Query;
 use liana_model::{Id, Key};
 
@@ -23,7 +23,7 @@ pub struct StoredItem<'a> {
 }
 
 /// For some offsets in a list, the position that each comes after.
-type Starts = BTreeMap<u64, Position>;
+type Starts = BTreeMap<u64, LinkPosition>;
 
 /// Links on their way into a state.
 #[derive(Default)]
@@ -61,7 +61,7 @@ impl Reader {
         &self,
         area: CopyPrefix,
         key: Key,
-        after: Position,
+        after: LinkPosition,
         mut visit: impl FnMut(Link) -> bool,
     ) -> Result<()> {
         let range = area.rows_after(key, after);
@@ -80,7 +80,7 @@ impl StoredItem<'_> {
             return Ok(self.head);
         }
         let mut found = Found::default();
-        self.rows(Position::TOP, |link| {
+        self.rows(LinkPosition::TOP, |link| {
             let fits = found.bytes.len() + link.data.len() < Capacity::CACHE.bytes;
             fits.then(|| found.push(link)).is_some() && found.count < depth
         })?;
@@ -128,10 +128,10 @@ impl StoredItem<'_> {
             Query::Range { offset, .. } if offset > 0 && query.select(list).is_none() => Some(offset),
             _ => None,
         });
-        let mut starts: Starts = offsets.map(|offset| (offset, Position::TOP)).collect();
+        let mut starts: Starts = offsets.map(|offset| (offset, LinkPosition::TOP)).collect();
         let (mut sought, mut passed) = (starts.iter_mut().peekable(), 0);
         if sought.peek().is_some() {
-            self.rows(Position::TOP, |link| {
+            self.rows(LinkPosition::TOP, |link| {
                 passed += 1;
                 if let Some((_, start)) = sought.next_if(|(offset, _)| **offset == passed) {
                     *start = link.position;
@@ -145,10 +145,10 @@ impl StoredItem<'_> {
     /// Stops early once `found` is larger than `room`.
     fn search(&self, query: &Query, starts: &Starts, found: &mut Found, room: usize) -> Result<()> {
         let (position, low, limit) = match *query {
-            Query::Range { offset: 0, limit } => (Position::TOP, 0, limit),
+            Query::Range { offset: 0, limit } => (LinkPosition::TOP, 0, limit),
             Query::Range { offset, limit } => (starts[&offset], 0, limit),
             Query::After { position, low, limit } => (position, low, limit),
-            Query::Pick(ref ids) => return self.pick(ids, found, room),
+            Query::ByIds(ref ids) => return self.pick(ids, found, room),
             Query::Object | Query::Count => return Ok(()),
         };
         self.rows(position, |link| {
@@ -164,7 +164,7 @@ impl StoredItem<'_> {
         let mut positions = Vec::new();
         for &id2 in ids {
             if let Some(time) = self.reader.0.get(Space::Graph, &self.area.time(self.key, id2))? {
-                positions.push(Position { time: decode(&time)?, id2 });
+                positions.push(LinkPosition { time: decode(&time)?, id2 });
             }
         }
         positions.sort_unstable();
@@ -179,7 +179,7 @@ impl StoredItem<'_> {
         Ok(())
     }
 
-    fn rows(&self, after: Position, visit: impl FnMut(Link) -> bool) -> Result<()> {
+    fn rows(&self, after: LinkPosition, visit: impl FnMut(Link) -> bool) -> Result<()> {
         self.reader.rows(self.area, self.key, after, visit)
     }
 }

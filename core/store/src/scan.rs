@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use liana_model::Key;
-use liana_model::list::{Link, Links, List, Position};
+use liana_model::list::{Link, LinkPosition, Links, List};
 use liana_model::scan::{Cursor, Page};
 
 use crate::engine::{CopyPrefix, Result, Space, keys};
@@ -53,7 +53,7 @@ impl PinnedShard {
                 items.push((key, head));
                 continue;
             }
-            let after = if key == from.key { from.after } else { Position::TOP };
+            let after = if key == from.key { from.after } else { LinkPosition::TOP };
             let (state, stopped_at) = self.links(key, List::decode(&head), after, &mut room)?;
             items.push((key, state));
             if let Some(after) = stopped_at {
@@ -86,9 +86,9 @@ impl PinnedShard {
         &self,
         key: Key,
         list: List,
-        after: Position,
+        after: LinkPosition,
         room: &mut Room,
-    ) -> Result<(Bytes, Option<Position>)> {
+    ) -> Result<(Bytes, Option<LinkPosition>)> {
         let (mut bytes, mut held, mut stopped_at) = (Vec::new(), 0, None);
         room.spend(0);
         let mut take = |link: Link| {

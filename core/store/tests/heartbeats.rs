@@ -6,14 +6,14 @@ use bytes::Bytes;
 use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::{GroupMessage, Kind, RaftMessage};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
 use liana_store::engine::{DiskError, MemoryEngine};
 use liana_store::{Settings, Store};
 
 const NOW: Now = Now { steady: 0, wall_us: 0 };
 
-fn message(kind: Kind, term: u64) -> RaftMessage {
+fn message(kind: RaftMessageKind, term: u64) -> RaftMessage {
     RaftMessage {
         kind,
         recovery_nonce: None,
@@ -32,7 +32,7 @@ fn message(kind: Kind, term: u64) -> RaftMessage {
 }
 
 /// Runs turns and syncs until the message has had all of its effects. Returns the index that has been applied.
-fn deliver(store: &mut Store, links: &mut Links, from: NodeId, message: RaftMessage) -> u64 {
+fn deliver(store: &mut Store, links: &mut Connections, from: NodeId, message: RaftMessage) -> u64 {
     store.receive(from, 0, GroupMessage::Raft(message), links, NOW).unwrap();
     while store.is_busy() {
         store.flush(links, NOW).unwrap();
@@ -42,11 +42,11 @@ fn deliver(store: &mut Store, links: &mut Links, from: NodeId, message: RaftMess
 }
 
 /// An empty voter's store, and the two other voters.
-fn empty_voter() -> (Store, Links, [NodeId; 2]) {
+fn empty_voter() -> (Store, Connections, [NodeId; 2]) {
     let spec = ClusterSpec::uniform(3, 1, 1, Survive::Region);
     let leaders = (0..).zip(&spec.nodes).filter(|(_, node)| node.role == Role::Leader);
     let [first, second, me] = leaders.map(|(id, _)| id).collect::<Vec<NodeId>>()[..] else { panic!() };
-    let links = Links::new(spec.nodes.len());
+    let links = Connections::new(spec.nodes.len());
     let (engine, topology) = (Arc::new(MemoryEngine::default()), Arc::new(Topology::new(spec).unwrap()));
     let store = Store::open(engine, topology, (me, liana_store::ShardSet::all()), 1, Settings::default());
     (store.unwrap(), links, [first, second])
@@ -57,7 +57,7 @@ fn empty_voter() -> (Store, Links, [NodeId; 2]) {
 fn an_entry_that_does_not_decode_stops_the_store_and_sets_no_copy_aside() {
     let (mut store, mut links, [primary, _]) = empty_voter();
     let entries = vec![(1, Bytes::new()), (1, Bytes::from_static(&[0, 0xff]))];
-    let append = RaftMessage { entries, commit: 2, ..message(Kind::Append, 1) };
+    let append = RaftMessage { entries, commit: 2, ..message(RaftMessageKind::Append, 1) };
     store.receive(primary, 0, GroupMessage::Raft(append), &mut links, NOW).unwrap();
 
     let turn = |_| store.flush(&mut links, NOW).map(|_| store.synced(store.sync_wanted(), &mut links));
@@ -73,13 +73,14 @@ fn a_heartbeat_does_not_commit_what_a_rebuilding_replica_took_from_a_deposed_pri
     let (mut store, mut links, [deposed, primary]) = empty_voter();
     assert!(store.replica(0).unwrap().is_rebuilding());
 
-    let abandoned = RaftMessage { entries: vec![(1, Bytes::new())], ..message(Kind::Append, 1) };
+    let abandoned = RaftMessage { entries: vec![(1, Bytes::new())], ..message(RaftMessageKind::Append, 1) };
     assert_eq!(deliver(&mut store, &mut links, deposed, abandoned), 0);
 
-    let heartbeat = RaftMessage { commit: 1, ..message(Kind::Heartbeat, 2) };
+    let heartbeat = RaftMessage { commit: 1, ..message(RaftMessageKind::Heartbeat, 2) };
     assert_eq!(deliver(&mut store, &mut links, primary, heartbeat), 0, "it applied the abandoned entry");
 
-    let committed = RaftMessage { entries: vec![(2, Bytes::new())], commit: 1, ..message(Kind::Append, 2) };
+    let committed =
+        RaftMessage { entries: vec![(2, Bytes::new())], commit: 1, ..message(RaftMessageKind::Append, 2) };
     assert_eq!(deliver(&mut store, &mut links, primary, committed), 1);
     assert_eq!(store.replica(0).unwrap().applied().term, 2);
 }

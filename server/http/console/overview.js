@@ -52,7 +52,7 @@ function sparkline(values) {
 }
 
 export function showRegions(status) {
-  const mark = (node) => h("span", { class: `node ${node.role} ${tone(node)}`, title: `${node.name}: ${node.problem ?? "well"}` });
+  const mark = (node) => h("span", { class: `node ${node.role} ${tone(node)}`, title: `${node.name}: ${node.problem ?? "healthy"}` });
   const rows = status.regions.map(({ name, figures }) => {
     const nodes = status.nodes.filter((node) => node.region === name).sort((a, b) => b.role.localeCompare(a.role));
     const heard = nodes.some((node) => node.figures);
@@ -65,7 +65,7 @@ export function showNodes(status) {
   const found = status.nodes.filter((node) => node.name.includes(byId("filter").value.trim().toLowerCase()));
   const rows = found.sort((a, b) => severity(b) - severity(a)).slice(0, MOST_NODES).map((node) => [
     h("span", { title: `HTTP on ${node.http}, version ${node.version ?? "unknown"}` }, regionName(status, node.region, node.name)),
-    pill(tone(node), node.problem ?? "well"),
+    pill(tone(node), node.problem ?? "healthy"),
     ...cells(node.role === "leader" ? { ...node.figures, reads: null, writes: null, failures: null } : node.figures),
     time(node.uptime_seconds == null ? null : Math.max(1, node.uptime_seconds) * 1000),
     node.client ?? "",

@@ -6,7 +6,7 @@ import { byId, h, note, show, table } from "./page.js";
 /** Beyond this many shards, each is drawn as a dot. */
 const MANY = 100;
 
-const STATES = { lost: "lost", leaderless: "no leader", recovering: "recovered, and waiting for its voters", under_replicated: "under-replicated", away: "led away from home", well: "well" };
+const STATES = { lost: "lost", no_primary: "no primary", awaiting_voters: "recovered, and waiting for its voters", under_replicated: "under-replicated", away: "led away from home", healthy: "healthy" };
 
 /** Hues go by the golden angle, so that neighbours differ however many regions there are. */
 function colour(status, region) {
@@ -32,17 +32,17 @@ export function showShards(status) {
   };
   const lost = status.shards.filter((shard) => shard.state === "lost");
   const others = status.shards.filter((shard) => shard.state !== "lost");
-  const line = (label, region, shards = others.filter((shard) => shard.led_from === region)) => {
+  const line = (label, region, shards = others.filter((shard) => shard.primary_region === region)) => {
     shards.sort((a, b) => (b.home === region) - (a.home === region) || String(a.home).localeCompare(b.home));
     return [label, h("div", { class: "marks" }, shards.map(mark)), String(shards.length)];
   };
   const rows = status.regions.map(({ name }) => line(regionName(status, name), name));
-  if (others.some((shard) => !shard.led_from)) rows.push(line(h("span", { class: "pill bad" }, "no leader"), null));
+  if (others.some((shard) => !shard.primary_region)) rows.push(line(h("span", { class: "pill bad" }, "no primary"), null));
   if (lost.length > 0) rows.push(line(h("span", { class: "pill bad" }, status.awaits_bootstrap ? "no history" : "lost"), null, lost));
-  const { found, repaired, copies_set_aside } = status.damage;
+  const { found, repaired, copies_quarantined } = status.damage;
   const weak = status.shards.filter((shard) => shard.state === "under_replicated").length;
   show(byId("shards"), table(null, rows, status.shards.length > MANY ? "many" : ""),
     weak > 0 ? note(`Striped: ${plural(weak, "shard")} with a replica that is not current.`) : null,
     found > 0 ? note(`Damage was found in ${plural(found, "replica")}, and repaired in ${repaired}.`) : null,
-    copies_set_aside > 0 ? note(`Copies set aside: ${copies_set_aside}. The command liana recover lists them.`) : null);
+    copies_quarantined > 0 ? note(`Quarantined copies: ${copies_quarantined}. The command liana recover lists them.`) : null);
 }

@@ -11,7 +11,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderValue, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use liana_protocol::client::Access;
+use liana_protocol::resp::Access;
 
 use crate::failure::{Failure, Result};
 

@@ -11,7 +11,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use liana_protocol::client::{Access, Code, Error, Login, Users};
+use liana_protocol::resp::{Access, Code, Error, Login, Users};
 
 use crate::failure::Failure;
 use crate::guard::needed;
@@ -52,12 +52,12 @@ fn access(users: &Users, request: &Request) -> Result<Access, Error> {
     let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match given.and_then(|value| value.split_once(' ')) {
         Some((scheme, password)) if scheme.eq_ignore_ascii_case("Bearer") => {
-            users.admit(Login { user: None, password: password.as_bytes() })
+            users.authenticate(Login { user: None, password: password.as_bytes() })
         }
         Some((scheme, pair)) if scheme.eq_ignore_ascii_case("Basic") => {
             let pair = BASE64_STANDARD.decode(pair).unwrap_or_default();
             let mut parts = pair.splitn(2, |&byte| byte == b':');
-            users.admit(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
+            users.authenticate(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
         }
         _ => match request.extensions().get() {
             Some(&CertificateRole(access)) => Ok(access),

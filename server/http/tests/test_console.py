@@ -36,7 +36,7 @@ def page(browser, cluster):
 
 def test_traffic_shows_and_its_hottest_item_opens_in_the_explorer(page, cluster):
     expect(page.locator("#regions .node.good")).to_have_count(6)
-    expect(page.locator("#shards .shard.well")).to_have_count(13)
+    expect(page.locator("#shards .shard.healthy")).to_have_count(13)
     items = [{"read": "count", "id1": "42", "type": "likes"}] * 100
     hottest = page.locator("#hot a", has_text="42 likes")
     eventually(lambda: cluster("POST", "/v1/read", {"items": items}).ok and hottest.is_visible())

@@ -42,7 +42,7 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     DataFolder::check(&options.data, &topology, me)?;
     let saved = DataFolder::shape_in(&options.data).and_then(|file| read_cluster(&file).ok());
     let topology = saved
-        .filter(|saved| saved.epoch() > topology.epoch() && topology.check_descent(saved).is_ok())
+        .filter(|saved| saved.epoch() > topology.epoch() && topology.check_successor(saved).is_ok())
         .unwrap_or(topology);
     ensure!(
         !topology.is_removed(me),

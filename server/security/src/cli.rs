@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use liana_model::cluster::ClusterSpec;
 use liana_model::name;
-use liana_protocol::client::Access;
+use liana_protocol::resp::Access;
 
 use crate::key_folder::KeyFolder;
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use liana_model::cluster::{ClusterSpec, NodeSpec};
-use liana_protocol::client::{Access, User, Users};
+use liana_protocol::resp::{Access, User, Users};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 

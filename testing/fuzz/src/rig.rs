@@ -7,7 +7,7 @@ use liana_leader::{Dispatcher, Leader, Settings, operator};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::{self, LinkEvent, Links, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 use liana_store::WorkerAssignment;
 use liana_store::engine::{self, MemoryEngine};
 
@@ -103,7 +103,7 @@ impl Rig {
         self.settle();
     }
 
-    pub fn deliver(&mut self, from: NodeId, to: NodeId, event: LinkEvent) {
+    pub fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
         match self.leaders.get_mut(usize::from(to)) {
             Some(leader) => leader.dispatcher.handle(from, event),
             None => self.follower.dispatcher.handle(from, event),
@@ -169,22 +169,22 @@ impl Rig {
         let mut rest = &bytes[..];
         while let Some(message) = peer::decode(&mut rest).expect("a node's own messages decode") {
             self.tap.iter_mut().for_each(|tap| tap.push((from, to, message.clone())));
-            self.deliver(from, to, LinkEvent::Message(message));
+            self.deliver(from, to, ConnectionEvent::Message(message));
         }
     }
 
     fn relink(&mut self, node: NodeId) {
         for peer in (0..self.nodes()).filter(|&peer| peer != node) {
-            self.deliver(node, peer, LinkEvent::Down);
-            self.deliver(node, peer, LinkEvent::Up);
-            self.deliver(peer, node, LinkEvent::Up);
+            self.deliver(node, peer, ConnectionEvent::Down);
+            self.deliver(node, peer, ConnectionEvent::Up);
+            self.deliver(peer, node, ConnectionEvent::Up);
         }
     }
 
-    fn links(&mut self, node: NodeId) -> &mut Links {
+    fn links(&mut self, node: NodeId) -> &mut Connections {
         self.leaders
             .get_mut(usize::from(node))
-            .map_or(self.follower.dispatcher.mux.links(), |leader| leader.dispatcher.mux.links())
+            .map_or(self.follower.dispatcher.mux.connections(), |leader| leader.dispatcher.mux.connections())
     }
 }
 
@@ -201,7 +201,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         cache_bytes: CACHE_BYTES,
         replay_bytes: 16 << 10,
         largest_replay_bytes: 8 << 10,
-        heat: 2,
+        hot_threshold: 2,
         store,
     };
     let disk = Arc::new(MemoryEngine::default());

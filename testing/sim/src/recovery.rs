@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use liana_health::ShardState;
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
 use liana_model::{Key, NodeId, ShardId};
 use liana_store::Store;
@@ -103,7 +103,8 @@ impl Cluster {
     fn check_counters(&self, node: NodeId, order: Recovery) -> Checked {
         let replica = self.world.store(node).and_then(|store| store.replica(order.shard));
         let replica = replica.expect("it has obeyed");
-        let (Position { history, entry, version, .. }, last_id) = (replica.position(), replica.last_id());
+        let (ShardPosition { history, entry, version, .. }, last_id) =
+            (replica.position(), replica.last_id());
         let (old_version, old_id) = self.model.counters(order.shard);
         demand!(
             history > order.above_history && entry.term > order.above_term && version > order.above_version,

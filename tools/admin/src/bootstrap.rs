@@ -166,19 +166,19 @@ async fn await_shards(nodes: &Nodes) {
 #[cfg(test)]
 mod tests {
     use liana_health::Member;
-    use liana_health::admin::{Inventory, Seen};
-    use liana_model::history::Position;
+    use liana_health::admin::{Inventory, SeenPosition};
+    use liana_model::history::ShardPosition;
     use liana_model::recovery::{CopyReport, CopyState};
 
     use super::*;
 
     fn node_at(history: u64, version: u64) -> Surveyed {
         let (name, region, http) = ("node".into(), String::new(), String::new());
-        let position = Position { history: HistoryId(history), version, ..Position::default() };
+        let position = ShardPosition { history: HistoryId(history), version, ..ShardPosition::default() };
         Surveyed {
             member: Member { name, role: Role::Follower, region, client: None, http },
             inventory: Inventory {
-                seen: vec![Seen { shard: 0, position, wall_us: 0 }],
+                seen: vec![SeenPosition { shard: 0, position, wall_us: 0 }],
                 ..Default::default()
             },
         }

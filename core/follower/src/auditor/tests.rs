@@ -5,10 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
-use liana_model::list::{Capacity, Link, List, Position};
+use liana_model::list::{Capacity, Link, LinkPosition, List};
 use liana_model::object::Object;
 use liana_model::{Key, NodeId, Now, Watermark, history};
-use liana_protocol::peer::{self, Health, HeartbeatEntry, LinkEvent, Message, StreamEvent};
+use liana_protocol::peer::{self, ConnectionEvent, Health, HeartbeatEntry, Message, StreamEvent};
 
 use crate::follower::Follower;
 use crate::view::View;
@@ -34,22 +34,22 @@ impl Stage {
             (View::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1), Now::default());
         let mut stage = Stage { follower: Follower::new(&view, shared, 0, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
-        stage.hear(LinkEvent::Up);
-        let position = history::Position { version: 100, ..Default::default() };
+        stage.hear(ConnectionEvent::Up);
+        let position = history::ShardPosition { version: 100, ..Default::default() };
         let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
-        stage.hear(LinkEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
+        stage.hear(ConnectionEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
         stage.follower.flush(&stage.view, now);
         stage.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
         stage.view.cache.insert(0, key, state);
         stage
     }
 
-    fn hear(&mut self, event: LinkEvent) {
-        self.follower.handle(Input::Link(LEADER, event), &mut self.view, self.now);
+    fn hear(&mut self, event: ConnectionEvent) {
+        self.follower.handle(Input::Connection(LEADER, event), &mut self.view, self.now);
     }
 
     fn stream(&mut self, event: StreamEvent) {
-        self.hear(LinkEvent::Message(Message::Stream { shard: 0, event }));
+        self.hear(ConnectionEvent::Message(Message::Stream { shard: 0, event }));
     }
 
     fn wait_until_asked_for(&mut self, key: Key) {
@@ -75,7 +75,7 @@ fn post(version: u64, text: &str) -> Vec<u8> {
 /// Oldest first. Each is one write.
 fn likes(by: &[u64]) -> Vec<u8> {
     (1..).zip(by).fold(Vec::new(), |state, (time, &id2)| {
-        let link = Link { position: Position { time, id2 }, data: b"" };
+        let link = Link { position: LinkPosition { time, id2 }, data: b"" };
         List::decode(&state).patched(time, None, Some(link), Capacity::CACHE)
     })
 }
@@ -107,7 +107,7 @@ fn a_write_that_lands_during_an_audit_is_no_mismatch() {
     stage.stream(StreamEvent::Advance {
         follows: 100,
         watermark: Watermark { version: 101, ..Watermark::default() },
-        applied: history::Position { version: 101, ..Default::default() },
+        applied: history::ShardPosition { version: 101, ..Default::default() },
         changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
         health: Health::Current,
     });

@@ -1,7 +1,7 @@
 //! Lets each read that is fresh enough wait for its connection's turn: at the leader, or at this thread if it is a large hit.
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::client::Code;
+use liana_protocol::resp::Code;
 
 use super::{Follower, is_plain_hit};
 use crate::job::{Content, Read};

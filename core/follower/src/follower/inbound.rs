@@ -6,7 +6,7 @@ use bytes::Bytes;
 use liana_model::change::Change;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::Outcome;
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{HeartbeatEntry, Message, StreamEvent};
 
@@ -39,12 +39,12 @@ impl Follower {
     }
 
     pub(super) fn link_up(&mut self, peer: NodeId) {
-        self.uplink.links.set_up(peer, true);
+        self.uplink.links.set_connected(peer, true);
         self.uplink.to_poll.extend(self.uplink.awake.shards());
     }
 
     pub(super) fn link_down(&mut self, peer: NodeId, view: &mut View) {
-        self.uplink.links.set_up(peer, false);
+        self.uplink.links.set_connected(peer, false);
         for (shard, source) in (0..).zip(&mut self.uplink.sources) {
             source.lose(peer, &mut self.uplink.links);
             view.follow(shard, source);
@@ -64,7 +64,7 @@ impl Follower {
             Message::Outcome { shard, request, outcome, .. } if self.uplink.requests.contains(&request) => {
                 self.decided(shard, request, outcome, view)
             }
-            Message::Severed { leader } => {
+            Message::ForwardingFailed { leader } => {
                 self.writes.lose(|route| (route.via, route.lead.node) == (from, leader), &mut self.uplink)
             }
             Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.uplink),
@@ -130,7 +130,7 @@ impl Follower {
                 source.lose(from, &mut self.uplink.links);
                 self.uplink.to_poll.insert(shard);
             }
-            StreamEvent::Lead(lead) => {
+            StreamEvent::Primary(lead) => {
                 source.set_lead(lead, now);
                 view.follow(shard, source);
                 self.uplink.publish_standing(shard);
@@ -146,12 +146,12 @@ impl Follower {
                 self.lacks_catalog &= key != Key::CATALOG;
                 self.fills.push(Fill { from, key, depth, state, true_at: have.version });
             }
-            StreamEvent::Answer { request, states, is_cut } => {
+            StreamEvent::Answer { request, states, is_truncated: is_cut } => {
                 let asked_at =
                     self.misses.answered(request, (&states, is_cut), have.version, &mut self.uplink);
                 self.note_miss_wait(from, asked_at, view, now);
             }
-            StreamEvent::Released(subscription) => view.release(shard, subscription),
+            StreamEvent::SubscriptionDropped(subscription) => view.release(shard, subscription),
             StreamEvent::Busy { key, request } => self.misses.shed(key, request),
         }
     }
@@ -173,7 +173,7 @@ impl Follower {
     fn opened(
         &mut self,
         shard: ShardId,
-        (from, had): (NodeId, Position),
+        (from, had): (NodeId, ShardPosition),
         watermark: Watermark,
         missed: Option<Vec<Change>>,
         view: &mut View,

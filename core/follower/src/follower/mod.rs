@@ -12,8 +12,8 @@ use std::sync::Arc;
 use liana_model::cluster::Role;
 use liana_model::list::List;
 use liana_model::{Key, Millis, Now, ShardId};
-use liana_protocol::client::Code;
-use liana_protocol::peer::{LinkEvent, Links, Message, StreamEvent};
+use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
+use liana_protocol::resp::Code;
 
 use self::inbound::Fill;
 use crate::activity::Activity;
@@ -68,7 +68,7 @@ impl Follower {
         let sources: Vec<Source> = topology.shards().map(source).collect();
         let uplink = Uplink {
             me,
-            links: Links::new(topology.nodes().len()),
+            links: Connections::new(topology.nodes().len()),
             near_leaders: view.topology.present_in(view.topology.region_of(view.me), Role::Leader).collect(),
             has_second_copies: sources.iter().any(Source::has_second_copy),
             sources,
@@ -108,7 +108,7 @@ impl Follower {
         }
     }
 
-    pub fn links(&mut self) -> &mut Links {
+    pub fn links(&mut self) -> &mut Connections {
         &mut self.uplink.links
     }
 
@@ -166,24 +166,26 @@ impl Follower {
         self.uplink.now = now;
         if !matches!(
             input,
-            Input::Link(
+            Input::Connection(
                 _,
-                LinkEvent::Message(Message::Stream {
+                ConnectionEvent::Message(Message::Stream {
                     event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. },
                     ..
-                }) | LinkEvent::Message(Message::Outcome { .. })
+                }) | ConnectionEvent::Message(Message::Outcome { .. })
             )
         ) {
             self.answer_fills(view);
         }
         match input {
-            Input::Link(peer, LinkEvent::Up) => self.link_up(peer),
-            Input::Link(peer, LinkEvent::Down) => self.link_down(peer, view),
-            Input::Link(peer, LinkEvent::Message(message)) => self.receive(peer, message, view, now),
+            Input::Connection(peer, ConnectionEvent::Up) => self.link_up(peer),
+            Input::Connection(peer, ConnectionEvent::Down) => self.link_down(peer, view),
+            Input::Connection(peer, ConnectionEvent::Message(message)) => {
+                self.receive(peer, message, view, now)
+            }
             Input::Congested(peer, is_congested) => {
                 self.uplink.links.set_congested_downstream(peer, is_congested)
             }
-            Input::Shape(topology) => self.adopt(topology, view),
+            Input::ClusterConfig(topology) => self.adopt(topology, view),
         }
     }
 

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::{Key, NodeId, Now, Watermark};
-use liana_protocol::client::Protocol;
-use liana_protocol::peer::{self, Health, HeartbeatEntry, LinkEvent, Message, StreamEvent};
+use liana_protocol::peer::{self, ConnectionEvent, Health, HeartbeatEntry, Message, StreamEvent};
+use liana_protocol::resp::Protocol;
 
 use super::Follower;
 use crate::job::{Content, Job, Need, READ_TIME, Read, Work};
@@ -34,10 +34,14 @@ fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
         dialled.extend(follower.links().take_wanted());
         for &leader in dialled.iter().filter(|&&leader| Some(leader) != dead) {
             if !follower.links().is_up(leader) {
-                follower.handle(Input::Link(leader, LinkEvent::Up), &mut view, now);
+                follower.handle(Input::Connection(leader, ConnectionEvent::Up), &mut view, now);
             }
             for heartbeat in take_requests(&mut follower, leader) {
-                follower.handle(Input::Link(leader, LinkEvent::Message(heartbeat)), &mut view, now);
+                follower.handle(
+                    Input::Connection(leader, ConnectionEvent::Message(heartbeat)),
+                    &mut view,
+                    now,
+                );
             }
         }
     }
@@ -48,7 +52,7 @@ fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
 fn take_requests(follower: &mut Follower, leader: NodeId) -> Vec<Message> {
     let bytes = follower.links().pending(leader).to_vec();
     follower.links().consume(leader, bytes.len());
-    let position = Position { version: 100, ..Position::default() };
+    let position = ShardPosition { version: 100, ..ShardPosition::default() };
     let current = |shard| HeartbeatEntry { shard, position, health: Health::Current, may_answer: true };
     let mut rest = &bytes[..];
     let answer = |message| match message {
@@ -80,15 +84,15 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
     let shared = Shared::new(topology.clone(), me, Layout::balanced(&topology, 1, 0), settings);
     let view = &mut View::new(topology, me, settings.cache_bytes, settings.unsubscribe_policy, 1);
     let mut follower = Follower::new(view, shared, 0, 1, now);
-    let message = |message| Input::Link(far_leader, LinkEvent::Message(message));
+    let message = |message| Input::Connection(far_leader, ConnectionEvent::Message(message));
     let event = |event| message(Message::Stream { shard, event });
     let at = |version| {
-        (Watermark { version, ..Watermark::default() }, Position { version, ..Position::default() })
+        (Watermark { version, ..Watermark::default() }, ShardPosition { version, ..ShardPosition::default() })
     };
 
     let (watermark, applied) = at(100);
     let replicas = vec![HeartbeatEntry { shard, position: applied, health, may_answer: true }];
-    follower.handle(Input::Link(far_leader, LinkEvent::Up), view, now);
+    follower.handle(Input::Connection(far_leader, ConnectionEvent::Up), view, now);
     follower.handle(message(Message::Heartbeat { stamp: 0, replicas }), view, now);
     follower.flush(view, now);
     follower.handle(

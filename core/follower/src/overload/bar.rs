@@ -1,7 +1,7 @@
 //! The priority below which commands are refused. A proportional-integral controller moves it until waits are short.
 
 use liana_model::{Millis, Now};
-use liana_protocol::client::{PRIORITIES, Priority};
+use liana_protocol::resp::{PRIORITIES, Priority};
 
 /// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
 /// many milliseconds, so that it comes to rest where the wait is short. The excess counts for that only up to a

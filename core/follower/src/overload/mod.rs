@@ -25,7 +25,7 @@ mod miss_wait;
 mod tests;
 
 use liana_model::{Millis, Now};
-use liana_protocol::client::{PRIORITIES, Priority};
+use liana_protocol::resp::{PRIORITIES, Priority};
 
 use self::bar::{Bar, CALM, Patience};
 pub use self::miss_wait::MissWait;

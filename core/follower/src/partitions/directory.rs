@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::NodeId;
-use liana_model::owners::Owners;
+use liana_model::owners::SlotOwners;
 
 #[derive(Default)]
 pub(super) struct Directory {
@@ -20,7 +20,7 @@ pub(super) struct Directory {
     /// It is `None` until a leader has reported, and then every follower counts as working.
     working: Option<BTreeSet<NodeId>>,
     /// The last result of [`Directory::owners`], with the epoch of its shape.
-    owners: Option<(u64, Arc<Owners>)>,
+    owners: Option<(u64, Arc<SlotOwners>)>,
 }
 
 impl Directory {
@@ -37,7 +37,7 @@ impl Directory {
     }
 
     /// `all` has the owners in the shape of that epoch, were every follower working.
-    pub fn owners(&mut self, all: &Owners, epoch: u64, me: NodeId) -> Arc<Owners> {
+    pub fn owners(&mut self, all: &SlotOwners, epoch: u64, me: NodeId) -> Arc<SlotOwners> {
         self.owners.take_if(|(made_for, _)| *made_for != epoch);
         let is_working =
             |follower| follower == me || self.working.as_ref().is_none_or(|it| it.contains(&follower));
@@ -53,7 +53,8 @@ mod tests {
 
     #[test]
     fn a_follower_keeps_its_slots_until_no_leader_is_linked_to_it() {
-        let all = Owners::new(&Topology::new(ClusterSpec::uniform(1, 2, 3, Survive::Nothing)).unwrap(), 0);
+        let all =
+            SlotOwners::new(&Topology::new(ClusterSpec::uniform(1, 2, 3, Survive::Nothing)).unwrap(), 0);
         let mut directory = Directory::default();
         let mut after = |leader, followers: Option<&[NodeId]>| {
             directory.note(leader, followers.map(Vec::from));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use liana_model::{Millis, NodeId, ShardId};
-use liana_protocol::peer::{HeartbeatEntry, LinkEvent, Message, Multiplexer};
+use liana_protocol::peer::{ConnectionEvent, HeartbeatEntry, Message, Multiplexer};
 
 use super::directory::Directory;
 use super::layout::Layout;
@@ -28,29 +28,29 @@ impl Dispatcher {
     }
 
     #[inline]
-    pub fn handle(&mut self, peer: NodeId, event: LinkEvent) {
+    pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
         match event {
-            LinkEvent::Message(
+            ConnectionEvent::Message(
                 message @ (Message::Stream { shard, .. } | Message::Outcome { shard, .. }),
             ) => self.pass(self.partition_of(shard), peer, message),
-            LinkEvent::Message(Message::HedgeAnswer(answer)) => {
+            ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {
                 self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
             }
-            LinkEvent::Message(message @ Message::Scanned { request, .. }) => {
+            ConnectionEvent::Message(message @ Message::Scanned { request, .. }) => {
                 self.pass(self.layout.partition_of_request(request), peer, message)
             }
-            LinkEvent::Message(Message::Heartbeat { stamp, replicas }) => {
+            ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {
                 self.divide_heartbeat(peer, stamp, replicas)
             }
-            LinkEvent::Message(Message::Severed { leader }) => {
-                self.mux.tell_all(|| Input::Link(peer, LinkEvent::Message(Message::Severed { leader })))
-            }
-            LinkEvent::Message(Message::Followers(followers)) => {
+            ConnectionEvent::Message(Message::ForwardingFailed { leader }) => self.mux.tell_all(|| {
+                Input::Connection(peer, ConnectionEvent::Message(Message::ForwardingFailed { leader }))
+            }),
+            ConnectionEvent::Message(Message::Followers(followers)) => {
                 lock(&self.directory).note(peer, Some(followers))
             }
-            LinkEvent::Message(other) => self.mux.hear_gossip(peer, &other),
-            LinkEvent::Up => self.link_changed(peer, true),
-            LinkEvent::Down => self.link_changed(peer, false),
+            ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
+            ConnectionEvent::Up => self.link_changed(peer, true),
+            ConnectionEvent::Down => self.link_changed(peer, false),
         }
     }
 
@@ -61,7 +61,7 @@ impl Dispatcher {
 
     fn link_changed(&mut self, peer: NodeId, up: bool) {
         lock(&self.directory).note(peer, None);
-        self.mux.link_changed(peer, up);
+        self.mux.connection_changed(peer, up);
     }
 
     fn divide_heartbeat(&mut self, leader: NodeId, stamp: Millis, replicas: Vec<HeartbeatEntry>) {

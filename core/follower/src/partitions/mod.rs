@@ -32,7 +32,7 @@ use std::collections::BTreeSet;
 
 use liana_model::NodeId;
 use liana_model::change::Change;
-use liana_protocol::peer::{LinkEvent, LinkInput, Message, Outgoing, StreamEvent};
+use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, StreamEvent};
 
 pub use self::dispatcher::Dispatcher;
 pub use self::layout::Layout;
@@ -41,7 +41,7 @@ pub use self::partition::Partition;
 pub use self::shared::{Settings, Shared};
 
 /// What the dispatcher tells a partition.
-pub type Input = LinkInput;
+pub type Input = ConnectionInput;
 
 /// What a partition's turn leaves for the dispatcher.
 #[derive(Default)]
@@ -52,7 +52,7 @@ pub struct Output {
 
 /// Roughly how much memory an input holds while it waits in a queue.
 pub fn input_size(input: &Input) -> usize {
-    let Input::Link(_, LinkEvent::Message(Message::Stream { event, .. })) = input else {
+    let Input::Connection(_, ConnectionEvent::Message(Message::Stream { event, .. })) = input else {
         return size_of::<Input>();
     };
     let payload = match event {

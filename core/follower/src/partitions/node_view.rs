@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{NodeSpec, Topology};
-use liana_model::owners::Owners;
+use liana_model::owners::SlotOwners;
 use liana_model::{NodeId, RegionId, ShardId, Version};
 
 use super::lock::Held;
@@ -19,7 +19,7 @@ pub struct NodeView<'a> {
     schema: Arc<Schema>,
     views: Held<'a, View>,
     /// Fetched only if a cluster client needs it.
-    working_owners: OnceCell<Arc<Owners>>,
+    working_owners: OnceCell<Arc<SlotOwners>>,
 }
 
 impl<'a> NodeView<'a> {
@@ -59,12 +59,12 @@ impl<'a> NodeView<'a> {
         &self.schema.catalog
     }
 
-    pub(crate) fn owners(&self, region: RegionId) -> &Owners {
+    pub(crate) fn owners(&self, region: RegionId) -> &SlotOwners {
         self.schema.owners(region)
     }
 
     /// The owners among the working followers of this follower's region.
-    pub(crate) fn working_owners(&self) -> &Owners {
+    pub(crate) fn working_owners(&self) -> &SlotOwners {
         self.working_owners.get_or_init(|| {
             let all = self.owners(self.topology().region_of(self.me()));
             lock(&self.shared.directory).owners(all, self.topology().epoch(), self.me())

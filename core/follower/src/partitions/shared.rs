@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
-use liana_model::owners::Owners;
+use liana_model::owners::SlotOwners;
 use liana_model::{Millis, NodeId, RegionId, ShardId};
-use liana_protocol::peer::Lead;
+use liana_protocol::peer::Primary;
 
 use super::directory::Directory;
 use super::layout::Layout;
@@ -72,13 +72,13 @@ pub struct Schema {
     pub topology: Arc<Topology>,
     pub catalog: Catalog,
     /// For each region, once a client has asked.
-    owners: Arc<[OnceLock<Owners>]>,
+    owners: Arc<[OnceLock<SlotOwners>]>,
 }
 
 /// What other threads may know of a shard's source. It is at most one tick old.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Standing {
-    pub lead: Option<Lead>,
+    pub lead: Option<Primary>,
     pub has_route: bool,
     /// Set if the shard is not about to get a route.
     pub outage: Option<Outage>,
@@ -99,8 +99,8 @@ impl Schema {
         }
     }
 
-    pub(super) fn owners(&self, region: RegionId) -> &Owners {
-        self.owners[usize::from(region)].get_or_init(|| Owners::new(&self.topology, region))
+    pub(super) fn owners(&self, region: RegionId) -> &SlotOwners {
+        self.owners[usize::from(region)].get_or_init(|| SlotOwners::new(&self.topology, region))
     }
 }
 

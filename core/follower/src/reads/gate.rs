@@ -10,7 +10,7 @@
 
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
-use liana_protocol::client::Code;
+use liana_protocol::resp::Code;
 
 use crate::job::{Need, Read};
 use crate::uplink::Uplink;

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use liana_model::list::List;
 use liana_model::query::LONG_WALK;
 use liana_model::{Key, Map, Millis, NodeId, Now, ShardId, Version};
-use liana_protocol::client::{Code, Error};
 use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error};
 use smallvec::SmallVec;
 
 use super::hedges::Hedges;
@@ -310,7 +310,11 @@ fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
 
 fn send_ask(request: u64, read: &Read, pages: &Pages, uplink: &mut Uplink) -> Progress {
     let room = pages.room(uplink.shared.settings.page_bytes, uplink.source(read.shard).round_trip()) as u32;
-    send(read.shard, &Message::Ask { request, key: read.key, queries: pages.queries(read), room }, uplink)
+    send(
+        read.shard,
+        &Message::Query { request, key: read.key, queries: pages.queries(read), max_bytes: room },
+        uplink,
+    )
 }
 
 fn catching_up(shard: ShardId) -> Error {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use liana_model::list::List;
 use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Millis, Version};
-use liana_protocol::client::Reply;
+use liana_protocol::resp::Reply;
 
 use crate::job::Read;
 

@@ -2,7 +2,7 @@
 
 use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Key, Version};
-use liana_protocol::client::{Code, Error, Reply};
+use liana_protocol::resp::{Code, Error, Reply};
 
 use super::pages::{Pages, Paging};
 use crate::job::{Content, Read, error_reply};

@@ -6,7 +6,7 @@ use liana_cache::Hint;
 use liana_model::ShardId;
 use liana_model::query::Query;
 use liana_model::slot::{Slot as HashSlot, slot_of};
-use liana_protocol::client::ReadRequest;
+use liana_protocol::resp::ReadRequest;
 use smallvec::SmallVec;
 
 use crate::partitions::NodeView;
@@ -64,7 +64,7 @@ impl Batch {
             let shard = view.topology().shard_of_slot(hash_slot);
             self.shards.push((shard, hash_slot));
             if let Some(view) = view.of(shard) {
-                view.cache.prefetch_slot(key);
+                view.cache.prefetch_bucket(key);
             }
         }
         (self.len, self.items) = (self.len + 1, self.items + items.len());
@@ -137,6 +137,6 @@ impl<'a> Sighted<'a> {
     pub fn state(&self, position: usize) -> Option<&'a [u8]> {
         let Sighting { found, shard, hash_slot, .. } = self.sightings[position];
         let (view, hint) = found?;
-        view.cache.get_by(hint, shard, hash_slot, self.request.items[position].0)
+        view.cache.get_with_hint(hint, shard, hash_slot, self.request.items[position].0)
     }
 }

@@ -4,7 +4,7 @@
 //! behind it to take effect one by one. The block is therefore opened as in Redis, its commands are dropped, and
 //! `EXEC` fails with `EXECABORT`, which every client takes to mean that nothing was done.
 
-use liana_protocol::client::{Code, Control, Error};
+use liana_protocol::resp::{Code, Control, Error};
 
 /// Whether a connection is between `MULTI` and `EXEC` or `DISCARD`.
 #[derive(Default)]

@@ -4,7 +4,7 @@
 //! Each returns false if the command must wait for that read.
 
 use liana_model::Key;
-use liana_protocol::client::{Code, Error};
+use liana_protocol::resp::{Code, Error};
 
 use super::state::{CatalogCheck, Desk, Session};
 use crate::job::{Job, Need, Read, Work};

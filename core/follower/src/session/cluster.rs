@@ -16,10 +16,10 @@
 use std::fmt::Write;
 
 use liana_model::cluster::{Topology, host_and_port};
-use liana_model::owners::Owners;
+use liana_model::owners::SlotOwners;
 use liana_model::slot::{SLOTS, slot_of};
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::client::{
+use liana_protocol::resp::{
     COMMANDS, ClusterRequest, Code, CommandInfo, CommandRequest, Error, ReadRequest, Reply,
 };
 
@@ -94,7 +94,7 @@ fn command_info(reply: &mut Reply, command: &CommandInfo) {
 }
 
 /// `describe` gives a follower's host, port and id.
-fn slots<'a>(reply: &mut Reply, owners: &Owners, describe: impl Fn(NodeId) -> ((&'a str, u16), String)) {
+fn slots<'a>(reply: &mut Reply, owners: &SlotOwners, describe: impl Fn(NodeId) -> ((&'a str, u16), String)) {
     reply.array(owners.ranges().len());
     for (slots, follower) in owners.ranges() {
         let ((host, port), id) = describe(*follower);

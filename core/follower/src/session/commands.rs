@@ -3,8 +3,9 @@
 use liana_model::ShardId;
 use liana_model::command::Operation;
 use liana_protocol::buffer::discard;
-use liana_protocol::client::{
-    Access, Code, Control, Frame, Framing, ParseError, Place, ReadRequest, Request, ScanRequest, WriteRequest,
+use liana_protocol::resp::{
+    Access, Code, Control, Frame, Framing, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest,
+    WriteRequest,
 };
 
 use super::ahead::Ahead;
@@ -263,8 +264,8 @@ impl Session {
     fn place(&self, request: &WriteRequest, view: &NodeView, desk: &mut Desk) -> ShardId {
         let topology = view.topology();
         let home = match request.place {
-            Some(Place::Near(id)) => return topology.shard_of(id),
-            Some(Place::Home(region)) => region,
+            Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
+            Some(ObjectPlacement::Home(region)) => region,
             None => topology.region_of(view.me()),
         };
         desk.added = desk.added.wrapping_add(1);

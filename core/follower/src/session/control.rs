@@ -2,7 +2,7 @@
 
 use liana_model::cluster::Survive;
 use liana_model::{Id, ShardId};
-use liana_protocol::client::{Code, Control, Error, Protocol, Reply};
+use liana_protocol::resp::{Code, Control, Error, Protocol, Reply};
 
 use super::cluster;
 use super::state::Session;
@@ -23,7 +23,7 @@ impl Session {
         match control {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
-            Control::Auth(_) | Control::Courtesy | Control::Tickets | Control::Quit => _ = reply.status("OK"),
+            Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Queued => _ = reply.status("QUEUED"),
             Control::Command(request) => cluster::answer_command(reply, request),
@@ -32,7 +32,7 @@ impl Session {
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
             Control::Cluster(request) => self.answer_cluster(request, view),
-            Control::Shape => _ = reply.bulk(view.topology().encode()),
+            Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }

@@ -1,6 +1,6 @@
 //! Lets a client make only the commands that its role allows.
 
-use liana_protocol::client::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
+use liana_protocol::resp::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
 
 use super::state::Session;
 use crate::partitions::NodeView;
@@ -47,7 +47,8 @@ impl Session {
     }
 
     fn log_in(&mut self, login: Login) -> Result<(), Error> {
-        let access = self.terms.users.as_ref().map_or(Ok(Access::Admin), |users| users.admit(login))?;
+        let access =
+            self.terms.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
         (self.access, self.sizes) = (Some(access), self.terms.sizes);
         Ok(())
     }

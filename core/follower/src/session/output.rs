@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use liana_protocol::buffer::discard;
-use liana_protocol::client::{Protocol, Reply};
+use liana_protocol::resp::{Protocol, Reply};
 
 use super::tickets::Tickets;
 use crate::job::Hole;
@@ -92,7 +92,7 @@ impl Output {
     pub fn fill(&mut self, hole: Hole, bytes: Vec<u8>) {
         if let Some((number, written)) = self.tickets.answer(hole) {
             self.unanswered_writes -= written;
-            return Reply::new(&mut self.open, Protocol::Resp3).redeem(number, &bytes);
+            return Reply::new(&mut self.open, Protocol::Resp3).push_ticket_reply(number, &bytes);
         }
         self.filled_bytes += bytes.len();
         let gap = &mut self.gaps[(hole - self.first_hole) as usize];

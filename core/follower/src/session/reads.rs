@@ -1,7 +1,7 @@
 //! The hit path.
 
 use liana_model::{Key, Now, ShardId, Version};
-use liana_protocol::client::{Code, Error, Freshness, ReadRequest};
+use liana_protocol::resp::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
 use super::batch::{Sighted, Sightings};

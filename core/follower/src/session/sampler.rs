@@ -2,7 +2,7 @@
 //! subtraction.
 
 use liana_model::Key;
-use liana_protocol::client::ReadRequest;
+use liana_protocol::resp::ReadRequest;
 
 /// How many samples to aim for between one drain and the next, and the most to keep.
 const WANTED: usize = 16;

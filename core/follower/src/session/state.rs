@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use liana_model::{Millis, Now};
-use liana_protocol::client::{Access, Error, Protocol, Reply};
+use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
 use super::ahead::Ahead;
 use super::allowance::Allowance;

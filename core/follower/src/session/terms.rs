@@ -1,6 +1,6 @@
 //! The terms on which a client is served: who it must be, and how much it may cost.
 
-use liana_protocol::client::Users;
+use liana_protocol::resp::Users;
 
 #[derive(Clone, Debug, Default)]
 pub struct Terms {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use liana_model::history::HistoryId;
 use liana_model::{Millis, NodeId, Now, ShardId};
-use liana_protocol::peer::{Health, HeartbeatEntry, Links, Message};
+use liana_protocol::peer::{Connections, Health, HeartbeatEntry, Message};
 
 use super::Source;
 use super::replica::{Heartbeat, Replica, reaches};
@@ -19,7 +19,7 @@ pub struct HeartbeatRequests(BTreeMap<NodeId, Vec<ShardId>>);
 
 impl HeartbeatRequests {
     /// Does nothing if the replica has been asked in this round, and dials it if there is no connection.
-    fn add(&mut self, shard: ShardId, replica: &mut Replica, links: &mut Links, now: Now) {
+    fn add(&mut self, shard: ShardId, replica: &mut Replica, links: &mut Connections, now: Now) {
         let round = Some(now.steady / HEARTBEAT_EVERY);
         if replica.asked_in != round && links.want(replica.node) {
             replica.asked_in = round;
@@ -27,7 +27,7 @@ impl HeartbeatRequests {
         }
     }
 
-    pub fn send(&mut self, links: &mut Links, now: Now) {
+    pub fn send(&mut self, links: &mut Connections, now: Now) {
         for (leader, shards) in std::mem::take(&mut self.0) {
             links.send(leader, &Message::HeartbeatRequest { stamp: now.steady, shards });
         }
@@ -36,7 +36,7 @@ impl HeartbeatRequests {
 
 impl Source {
     /// Asks each replica once in each round, unless a nearer one is current.
-    pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
+    pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Connections, now: Now) {
         // The region's own replicas are given one round, or a shard would dial every region each time that it wakes.
         let has_just_woken = self.is_waking && now.since(self.behind_since) < HEARTBEAT_EVERY;
         let may_yet_speak = |it: &Replica| {
@@ -57,7 +57,7 @@ impl Source {
     }
 
     /// A shard that is asleep asks its region's replicas now and then, so that it can [remind](Source::remind) them too.
-    pub fn ask_while_asleep(&mut self, requests: &mut HeartbeatRequests, links: &mut Links, now: Now) {
+    pub fn ask_while_asleep(&mut self, requests: &mut HeartbeatRequests, links: &mut Connections, now: Now) {
         for replica in self.replicas.iter_mut().filter(|replica| replica.is_near()) {
             requests.add(self.shard, replica, links, now);
         }
@@ -68,7 +68,7 @@ impl Source {
         from: NodeId,
         status: HeartbeatEntry,
         asked_at: Millis,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) else { return };
@@ -125,16 +125,17 @@ impl Source {
 
     /// A replica syncs its log, but not how much of it is committed, so it restarts a moment behind its followers. In a
     /// region that is cut off, only they can tell it more, and only they can show that its disk is not an old one.
-    fn remind(&self, replica: &Replica, links: &mut Links) {
+    fn remind(&self, replica: &Replica, links: &mut Connections) {
         if replica.is_near() && replica.reported.version > 0 {
-            links.send(replica.node, &Message::Remind { shard: self.shard, reported: replica.reported });
+            links
+                .send(replica.node, &Message::LastReported { shard: self.shard, reported: replica.reported });
         }
     }
 
     /// Lets the replica notice if its history does not pass through what this follower has seen.
-    pub(super) fn tell_furthest(&self, replica: NodeId, links: &mut Links) {
+    pub(super) fn tell_furthest(&self, replica: NodeId, links: &mut Connections) {
         if self.furthest.version > 0 {
-            links.send(replica, &Message::Observe { shard: self.shard, position: self.furthest });
+            links.send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest });
         }
     }
 }

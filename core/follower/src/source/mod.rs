@@ -18,10 +18,10 @@ mod standing;
 mod timing;
 
 use liana_model::cluster::Topology;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::subscriptions::Subscriptions;
 use liana_model::{Millis, NodeId, Now, ShardId, Version};
-use liana_protocol::peer::{Health, Lead, Links, Message};
+use liana_protocol::peer::{Connections, Health, Message, Primary};
 
 pub use self::heartbeats::HeartbeatRequests;
 use self::replica::{Replica, reaches};
@@ -65,8 +65,8 @@ pub struct Source {
     is_waking: bool,
 
     /// Where the follower's copy stands, and the furthest that it has ever stood.
-    position: Position,
-    furthest: Position,
+    position: ShardPosition,
+    furthest: ShardPosition,
     /// Every replica in the region has reached this version, so the follower never falls back below it.
     stable: Version,
 
@@ -81,7 +81,7 @@ pub struct Source {
     /// A replica that has said that the shard is lost, and its history.
     lost: Option<(NodeId, HistoryId)>,
 
-    lead: Option<Lead>,
+    lead: Option<Primary>,
     /// The highest term heard of, and when it first was.
     elected: (u64, Millis),
     /// When writes last had a route.
@@ -100,8 +100,8 @@ impl Source {
             advanced_at: now.steady,
             awaited: 0,
             is_waking: true,
-            position: Position::default(),
-            furthest: Position::default(),
+            position: ShardPosition::default(),
+            furthest: ShardPosition::default(),
             stable: 0,
             contact_at: now.steady,
             behind_since: now.steady,
@@ -124,7 +124,7 @@ impl Source {
         &mut self,
         subscriptions: &Subscriptions,
         requests: &mut HeartbeatRequests,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         if self.route(now).is_some() {
@@ -140,9 +140,9 @@ impl Source {
     }
 
     /// Returns whether this is the stream that was asked for.
-    pub fn opened(&mut self, from: NodeId, number: u64, position: &Position) -> bool {
+    pub fn opened(&mut self, from: NodeId, number: u64, position: &ShardPosition) -> bool {
         let Stream::Opening { choice, number: awaited } = self.stream else { return false };
-        let lowest = Position { version: choice.at_least, ..self.position };
+        let lowest = ShardPosition { version: choice.at_least, ..self.position };
         let is_awaited = (choice.node, awaited) == (from, number) && reaches(position, &lowest);
         if is_awaited {
             (self.stream, self.awaited, self.is_waking) = (Stream::Open { from }, 0, false);
@@ -151,14 +151,14 @@ impl Source {
     }
 
     /// To be called with every position on a stream, even one that the follower has left.
-    pub fn note_reported(&mut self, from: NodeId, position: Position) {
+    pub fn note_reported(&mut self, from: NodeId, position: ShardPosition) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) {
             replica.note_position(position);
         }
     }
 
     /// The open stream has brought the follower to that position.
-    pub fn advanced(&mut self, position: Position, health: Health, now: Now) {
+    pub fn advanced(&mut self, position: ShardPosition, health: Health, now: Now) {
         (self.position, self.advanced_at) = (position, now.steady);
         if reaches(&position, &self.furthest) {
             self.furthest = position;
@@ -172,7 +172,7 @@ impl Source {
     }
 
     /// The connection to that peer has broken, or the peer has ended the stream. What it said before no longer counts.
-    pub fn lose(&mut self, peer: NodeId, links: &mut Links) {
+    pub fn lose(&mut self, peer: NodeId, links: &mut Connections) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == peer) {
             (replica.heartbeat, replica.asked_in) = (None, None);
         }
@@ -196,11 +196,11 @@ impl Source {
         }
     }
 
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> ShardPosition {
         self.position
     }
 
-    pub fn furthest(&self) -> Position {
+    pub fn furthest(&self) -> ShardPosition {
         self.furthest
     }
 
@@ -222,10 +222,10 @@ impl Source {
     }
 
     /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
-    pub fn hurry(&mut self, version: Version, links: &mut Links) {
+    pub fn hurry(&mut self, version: Version, links: &mut Connections) {
         if let Some(peer) = self.peer().filter(|_| version > self.awaited) {
             self.awaited = version;
-            links.send(peer, &Message::Await { shard: self.shard, version });
+            links.send(peer, &Message::AwaitWatermark { shard: self.shard, version });
         }
     }
 
@@ -239,7 +239,7 @@ impl Source {
         self.stable = self.stable.max(lowest);
     }
 
-    fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, links: &mut Links) {
+    fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, links: &mut Connections) {
         self.close(links);
         self.streams_opened += 1;
         let (shard, stream, Choice { node, at_least }) = (self.shard, self.streams_opened, choice);
@@ -248,7 +248,7 @@ impl Source {
         links.send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, subscriptions });
     }
 
-    pub fn close(&mut self, links: &mut Links) {
+    pub fn close(&mut self, links: &mut Connections) {
         if let Some(node) = self.stream.node() {
             links.send(node, &Message::Unsubscribe { shard: self.shard });
         }

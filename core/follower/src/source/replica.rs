@@ -1,7 +1,7 @@
 //! What a follower knows of one replica of a shard.
 
 use liana_model::cluster::Topology;
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
@@ -21,7 +21,7 @@ pub struct Replica {
     /// The last one on the present connection.
     pub heartbeat: Option<Heartbeat>,
     /// The furthest position that it has reported while it was allowed to answer.
-    pub reported: Position,
+    pub reported: ShardPosition,
     /// The round in which it was last asked for a heartbeat.
     pub asked_in: Option<u64>,
 }
@@ -93,7 +93,7 @@ impl Replica {
         *self.heartbeat.insert(heartbeat)
     }
 
-    pub fn note_position(&mut self, position: Position) {
+    pub fn note_position(&mut self, position: ShardPosition) {
         if reaches(&position, &self.reported) {
             self.reported = position;
         }
@@ -125,6 +125,6 @@ impl Heartbeat {
 }
 
 /// Whether a copy at `position` has come at least as far as `other`. A later history supersedes all of an earlier one.
-pub fn reaches(position: &Position, other: &Position) -> bool {
+pub fn reaches(position: &ShardPosition, other: &ShardPosition) -> bool {
     (position.history, position.version) >= (other.history, other.version)
 }

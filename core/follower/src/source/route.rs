@@ -1,7 +1,7 @@
 //! The route that a shard's writes take: through the stream's replica, to the primary that it names.
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::{Health, Lead};
+use liana_protocol::peer::{Health, Primary};
 
 use super::Source;
 use super::replica::Replica;
@@ -11,15 +11,15 @@ use super::timing::SILENT_AFTER;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     pub via: NodeId,
-    pub lead: Lead,
+    pub lead: Primary,
 }
 
 impl Source {
-    pub fn lead(&self) -> Option<Lead> {
+    pub fn lead(&self) -> Option<Primary> {
         self.lead
     }
 
-    pub fn set_lead(&mut self, lead: Option<Lead>, now: Now) {
+    pub fn set_lead(&mut self, lead: Option<Primary>, now: Now) {
         self.lead = lead;
         if let Some(lead) = lead.filter(|lead| lead.term > self.elected.0) {
             self.elected = (lead.term, now.steady);

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use liana_model::command::{Outcome, Receipt, Refusal};
 use liana_model::{Millis, Now, ShardId};
-use liana_protocol::client::{Code, Error};
+use liana_protocol::resp::{Code, Error};
 
 use super::order::Order;
 use super::throttle::Throttle;
@@ -113,7 +113,7 @@ impl Lane {
         }
         match outcome {
             Outcome::Done(receipt) => return Some((write, receipt)),
-            Outcome::Refused(Refusal::NoLeader | Refusal::Overloaded | Refusal::Expired) => {
+            Outcome::Refused(Refusal::NoPrimary | Refusal::Overloaded | Refusal::Expired) => {
                 self.resting = true;
                 self.order.hold(write)
             }
@@ -128,7 +128,7 @@ impl Lane {
                 write.fail(&Code::Conflict.because(format!("the object's type is '{kind}'")), uplink)
             }
             Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), uplink),
-            Outcome::Unknown | Outcome::Mirrored { .. } => write.give_up(uplink),
+            Outcome::Unknown | Outcome::InversesApplied { .. } => write.give_up(uplink),
         }
         None
     }

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 
 use liana_model::command::{Outcome, Receipt};
 use liana_model::{Millis, Now, ShardId, Version};
-use liana_protocol::client::Code;
+use liana_protocol::resp::Code;
 
 use self::lane::Lane;
 use crate::job::{Pending, Write};

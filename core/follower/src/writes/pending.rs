@@ -3,7 +3,7 @@
 use liana_model::cluster::Topology;
 use liana_model::command::{self, Command, LinkEdit, ObjectEdit, Operation, Receipt};
 use liana_model::{Id, Key, Millis, ShardId, Version, Watermark};
-use liana_protocol::client::{Code, Error, Protocol, Reply};
+use liana_protocol::resp::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
 use crate::job::{ClientId, Content, Hole, Job, Pending, WRITE_TIME, Work, Write, error_reply};
@@ -56,7 +56,7 @@ impl Pending {
             Operation::Add { .. }
             | Operation::Define { .. }
             | Operation::AdminCommand { .. }
-            | Operation::Reshape { .. } => Subject::Alone(client, self.turn()),
+            | Operation::Reconfigure { .. } => Subject::Alone(client, self.turn()),
         }
     }
 
@@ -74,7 +74,7 @@ impl Pending {
     pub fn marks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
         let far = self.far;
         std::iter::once((self.shard, receipt.watermark))
-            .chain(receipt.mirror.filter(|mirror| Some(mirror.0) == far))
+            .chain(receipt.inverse.filter(|mirror| Some(mirror.0) == far))
     }
 
     /// The items that the write changed, or whose state it found.
@@ -91,7 +91,7 @@ impl Pending {
                 }
                 lists
             }
-            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reshape { .. } => {
+            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 SmallVec::new()
             }
         }

@@ -15,7 +15,7 @@ use crate::streams::{Applicant, Outlet};
 
 impl Leader {
     pub(super) fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.router.links.set_up(peer, up);
+        self.router.links.set_connected(peer, up);
         self.router.store.connection_changed(peer, up, &mut self.router.links);
         match self.topology.node(peer).role {
             Role::Follower => self.streams.forget(peer),
@@ -32,17 +32,17 @@ impl Leader {
             Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
             Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(from, heartbeat, links, now),
             Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
-            Message::Remind { shard, reported } => store.receive_reminder(shard, reported),
-            Message::Observe { shard, position } => store.observe_position(shard, position)?,
+            Message::LastReported { shard, reported } => store.receive_reminder(shard, reported),
+            Message::FurthestSeen { shard, position } => store.observe_position(shard, position)?,
             Message::Subscribe { shard, stream, from: position, at_least, subscriptions } => {
                 let applicant = Applicant { number: stream, from: position, at_least, subscriptions };
                 self.streams.subscribe(shard, from, applicant);
                 self.admit_subscribers(shard, now);
             }
-            Message::Await { shard, version } => {
+            Message::AwaitWatermark { shard, version } => {
                 self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
             }
-            Message::Release { shard, subscription } => self.streams.release(
+            Message::DropSubscription { shard, subscription } => self.streams.release(
                 shard,
                 from,
                 subscription,
@@ -52,7 +52,7 @@ impl Leader {
             Message::Fetch { key, depth } => {
                 self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
             }
-            Message::Ask { request, key, queries, room } => {
+            Message::Query { request, key, queries, max_bytes: room } => {
                 let question = (queries, MAX_ANSWER.min(room as usize));
                 self.serve(from, key, |fills, replies| fills.ask(from, request, key, question, replies))
             }
@@ -69,10 +69,10 @@ impl Leader {
             // The dispatcher passes none of these on.
             Message::Ping
             | Message::Epoch(_)
-            | Message::Shape(_)
+            | Message::ClusterConfig(_)
             | Message::Followers(_)
             | Message::Heartbeat { .. }
-            | Message::Severed { .. }
+            | Message::ForwardingFailed { .. }
             | Message::Stream { .. }
             | Message::HedgeAnswer(_)
             | Message::Scanned { .. } => {}

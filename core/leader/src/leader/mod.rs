@@ -8,7 +8,7 @@ use std::sync::Arc;
 use liana_health::ReplicaReport;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::{Health, LinkEvent, Links, Message};
+use liana_protocol::peer::{ConnectionEvent, Connections, Health, Message};
 use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
@@ -61,7 +61,7 @@ impl Leader {
             chunks_written: Vec::new(),
             deletion_due: false,
             streams: Streams::new(&store, &settings),
-            fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.heat, nonce),
+            fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
             delivery: Delivery::default(),
             scans: Scans::default(),
             shutdown: Shutdown::NotAsked,
@@ -70,7 +70,7 @@ impl Leader {
         })
     }
 
-    pub fn links(&mut self) -> &mut Links {
+    pub fn connections(&mut self) -> &mut Connections {
         &mut self.router.links
     }
 
@@ -102,26 +102,30 @@ impl Leader {
     }
 
     /// Whether the node can stop, with no election and no write left unanswered.
-    pub fn has_parted(&self) -> bool {
+    pub fn is_ready_to_stop(&self) -> bool {
         self.shutdown == Shutdown::Done
     }
 
     /// A hint that the input will be handled soon. Given for a turn's inputs first, their waits for memory overlap.
     #[inline]
-    pub fn anticipate(&self, input: &Input) {
-        if let Input::Link(_, LinkEvent::Message(Message::Fetch { key, .. })) = input {
-            self.fills.cache.prefetch_slot(*key);
+    pub fn prefetch(&self, input: &Input) {
+        if let Input::Connection(_, ConnectionEvent::Message(Message::Fetch { key, .. })) = input {
+            self.fills.cache.prefetch_bucket(*key);
         }
     }
 
     pub fn handle(&mut self, input: Input, now: Now) -> Result<()> {
         match input {
-            Input::Link(peer, LinkEvent::Message(message)) => return self.receive(peer, message, now),
-            Input::Link(peer, LinkEvent::Up) => self.link_changed(peer, true),
-            Input::Link(peer, LinkEvent::Down) => self.link_changed(peer, false),
-            Input::Congested(peer, is_congested) => self.links().set_congested_downstream(peer, is_congested),
-            Input::Shape(shape) if shape.epoch() > self.topology.epoch() => return self.adopt(shape),
-            Input::Shape(_) => {}
+            Input::Connection(peer, ConnectionEvent::Message(message)) => {
+                return self.receive(peer, message, now);
+            }
+            Input::Connection(peer, ConnectionEvent::Up) => self.link_changed(peer, true),
+            Input::Connection(peer, ConnectionEvent::Down) => self.link_changed(peer, false),
+            Input::Congested(peer, is_congested) => {
+                self.connections().set_congested_downstream(peer, is_congested)
+            }
+            Input::ClusterConfig(shape) if shape.epoch() > self.topology.epoch() => return self.adopt(shape),
+            Input::ClusterConfig(_) => {}
             Input::Local(message) => self.router.receive_local(message, now),
         }
         Ok(())
@@ -157,7 +161,7 @@ impl Leader {
     }
 
     /// Whether a hot shard's followers wait for a later turn. It should come within milliseconds.
-    pub fn is_pausing(&self) -> bool {
+    pub fn has_deferred_work(&self) -> bool {
         self.streams.is_pausing() || self.fills.reads.is_holding()
     }
 
@@ -232,10 +236,10 @@ impl Leader {
             let health = replica.health(now);
             stats.replicas += 1;
             stats.replicas_current += usize::from(health == Health::Current);
-            stats.replicas_leading += usize::from(replica.is_primary());
+            stats.replicas_primary += usize::from(replica.is_primary());
             stats.replicas_lost += usize::from(health == Health::Lost);
             stats.replicas_rebuilding += usize::from(replica.is_rebuilding());
-            stats.copies_set_aside += replica.quarantined_copies();
+            stats.copies_quarantined += replica.quarantined_copies();
             stats.snapshots_sending += usize::from(replica.is_transferring());
         }
         stats

@@ -112,8 +112,8 @@ impl Audience {
     pub fn release(&mut self, follower: NodeId, subscription: Subscription, past: &Past, out: &mut Outlet) {
         let Some(subscriber) = self.subscribers.get_mut(&follower) else { return };
         subscriber.subscriptions.remove(subscription);
-        past.send(follower, StreamEvent::Released(subscription), out.links);
-        if !subscriber.subscriptions.touches(subscription.slot()) {
+        past.send(follower, StreamEvent::SubscriptionDropped(subscription), out.links);
+        if !subscriber.subscriptions.has_any_in_slot(subscription.slot()) {
             self.unlist(follower, subscription.slot());
         }
     }

@@ -16,7 +16,7 @@ use liana_cache::Cache;
 use liana_model::change::Change;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
-use liana_protocol::peer::{Health, Lead, Links, StreamEvent};
+use liana_protocol::peer::{Connections, Health, Primary, StreamEvent};
 use liana_store::{Replica, Store};
 
 use self::replays::Replays;
@@ -26,7 +26,7 @@ use crate::settings::Settings;
 
 /// What telling takes: the way to the followers, and the states that merged changes come to.
 pub struct Outlet<'a> {
-    pub links: &'a mut Links,
+    pub links: &'a mut Connections,
     pub cache: &'a Cache,
 }
 
@@ -48,7 +48,7 @@ impl Streams {
     }
 
     /// The store has other replicas now. Returns the shards that it has lost.
-    pub fn reshape(&mut self, store: &Store, links: &mut Links) -> Vec<ShardId> {
+    pub fn reshape(&mut self, store: &Store, links: &mut Connections) -> Vec<ShardId> {
         self.open_all(store);
         let lost: Vec<_> =
             self.streams.keys().copied().filter(|&shard| store.replica(shard).is_none()).collect();
@@ -83,7 +83,7 @@ impl Streams {
     }
 
     /// Opens the stream to each applicant that the replica has caught up with.
-    pub fn admit(&mut self, replica: &Replica, lead: Option<Lead>, out: &mut Outlet, now: Now) {
+    pub fn admit(&mut self, replica: &Replica, lead: Option<Primary>, out: &mut Outlet, now: Now) {
         if let Some(stream) = self.streams.get_mut(&replica.shard()) {
             stream.admit(replica, lead, &mut self.replays, out, now);
         }
@@ -130,11 +130,11 @@ impl Streams {
     }
 
     /// The replica has jumped ahead, so its stream cannot go on.
-    pub fn restart(&mut self, replica: &Replica, links: &mut Links) {
+    pub fn restart(&mut self, replica: &Replica, links: &mut Connections) {
         self.with(replica.shard(), |stream| stream.restart(replica, links));
     }
 
-    pub fn announce(&mut self, shard: ShardId, lead: Option<Lead>, links: &mut Links) {
+    pub fn announce(&mut self, shard: ShardId, lead: Option<Primary>, links: &mut Connections) {
         self.with(shard, |stream| stream.announce(lead, links));
     }
 
@@ -152,7 +152,7 @@ impl Streams {
     fn open_all(&mut self, store: &Store) {
         let share = self.settings.replay_bytes / store.replicas().count().max(1);
         for replica in store.replicas() {
-            let new = || Stream::new(replica, share, self.settings.heat);
+            let new = || Stream::new(replica, share, self.settings.hot_threshold);
             self.streams.entry(replica.shard()).or_insert_with(new).replay_bytes = share;
         }
     }

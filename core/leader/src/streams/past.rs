@@ -8,18 +8,18 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use liana_cache::Cache;
 use liana_model::change::{Change, Effect};
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::list::{Capacity, FIRST_PAGE, List};
 use liana_model::subscriptions::Subscriptions;
 use liana_model::{Key, Map, NodeId, ShardId, Version, Watermark};
-use liana_protocol::peer::{Health, Links, Message, StreamEvent};
+use liana_protocol::peer::{Connections, Health, Message, StreamEvent};
 use liana_store::Replica;
 
 pub struct Past {
     pub shard: ShardId,
     /// The replica's, as of the last change.
     pub watermark: Watermark,
-    pub applied: Position,
+    pub applied: ShardPosition,
     pub health: Health,
     /// Every change after the version `after`.
     changes: VecDeque<Change>,
@@ -58,7 +58,7 @@ impl Past {
         }
     }
 
-    pub fn send(&self, follower: NodeId, event: StreamEvent, links: &mut Links) {
+    pub fn send(&self, follower: NodeId, event: StreamEvent, links: &mut Connections) {
         links.send(follower, &Message::Stream { shard: self.shard, event });
     }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use liana_model::NodeId;
 use liana_model::change::Change;
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 
 /// This fraction of the largest replay may be sent in a tick.
 const PER_TICK_ONE_IN: usize = 12;
@@ -41,7 +41,7 @@ impl Replays {
         fits
     }
 
-    pub fn tick(&mut self, links: &Links) {
+    pub fn tick(&mut self, links: &Connections) {
         self.sent.retain(|&follower, _| links.is_congested(follower));
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use liana_model::change::Change;
-use liana_model::history::{Position, Relation};
+use liana_model::history::{Relation, ShardPosition};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, Millis, NodeId, Now, Version, Watermark};
-use liana_protocol::peer::{Health, Lead, Links, Message, StreamEvent};
+use liana_protocol::peer::{Connections, Health, Message, Primary, StreamEvent};
 use liana_store::Replica;
 
 use super::Outlet;
@@ -25,7 +25,7 @@ const MAX_HELD_ANSWERS: usize = 1024;
 pub struct Applicant {
     /// The stream's number, the follower's position, and the lowest watermark that it accepts.
     pub number: u64,
-    pub from: Position,
+    pub from: ShardPosition,
     pub at_least: Version,
     pub subscriptions: Subscriptions,
 }
@@ -36,7 +36,7 @@ pub struct Stream {
     audience: Audience,
     /// Followers wait here until the replica may answer, and has reached the watermark that they ask for.
     applicants: BTreeMap<NodeId, Applicant>,
-    announced: Option<Lead>,
+    announced: Option<Primary>,
     /// Each item's changes in this tick, and how many make it hot.
     counts: Map<Key, u64>,
     heat: u64,
@@ -89,7 +89,7 @@ impl Stream {
     pub fn admit(
         &mut self,
         replica: &Replica,
-        lead: Option<Lead>,
+        lead: Option<Primary>,
         replays: &mut Replays,
         out: &mut Outlet,
         now: Now,
@@ -117,7 +117,7 @@ impl Stream {
             let opened =
                 StreamEvent::Opened { stream: number, watermark, applied: past.applied, missed, health };
             past.send(follower, opened, out.links);
-            past.send(follower, StreamEvent::Lead(lead), out.links);
+            past.send(follower, StreamEvent::Primary(lead), out.links);
             self.audience.add(follower, watermark.version, subscriptions);
         }
     }
@@ -193,15 +193,15 @@ impl Stream {
         }
     }
 
-    pub fn restart(&mut self, replica: &Replica, links: &mut Links) {
+    pub fn restart(&mut self, replica: &Replica, links: &mut Connections) {
         self.broadcast(StreamEvent::Closed, links);
         let (applicants, announced) = (std::mem::take(&mut self.applicants), self.announced);
         *self = Stream { applicants, announced, ..Stream::new(replica, self.replay_bytes, self.heat) };
     }
 
-    pub fn announce(&mut self, lead: Option<Lead>, links: &mut Links) {
+    pub fn announce(&mut self, lead: Option<Primary>, links: &mut Connections) {
         if std::mem::replace(&mut self.announced, lead) != lead {
-            self.broadcast(StreamEvent::Lead(lead), links);
+            self.broadcast(StreamEvent::Primary(lead), links);
         }
     }
 
@@ -228,7 +228,7 @@ impl Stream {
         self.past.trim(self.replay_bytes);
     }
 
-    pub fn broadcast(&self, event: StreamEvent, links: &mut Links) {
+    pub fn broadcast(&self, event: StreamEvent, links: &mut Connections) {
         links.broadcast(self.audience.followers(), &Message::Stream { shard: self.past.shard, event });
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use liana_model::cluster::{Role, Topology};
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::raft::SharedHeartbeat;
-use liana_protocol::peer::{LinkEvent, Message, Multiplexer};
+use liana_protocol::peer::{ConnectionEvent, Message, Multiplexer};
 use liana_store::WorkerAssignment;
 
 use super::{Input, Output};
@@ -24,19 +24,19 @@ impl Dispatcher {
         Dispatcher { mux: Multiplexer::new(topology, assignment.workers()), me, assignment }
     }
 
-    pub fn handle(&mut self, peer: NodeId, event: LinkEvent) {
+    pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
         match event {
-            LinkEvent::Up => self.link_changed(peer, true),
-            LinkEvent::Down => self.link_changed(peer, false),
-            LinkEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
+            ConnectionEvent::Up => self.link_changed(peer, true),
+            ConnectionEvent::Down => self.link_changed(peer, false),
+            ConnectionEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
-            LinkEvent::Message(Message::SharedHeartbeat(heartbeat)) => {
+            ConnectionEvent::Message(Message::SharedHeartbeat(heartbeat)) => {
                 self.divide_shared_heartbeat(peer, heartbeat)
             }
-            LinkEvent::Message(message) => match self.worker_for(&message) {
+            ConnectionEvent::Message(message) => match self.worker_for(&message) {
                 Some(worker) => self.mux.pass(worker, peer, message),
-                None => self.mux.hear_gossip(peer, &message),
+                None => self.mux.handle_gossip(peer, &message),
             },
         }
     }
@@ -56,8 +56,8 @@ impl Dispatcher {
 
     /// Followers have no links to each other, so a leader tells each which of its region's followers it is linked to.
     fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.mux.link_changed(peer, up);
-        let (topology, links) = (self.mux.topology().clone(), self.mux.links());
+        self.mux.connection_changed(peer, up);
+        let (topology, links) = (self.mux.topology().clone(), self.mux.connections());
         if topology.node(peer).role == Role::Follower {
             let followers = topology.present_in(topology.region_of(peer), Role::Follower);
             let linked: Vec<_> = followers.filter(|&follower| links.is_up(follower)).collect();
@@ -89,26 +89,26 @@ impl Dispatcher {
     fn worker_for(&self, message: &Message) -> Option<usize> {
         let shard = match *message {
             Message::Outcome { origin, request, .. } if origin == self.me => source_of_inverse(request),
-            Message::Fetch { key, .. } | Message::Ask { key, .. } => self.mux.topology().shard_of(key.id),
+            Message::Fetch { key, .. } | Message::Query { key, .. } => self.mux.topology().shard_of(key.id),
             Message::Hedge(ref hedge) => self.mux.topology().shard_of(hedge.key.id),
             Message::Propose(ref proposal) => proposal.shard,
             Message::Scan { ref scan, .. } => scan.shard,
             Message::Subscribe { shard, .. }
-            | Message::Await { shard, .. }
+            | Message::AwaitWatermark { shard, .. }
             | Message::Unsubscribe { shard }
             | Message::Outcome { shard, .. }
             | Message::Group { shard, .. }
-            | Message::Release { shard, .. }
-            | Message::Remind { shard, .. }
-            | Message::Observe { shard, .. } => shard,
+            | Message::DropSubscription { shard, .. }
+            | Message::LastReported { shard, .. }
+            | Message::FurthestSeen { shard, .. } => shard,
             Message::Ping
             | Message::HeartbeatRequest { .. }
             | Message::SharedHeartbeat(_)
             | Message::Epoch(_)
-            | Message::Shape(_)
+            | Message::ClusterConfig(_)
             | Message::Followers(_)
             | Message::Heartbeat { .. }
-            | Message::Severed { .. }
+            | Message::ForwardingFailed { .. }
             | Message::Stream { .. }
             | Message::HedgeAnswer(_)
             | Message::Scanned { .. } => return None,
@@ -120,23 +120,23 @@ impl Dispatcher {
 #[cfg(test)]
 mod tests {
     use liana_model::cluster::{ClusterSpec, Survive};
-    use liana_protocol::peer::Links;
+    use liana_protocol::peer::Connections;
 
     use super::*;
 
     const FOLLOWER: NodeId = 1;
 
     /// A dispatcher with a link to a follower, and the links of a worker that has heard of that link.
-    fn linked() -> (Dispatcher, Links) {
+    fn linked() -> (Dispatcher, Connections) {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
         let (mut dispatcher, mut links) =
-            (Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1])), Links::new(2));
-        dispatcher.handle(FOLLOWER, LinkEvent::Up);
-        links.set_up(FOLLOWER, true);
+            (Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1])), Connections::new(2));
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
+        links.set_connected(FOLLOWER, true);
         (dispatcher, links)
     }
 
-    fn output(links: &mut Links, message: &Message) -> Output {
+    fn output(links: &mut Connections, message: &Message) -> Output {
         links.send(FOLLOWER, message);
         Output { outgoing: links.take_outgoing(), ..Output::default() }
     }
@@ -144,28 +144,28 @@ mod tests {
     #[test]
     fn what_a_slow_worker_wrote_for_an_old_link_never_goes_on_the_new_one() {
         let (mut dispatcher, mut links) = linked();
-        dispatcher.handle(FOLLOWER, LinkEvent::Down);
-        dispatcher.handle(FOLLOWER, LinkEvent::Up);
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Down);
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
         // The dispatcher's own first message on the new link is sent.
-        let announcement = dispatcher.mux.links().pending(FOLLOWER).len();
-        dispatcher.mux.links().consume(FOLLOWER, announcement);
+        let announcement = dispatcher.mux.connections().pending(FOLLOWER).len();
+        dispatcher.mux.connections().consume(FOLLOWER, announcement);
         dispatcher.collect(output(&mut links, &Message::Ping));
-        assert!(dispatcher.mux.links().pending(FOLLOWER).is_empty());
+        assert!(dispatcher.mux.connections().pending(FOLLOWER).is_empty());
 
-        links.set_up(FOLLOWER, false);
-        links.set_up(FOLLOWER, true);
+        links.set_connected(FOLLOWER, false);
+        links.set_connected(FOLLOWER, true);
         dispatcher.collect(output(&mut links, &Message::Ping));
-        assert!(!dispatcher.mux.links().pending(FOLLOWER).is_empty());
+        assert!(!dispatcher.mux.connections().pending(FOLLOWER).is_empty());
     }
 
     #[test]
     fn every_worker_hears_when_one_has_congested_a_link_and_when_the_link_has_drained() {
         let (mut dispatcher, mut links) = linked();
-        dispatcher.collect(output(&mut links, &Message::Shape(vec![0; 17 << 20].into())));
+        dispatcher.collect(output(&mut links, &Message::ClusterConfig(vec![0; 17 << 20].into())));
         dispatcher.mux.note_sent();
         assert!(matches!(dispatcher.mux.take_inputs(1)[..], [_, Input::Congested(FOLLOWER, true)]));
 
-        dispatcher.mux.links().consume(FOLLOWER, 2 << 20);
+        dispatcher.mux.connections().consume(FOLLOWER, 2 << 20);
         dispatcher.mux.note_sent();
         assert!(matches!(dispatcher.mux.take_inputs(1)[..], [Input::Congested(FOLLOWER, false)]));
     }

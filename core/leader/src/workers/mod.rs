@@ -28,16 +28,16 @@ use std::sync::Arc;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_protocol::peer::raft::GroupMessage;
-use liana_protocol::peer::{LinkEvent, LinkInput, Message, Outgoing};
+use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
 
 pub use self::dispatcher::Dispatcher;
 
-/// What the dispatcher tells a worker: a [`LinkInput`], or a local message.
+/// What the dispatcher tells a worker: a [`ConnectionInput`], or a local message.
 #[derive(Debug)]
 pub enum Input {
-    Link(NodeId, LinkEvent),
+    Connection(NodeId, ConnectionEvent),
     Congested(NodeId, bool),
-    Shape(Arc<Topology>),
+    ClusterConfig(Arc<Topology>),
     /// An inverse write from another worker, or the outcome of one.
     Local(Message),
 }
@@ -52,13 +52,13 @@ pub struct Output {
     pub(crate) local: Vec<Message>,
 }
 
-impl From<LinkInput> for Input {
+impl From<ConnectionInput> for Input {
     #[inline]
-    fn from(input: LinkInput) -> Input {
+    fn from(input: ConnectionInput) -> Input {
         match input {
-            LinkInput::Link(peer, event) => Input::Link(peer, event),
-            LinkInput::Congested(peer, is_congested) => Input::Congested(peer, is_congested),
-            LinkInput::Shape(topology) => Input::Shape(topology),
+            ConnectionInput::Connection(peer, event) => Input::Connection(peer, event),
+            ConnectionInput::Congested(peer, is_congested) => Input::Congested(peer, is_congested),
+            ConnectionInput::ClusterConfig(topology) => Input::ClusterConfig(topology),
         }
     }
 }
@@ -66,7 +66,7 @@ impl From<LinkInput> for Input {
 impl Input {
     /// Roughly how much memory it holds while it waits in a queue.
     pub fn size(&self) -> usize {
-        let (Input::Link(_, LinkEvent::Message(message)) | Input::Local(message)) = self else {
+        let (Input::Connection(_, ConnectionEvent::Message(message)) | Input::Local(message)) = self else {
             return size_of::<Input>();
         };
         let payload = match message {

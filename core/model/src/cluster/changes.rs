@@ -12,7 +12,7 @@ use crate::{NodeId, RegionId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Changes {
+pub struct ConfigChanges {
     pub epoch: u64,
     /// The cluster was made with this many nodes. Each shard's log begins with a group drawn from them.
     pub first_nodes: usize,
@@ -52,7 +52,7 @@ pub struct LogPosition {
     pub index: u64,
 }
 
-impl Changes {
+impl ConfigChanges {
     /// Whether the node may be given replicas.
     pub fn is_staying(&self, node: NodeId) -> bool {
         !self.leaving.contains(&node) && !self.removed.contains(&node)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::addresses;
-use super::changes::Changes;
+use super::changes::ConfigChanges;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
@@ -81,8 +81,8 @@ impl ClusterSpec {
         Ok(())
     }
 
-    fn validate_changes(&self, changes: &Changes) -> Result<(), InvalidCluster> {
-        let Changes { removed, drained, shards, .. } = changes;
+    fn validate_changes(&self, changes: &ConfigChanges) -> Result<(), InvalidCluster> {
+        let ConfigChanges { removed, drained, shards, .. } = changes;
         let is_region = |region: RegionId| usize::from(region) < self.regions.len();
         let may_hold = |id: NodeId| {
             !removed.contains(&id)

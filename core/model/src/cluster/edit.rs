@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::balance;
-use super::changes::{Changes, LogPosition};
+use super::changes::{ConfigChanges, LogPosition};
 use super::checks::{InvalidCluster, require};
 use super::group::Group;
 use super::spec::{ClusterSpec, NodeSpec, Role};
@@ -91,7 +91,7 @@ impl Topology {
                 (placement.from, placement.target) = (placement.holders().collect(), target);
             }
         }
-        let Changes { leaving, removed, shards, .. } = &mut changes;
+        let ConfigChanges { leaving, removed, shards, .. } = &mut changes;
         let is_empty = |&node: &NodeId| shards.iter().all(|shard| shard.holders().all(|other| other != node));
         removed.extend(leaving.iter().copied().filter(is_empty));
         leaving.retain(|node| !removed.contains(node));
@@ -99,9 +99,9 @@ impl Topology {
     }
 
     /// Whether `next` can be a later shape of this cluster.
-    pub fn check_descent(&self, next: &Topology) -> Result<(), InvalidCluster> {
+    pub fn check_successor(&self, next: &Topology) -> Result<(), InvalidCluster> {
         require!(
-            self.salt() == next.salt() && self.layout() == next.layout(),
+            self.salt() == next.salt() && self.fingerprint() == next.fingerprint(),
             "the shape is another cluster's"
         );
         require!(self.nodes().len() <= next.nodes().len(), "the shape leaves out some nodes");
@@ -112,12 +112,16 @@ impl Topology {
         Ok(())
     }
 
-    fn successor(&self, nodes: Vec<NodeSpec>, changes: Changes) -> Result<Option<Topology>, InvalidCluster> {
+    fn successor(
+        &self,
+        nodes: Vec<NodeSpec>,
+        changes: ConfigChanges,
+    ) -> Result<Option<Topology>, InvalidCluster> {
         if nodes == self.nodes() && changes == *self.changes() {
             return Ok(None);
         }
-        let changes = Some(Changes { epoch: changes.epoch + 1, ..changes });
+        let changes = Some(ConfigChanges { epoch: changes.epoch + 1, ..changes });
         let next = Topology::new(ClusterSpec { nodes, changes, ..self.spec().clone() })?;
-        self.check_descent(&next).map(|()| Some(next))
+        self.check_successor(&next).map(|()| Some(next))
     }
 }

@@ -13,7 +13,7 @@ mod tests;
 mod topology;
 
 pub use addresses::host_and_port;
-pub use changes::{Changes, LogPosition, Placement};
+pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use checks::InvalidCluster;
 pub use edit::Edit;
 pub use group::Group;

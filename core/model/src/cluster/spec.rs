@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::changes::Changes;
+use super::changes::ConfigChanges;
 use crate::NodeId;
 
 /// A cluster file. A node may be started with any of its cluster's that names it, and learns of later ones.
@@ -23,7 +23,7 @@ pub struct ClusterSpec {
     pub nodes: Vec<NodeSpec>,
     /// Written by `liana reconfigure`, never by hand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub changes: Option<Changes>,
+    pub changes: Option<ConfigChanges>,
 }
 
 /// The largest loss that writes must outlive. It decides where a shard's voters go.

@@ -83,7 +83,7 @@ fn a_new_leader_gets_its_share_and_nothing_else_moves() {
     let (grown, moves) = carry_out(&regions(3, 2), &[leader("new", "r1")]);
     assert_eq!((load(&grown, "new"), moves), (10, 10));
     assert!(grown.edited(&[leader("new", "r1")]).unwrap().is_none());
-    assert_eq!(grown.layout(), regions(3, 2).layout());
+    assert_eq!(grown.fingerprint(), regions(3, 2).fingerprint());
 }
 
 #[test]

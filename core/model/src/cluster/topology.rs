@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::changes::{Changes, LogPosition, Placement};
+use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::checks::InvalidCluster;
 use super::group::Group;
 use super::placement;
@@ -19,7 +19,7 @@ pub struct Topology {
     salt: u64,
     regions_of_nodes: Vec<RegionId>,
     /// As they are at epoch 0, if the file has none.
-    changes: Changes,
+    changes: ConfigChanges,
     first_groups: Vec<Group>,
     /// For each region, the shards of the graph that are homed there.
     homed: Vec<Vec<ShardId>>,
@@ -40,10 +40,10 @@ impl Topology {
             from: Vec::new(),
             arrived: LogPosition::default(),
         };
-        let changes = spec.changes.clone().unwrap_or_else(|| Changes {
+        let changes = spec.changes.clone().unwrap_or_else(|| ConfigChanges {
             first_nodes: spec.nodes.len(),
             shards: first_groups.iter().enumerate().map(unmoved).collect(),
-            ..Changes::default()
+            ..ConfigChanges::default()
         });
         let (salt, homed) = (xxh3_64(spec.id.as_bytes()), vec![Vec::new(); leaders.len()]);
         let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_groups, homed };
@@ -68,7 +68,7 @@ impl Topology {
         self.changes.epoch
     }
 
-    pub fn changes(&self) -> &Changes {
+    pub fn changes(&self) -> &ConfigChanges {
         &self.changes
     }
 
@@ -83,7 +83,7 @@ impl Topology {
 
     /// The same for all of a cluster's shapes. It differs between first cluster files that would disagree about
     /// which node is which, or holds what; but addresses may change.
-    pub fn layout(&self) -> u64 {
+    pub fn fingerprint(&self) -> u64 {
         let mut text = self.spec.regions.join(",");
         text.extend(self.nodes()[..self.changes.first_nodes].iter().map(|node| format!(" {}", node.name)));
         text.extend(self.first_groups.iter().map(|group| format!("{:?}{:?}", group.voters, group.learners)));
@@ -214,8 +214,10 @@ impl Topology {
     pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
         Some(match *operation {
             Operation::Add { .. } => return None,
-            Operation::Define { .. } | Operation::Reshape { .. } => (self.catalog_shard(), None),
-            Operation::AdminCommand { shard, admin_command: AdminCommand::Drain(to) } => (shard, Some(to)),
+            Operation::Define { .. } | Operation::Reconfigure { .. } => (self.catalog_shard(), None),
+            Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
+                (shard, Some(to))
+            }
             Operation::AdminCommand { shard, .. } => (shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
             Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),

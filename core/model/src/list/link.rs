@@ -8,28 +8,28 @@ use crate::{Id, varint};
 
 /// A place in a list. Positions compare in list order: the newest is the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Position {
+pub struct LinkPosition {
     pub time: u64,
     pub id2: Id,
 }
 
-impl Position {
+impl LinkPosition {
     /// Comes before every link.
-    pub const TOP: Position = Position::above(u64::MAX);
+    pub const TOP: LinkPosition = LinkPosition::above(u64::MAX);
 
     /// Comes just before every link of that time.
-    pub const fn above(time: u64) -> Position {
-        Position { time, id2: Id::MAX }
+    pub const fn above(time: u64) -> LinkPosition {
+        LinkPosition { time, id2: Id::MAX }
     }
 }
 
-impl Ord for Position {
+impl Ord for LinkPosition {
     fn cmp(&self, other: &Self) -> Ordering {
         (other.time, other.id2).cmp(&(self.time, self.id2))
     }
 }
 
-impl PartialOrd for Position {
+impl PartialOrd for LinkPosition {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
@@ -37,7 +37,7 @@ impl PartialOrd for Position {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link<'a> {
-    pub position: Position,
+    pub position: LinkPosition,
     pub data: &'a [u8],
 }
 
@@ -79,7 +79,7 @@ impl<'a> Iterator for Links<'a> {
         let (length, rest) = varint::take(rest)?;
         let (data, rest) = rest.split_at_checked(length as usize)?;
         self.0 = rest;
-        let position = Position { time: u64::from_le_bytes(*time), id2: Id::from_le_bytes(*id2) };
+        let position = LinkPosition { time: u64::from_le_bytes(*time), id2: Id::from_le_bytes(*id2) };
         Some(Link { position, data })
     }
 }

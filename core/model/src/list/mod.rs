@@ -4,7 +4,7 @@
 
 mod link;
 
-pub use link::{Link, Links, Position};
+pub use link::{Link, LinkPosition, Links};
 
 use crate::{Version, varint};
 
@@ -76,7 +76,7 @@ impl<'a> List<'a> {
     pub fn patched(
         self,
         version: Version,
-        removed: Option<Position>,
+        removed: Option<LinkPosition>,
         added: Option<Link>,
         mut capacity: Capacity,
     ) -> Vec<u8> {
@@ -98,11 +98,11 @@ impl<'a> List<'a> {
     }
 }
 
-fn offset_of(bytes: &[u8], position: Position) -> usize {
+fn offset_of(bytes: &[u8], position: LinkPosition) -> usize {
     Links(bytes).split_while(|_, link| link.position < position).1.len()
 }
 
-fn remove(bytes: &mut Vec<u8>, position: Position) -> bool {
+fn remove(bytes: &mut Vec<u8>, position: LinkPosition) -> bool {
     let start = offset_of(bytes, position);
     let (found, link) = Links(&bytes[start..]).split_while(|_, link| link.position == position);
     let end = start + link.len();
@@ -131,7 +131,7 @@ mod tests {
     use super::*;
     use crate::query::Query;
 
-    fn whole(model: &BTreeMap<Position, Vec<u8>>) -> Vec<Link<'_>> {
+    fn whole(model: &BTreeMap<LinkPosition, Vec<u8>>) -> Vec<Link<'_>> {
         model.iter().map(|(&position, data)| Link { position, data }).collect()
     }
 
@@ -143,7 +143,7 @@ mod tests {
                 .filter(|l| l.position > position && l.position.time >= low)
                 .take(limit as usize)
                 .collect(),
-            Query::Pick(ref ids) => links.filter(|link| ids.contains(&link.position.id2)).collect(),
+            Query::ByIds(ref ids) => links.filter(|link| ids.contains(&link.position.id2)).collect(),
             Query::Object | Query::Count => vec![],
         }
     }
@@ -152,9 +152,9 @@ mod tests {
         prop_oneof![
             (0..12u64, 0..12u64).prop_map(|(offset, limit)| Query::Range { offset, limit }),
             (0..9u64, 0..20u64, 0..9u64, 0..9u64).prop_map(|(time, id2, low, limit)| {
-                Query::After { position: Position { time, id2 }, low, limit }
+                Query::After { position: LinkPosition { time, id2 }, low, limit }
             }),
-            prop::collection::vec(0..20u64, 1..4).prop_map(Query::pick),
+            prop::collection::vec(0..20u64, 1..4).prop_map(Query::by_ids),
         ]
     }
 
@@ -165,11 +165,11 @@ mod tests {
             queries in prop::collection::vec(queries(), 8),
             links in 0..24u64,
         ) {
-            let (mut model, mut state) = (BTreeMap::<Position, Vec<u8>>::new(), Vec::new());
+            let (mut model, mut state) = (BTreeMap::<LinkPosition, Vec<u8>>::new(), Vec::new());
             for (version, (id2, added)) in (1..).zip(writes) {
                 let removed = model.keys().copied().find(|position| position.id2 == id2);
                 removed.map(|position| model.remove(&position));
-                let added = added.map(|(time, size)| (Position { time, id2 }, vec![7; size]));
+                let added = added.map(|(time, size)| (LinkPosition { time, id2 }, vec![7; size]));
                 let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
                 state = List::decode(&state).patched(version, removed, link, Capacity { links, bytes: 500 });
                 model.extend(added);

@@ -24,13 +24,13 @@ const SLACK: usize = 4;
 
 /// The owner of each slot in one region.
 #[derive(Clone, Debug)]
-pub struct Owners {
+pub struct SlotOwners {
     /// The longest runs of slots with one owner, in order. There are none if the region has no follower.
     ranges: Vec<(RangeInclusive<Slot>, NodeId)>,
 }
 
-impl Owners {
-    pub fn new(topology: &Topology, region: RegionId) -> Owners {
+impl SlotOwners {
+    pub fn new(topology: &Topology, region: RegionId) -> SlotOwners {
         let nodes = |role| {
             let here =
                 (0..topology.nodes().len() as NodeId).filter(|&node| topology.region_of(node) == region);
@@ -47,12 +47,12 @@ impl Owners {
                 false => table.add(follower),
             }
         }
-        Owners::from_shares(&table.slots)
+        SlotOwners::from_shares(&table.slots)
     }
 
     /// Shares out the slots of the followers that are not working. No other slot moves, so a follower that comes back
     /// gets its own slots again.
-    pub fn among(&self, is_working: impl Fn(NodeId) -> bool) -> Owners {
+    pub fn among(&self, is_working: impl Fn(NodeId) -> bool) -> SlotOwners {
         let (mut shares, mut left) = (Shares::new(), Vec::new());
         for (slots, follower) in self.ranges.iter().cloned() {
             match is_working(follower) {
@@ -61,7 +61,7 @@ impl Owners {
             }
         }
         share_out(left, &mut shares);
-        Owners::from_shares(&shares)
+        SlotOwners::from_shares(&shares)
     }
 
     /// Returns `None` if the region has no follower.
@@ -83,7 +83,7 @@ impl Owners {
         followers
     }
 
-    fn from_shares(shares: &Shares) -> Owners {
+    fn from_shares(shares: &Shares) -> SlotOwners {
         let mut owner_of = vec![0; if shares.is_empty() { 0 } else { SLOTS }];
         for (&follower, slots) in shares {
             slots.iter().for_each(|&slot| owner_of[usize::from(slot)] = follower);
@@ -94,7 +94,7 @@ impl Owners {
             end += run.len() as Slot;
             (start..=end - 1, run[0])
         };
-        Owners { ranges: owner_of.chunk_by(|one, next| one == next).map(range).collect() }
+        SlotOwners { ranges: owner_of.chunk_by(|one, next| one == next).map(range).collect() }
     }
 }
 

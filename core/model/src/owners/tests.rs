@@ -13,7 +13,7 @@ struct Region {
 
 fn shares(topology: &Topology) -> Shares {
     let mut shares = Shares::new();
-    for (slots, follower) in Owners::new(topology, 0).ranges {
+    for (slots, follower) in SlotOwners::new(topology, 0).ranges {
         shares.entry(follower).or_default().extend(slots);
     }
     shares
@@ -59,7 +59,7 @@ impl Region {
     }
 
     fn ranges(&self) -> usize {
-        Owners::new(&self.topology, 0).ranges().len()
+        SlotOwners::new(&self.topology, 0).ranges().len()
     }
 
     /// The largest share, against an even one.
@@ -154,7 +154,7 @@ fn followers_own_few_ranges_at_first_after_growth_and_after_replacements() {
 
 #[test]
 fn the_slots_of_followers_that_are_down_are_shared_evenly_and_no_other_slot_moves() {
-    let all = Owners::new(&Region::new((3, 12)).topology, 0);
+    let all = SlotOwners::new(&Region::new((3, 12)).topology, 0);
     let is_working = |follower| ![4, 9].contains(&follower);
     let working = all.among(is_working);
     for slot in all_slots() {

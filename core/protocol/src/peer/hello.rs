@@ -16,7 +16,7 @@ impl Hello {
     pub const MAX_LINE: usize = 256;
 
     pub fn new(topology: &Topology, me: NodeId) -> Hello {
-        Hello { me, layout: format!("{:016x}", topology.layout()) }
+        Hello { me, layout: format!("{:016x}", topology.fingerprint()) }
     }
 
     pub fn line(&self, topology: &Topology, to: NodeId) -> String {

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use liana_model::change::Change;
 use liana_model::command::{Command, Outcome};
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::query::Query;
-use liana_model::scan::{NoPage, Page, Scan};
+use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
 use serde::{Deserialize, Serialize};
@@ -34,12 +34,12 @@ pub enum Message {
     Subscribe {
         shard: ShardId,
         stream: u64,
-        from: Position,
+        from: ShardPosition,
         at_least: Version,
         subscriptions: Subscriptions,
     },
     /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
-    Await {
+    AwaitWatermark {
         shard: ShardId,
         version: Version,
     },
@@ -52,12 +52,12 @@ pub enum Message {
         depth: u64,
     },
     /// Asks about links that lie too deep to cache.
-    Ask {
+    Query {
         request: u64,
         key: Key,
         queries: Vec<Query>,
         /// The answer may be cut short once its links take more bytes than this.
-        room: u32,
+        max_bytes: u32,
     },
     Stream {
         shard: ShardId,
@@ -86,34 +86,34 @@ pub enum Message {
     },
     Scanned {
         request: u64,
-        page: Result<Page, NoPage>,
+        page: Result<Page, ScanError>,
     },
 
     /// The epoch of the sender's shape.
     Epoch(u64),
-    Shape(Bytes),
+    ClusterConfig(Bytes),
 
     /// The sender's link to that leader broke, so no proposal that it had passed on to it will be answered.
-    Severed {
+    ForwardingFailed {
         leader: NodeId,
     },
 
     /// Asks to hear no more of these items.
-    Release {
+    DropSubscription {
         shard: ShardId,
         subscription: Subscription,
     },
 
     /// Tells a restarted replica the position that it had last reported. It may have forgotten that so much was committed,
     /// and if its log still reaches that far, it may answer again.
-    Remind {
+    LastReported {
         shard: ShardId,
-        reported: Position,
+        reported: ShardPosition,
     },
     /// Tells a replica the furthest position that the follower has seen, so that it notices if its history has lost it.
-    Observe {
+    FurthestSeen {
         shard: ShardId,
-        position: Position,
+        position: ShardPosition,
     },
 
     /// Between two leaders, for the idle shards that they share.
@@ -133,7 +133,7 @@ pub struct Hedge {
     pub key: Key,
     pub queries: Vec<Query>,
     /// The follower's position. A replica that has not passed through it refuses.
-    pub from: Position,
+    pub from: ShardPosition,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,7 +150,7 @@ pub struct HedgeAnswer {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeartbeatEntry {
     pub shard: ShardId,
-    pub position: Position,
+    pub position: ShardPosition,
     pub health: Health,
     /// Whether it would open a stream. One that has restarted would not until it has caught up.
     pub may_answer: bool,
@@ -164,7 +164,7 @@ pub enum StreamEvent {
     Opened {
         stream: u64,
         watermark: Watermark,
-        applied: Position,
+        applied: ShardPosition,
         missed: Option<Vec<Change>>,
         health: Health,
     },
@@ -174,11 +174,11 @@ pub enum StreamEvent {
         follows: Version,
         watermark: Watermark,
         /// The entry that brought the replica to that watermark.
-        applied: Position,
+        applied: ShardPosition,
         changes: Vec<Change>,
         health: Health,
     },
-    Lead(Option<Lead>),
+    Primary(Option<Primary>),
     Fill {
         key: Key,
         depth: u64,
@@ -189,7 +189,7 @@ pub enum StreamEvent {
         request: u64,
         states: Vec<Bytes>,
         /// The room ran out. The last state may lack its last links, and the queries after it have no states.
-        is_cut: bool,
+        is_truncated: bool,
     },
     /// The fetch, or the numbered question, was shed. It may be sent again.
     Busy {
@@ -198,7 +198,7 @@ pub enum StreamEvent {
     },
     Closed,
     /// No more of these items' changes will come, so their entries must go.
-    Released(Subscription),
+    SubscriptionDropped(Subscription),
 }
 
 /// How good a source a replica is, from worst to best.
@@ -217,7 +217,7 @@ pub enum Health {
 
 /// Who orders a shard's writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct Primary {
     pub node: NodeId,
     pub term: u64,
 }

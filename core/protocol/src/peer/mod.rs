@@ -4,16 +4,16 @@
 //! by breaking. Both ends learn of each new link before anything travels on it.
 
 mod codec;
+mod connections;
 mod gossip;
 mod hello;
-mod links;
 mod message;
 mod multiplexer;
 pub mod raft;
 pub mod timing;
 
 pub use codec::{Malformed, decode, encode};
+pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use hello::Hello;
-pub use links::{LinkEvent, Links, Outgoing};
-pub use message::{Health, HeartbeatEntry, Hedge, HedgeAnswer, Lead, Message, Proposal, StreamEvent};
-pub use multiplexer::{LinkInput, Multiplexer};
+pub use message::{Health, HeartbeatEntry, Hedge, HedgeAnswer, Message, Primary, Proposal, StreamEvent};
+pub use multiplexer::{ConnectionInput, Multiplexer};

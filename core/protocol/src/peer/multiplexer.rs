@@ -10,35 +10,35 @@ use std::sync::Arc;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 
-use super::{LinkEvent, Links, Message, Outgoing, gossip};
+use super::{ConnectionEvent, Connections, Message, Outgoing, gossip};
 
 /// What a worker is told about its node's links.
 #[derive(Debug)]
-pub enum LinkInput {
-    Link(NodeId, LinkEvent),
+pub enum ConnectionInput {
+    Connection(NodeId, ConnectionEvent),
     /// Whether the peer's link now holds so many unsent bytes that it should be given only what is essential.
     Congested(NodeId, bool),
-    Shape(Arc<Topology>),
+    ClusterConfig(Arc<Topology>),
 }
 
 pub struct Multiplexer<Input> {
     topology: Arc<Topology>,
-    links: Links,
+    links: Connections,
     /// The peers whose links the workers have been told are congested.
     congested: BTreeSet<NodeId>,
     /// What each worker has yet to be given.
     inputs: Vec<Vec<Input>>,
 }
 
-impl<Input: From<LinkInput>> Multiplexer<Input> {
+impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     /// `topology` is the shape with which the workers have opened.
     pub fn new(topology: Arc<Topology>, workers: usize) -> Self {
         let (links, inputs) =
-            (Links::new(topology.nodes().len()), (0..workers).map(|_| Vec::new()).collect());
+            (Connections::new(topology.nodes().len()), (0..workers).map(|_| Vec::new()).collect());
         Multiplexer { topology, links, congested: BTreeSet::new(), inputs }
     }
 
-    pub fn links(&mut self) -> &mut Links {
+    pub fn connections(&mut self) -> &mut Connections {
         &mut self.links
     }
 
@@ -65,22 +65,24 @@ impl<Input: From<LinkInput>> Multiplexer<Input> {
 
     #[inline]
     pub fn pass(&mut self, worker: usize, peer: NodeId, message: Message) {
-        self.inputs[worker].push(LinkInput::Link(peer, LinkEvent::Message(message)).into());
+        self.inputs[worker].push(ConnectionInput::Connection(peer, ConnectionEvent::Message(message)).into());
     }
 
-    pub fn tell_all(&mut self, input: impl Fn() -> LinkInput) {
+    pub fn tell_all(&mut self, input: impl Fn() -> ConnectionInput) {
         self.inputs.iter_mut().for_each(|inputs| inputs.push(input().into()));
     }
 
-    pub fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.links.set_up(peer, up);
+    pub fn connection_changed(&mut self, peer: NodeId, up: bool) {
+        self.links.set_connected(peer, up);
         self.congested.remove(&peer);
         gossip::greet(peer, &self.topology, &mut self.links);
-        self.tell_all(|| LinkInput::Link(peer, if up { LinkEvent::Up } else { LinkEvent::Down }));
+        self.tell_all(|| {
+            ConnectionInput::Connection(peer, if up { ConnectionEvent::Up } else { ConnectionEvent::Down })
+        });
     }
 
     /// Ignores a message that is not about shapes.
-    pub fn hear_gossip(&mut self, from: NodeId, message: &Message) {
+    pub fn handle_gossip(&mut self, from: NodeId, message: &Message) {
         if let Some(next) = gossip::hear(from, message, &self.topology, &mut self.links) {
             self.adopt(Arc::new(next));
         }
@@ -88,7 +90,7 @@ impl<Input: From<LinkInput>> Multiplexer<Input> {
 
     pub fn adopt(&mut self, topology: Arc<Topology>) {
         gossip::spread(&topology, &mut self.links);
-        self.tell_all(|| LinkInput::Shape(topology.clone()));
+        self.tell_all(|| ConnectionInput::ClusterConfig(topology.clone()));
         self.topology = topology;
     }
 
@@ -97,8 +99,8 @@ impl<Input: From<LinkInput>> Multiplexer<Input> {
         for bytes in outgoing {
             let peer = bytes.peer;
             self.links.forward(bytes);
-            if self.links.is_backed_up(peer) && self.congested.insert(peer) {
-                self.tell_all(|| LinkInput::Congested(peer, true));
+            if self.links.is_congested_locally(peer) && self.congested.insert(peer) {
+                self.tell_all(|| ConnectionInput::Congested(peer, true));
             }
         }
         for peer in wanted {
@@ -109,10 +111,10 @@ impl<Input: From<LinkInput>> Multiplexer<Input> {
     /// To be called after the links have been written to.
     pub fn note_sent(&mut self) {
         for peer in std::mem::take(&mut self.congested) {
-            if self.links.is_backed_up(peer) {
+            if self.links.is_congested_locally(peer) {
                 self.congested.insert(peer);
             } else {
-                self.tell_all(|| LinkInput::Congested(peer, false));
+                self.tell_all(|| ConnectionInput::Congested(peer, false));
             }
         }
     }

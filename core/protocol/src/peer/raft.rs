@@ -4,7 +4,7 @@
 //! so that the kinds we never use (read-index above all) cannot be sent at all.
 
 use bytes::{Buf, Bytes};
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 pub enum GroupMessage {
     Raft(RaftMessage),
     /// A voter at home is fit to lead, and asks the leader to hand over.
-    Claim,
-    Snapshot(Chunk),
+    RequestHandover,
+    Snapshot(SnapshotChunk),
     /// The receiver has the transfer's first `chunks` chunks; `None` means that it gave up.
     Received {
         transfer: u64,
@@ -38,7 +38,7 @@ impl GroupMessage {
             GroupMessage::Snapshot(chunk) => Some(chunk.history),
             GroupMessage::Status(status) => Some(status.position.history),
             GroupMessage::SendSnapshot(order) => Some(order.history),
-            GroupMessage::Claim
+            GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
@@ -56,10 +56,10 @@ pub struct SharedHeartbeat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HeartbeatStep {
-    Request(Round),
+    Request(HeartbeatRound),
     /// The sender follows the receiver in those terms. `stamp` is the sender's steady time.
     Response {
-        round: Round,
+        round: HeartbeatRound,
         stamp: Millis,
     },
     /// The sender needs an entry instead.
@@ -73,7 +73,7 @@ pub enum HeartbeatStep {
 
 /// The primary's two clocks when it sent a request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Round {
+pub struct HeartbeatRound {
     pub began: Millis,
     pub wall_us: u64,
 }
@@ -82,16 +82,16 @@ pub struct Round {
 /// replica is not current or has positions to pass on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
-    pub position: Position,
+    pub position: ShardPosition,
     /// Positions that others have reported to the sender, and that it has not reached.
-    pub unjudged: Vec<Position>,
+    pub unverified: Vec<ShardPosition>,
     pub rebuilding: bool,
     pub diverged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RaftMessage {
-    pub kind: Kind,
+    pub kind: RaftMessageKind,
     /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
     /// a promise.
     pub recovery_nonce: Option<u64>,
@@ -115,7 +115,7 @@ pub struct RaftMessage {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Kind {
+pub enum RaftMessageKind {
     Append,
     AppendResponse,
     Heartbeat,
@@ -156,7 +156,7 @@ pub enum SnapshotProgress {
 
 /// A piece of a shard's state, for a replica that the log can no longer bring up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Chunk {
+pub struct SnapshotChunk {
     pub transfer: u64,
     pub history: HistoryId,
     /// The primary that ordered the snapshot, and its term.

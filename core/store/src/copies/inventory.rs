@@ -2,7 +2,7 @@
 
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub struct Inventory {
 pub struct SetAside {
     pub number: CopyNumber,
     /// How far the copy had come. It may be the only evidence that the other replicas have lost writes.
-    pub position: Position,
+    pub position: ShardPosition,
     /// Rows may be missing outside the unreadable ranges too.
     pub unverified: bool,
 }
@@ -125,7 +125,7 @@ impl Inventory {
 
     /// Takes another area for the live copy. The present one is set aside, unless it is empty and so has no
     /// `position`.
-    pub fn retire_live_copy(&mut self, position: Option<Position>) -> Result<()> {
+    pub fn retire_live_copy(&mut self, position: Option<ShardPosition>) -> Result<()> {
         self.rebuilding = true;
         if let Some(position) = position {
             self.set_aside.push(SetAside { number: self.live, position, unverified: false });
@@ -147,7 +147,7 @@ impl Inventory {
     }
 
     /// The furthest position in the present history that a damaged copy had reached.
-    pub fn furthest_set_aside(&self) -> Option<Position> {
+    pub fn furthest_set_aside(&self) -> Option<ShardPosition> {
         let positions = self.set_aside.iter().map(|copy| copy.position);
         positions.filter(|position| position.history == self.history).max_by_key(|position| position.version)
     }

@@ -1,7 +1,7 @@
 //! Describes a node's copies of a shard, so that an operator can choose among them.
 
 use liana_model::cluster::{LogPosition, Topology};
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 use raft::eraftpb::Entry;
 
@@ -41,7 +41,7 @@ fn describe(
         shard: area.shard,
         number: area.copy,
         state,
-        position: Position { history, ..machine.position() },
+        position: ShardPosition { history, ..machine.position() },
         wall_us: machine.watermark().wall_us,
         unapplied: tail.len() as u64,
         last_entry: last_entry.unwrap_or(machine.position().entry),

@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use liana_model::command::Digest;
-use liana_model::list::Position;
+use liana_model::list::LinkPosition;
 use liana_model::recovery::CopyNumber;
 use liana_model::{Id, Key, ShardId};
 use smallvec::SmallVec;
@@ -125,12 +125,12 @@ impl CopyPrefix {
     }
 
     /// A link's data, for a list too long for its head. Rows sort in list order.
-    pub(crate) fn row(self, list: Key, at: Position) -> RawKey {
+    pub(crate) fn row(self, list: Key, at: LinkPosition) -> RawKey {
         let (time, id2) = ((!at.time).to_be_bytes(), (!at.id2).to_be_bytes());
         self.of(Table::Row, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &time, &id2])
     }
 
-    pub(crate) fn rows_after(self, list: Key, position: Position) -> Range<RawKey> {
+    pub(crate) fn rows_after(self, list: Key, position: LinkPosition) -> Range<RawKey> {
         let mut start = self.row(list, position);
         start.push(0);
         start..under(self.of(Table::Row, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()])).end
@@ -206,9 +206,9 @@ pub fn key_of_row(key: &[u8]) -> Key {
     Key::list(Id::from_be_bytes(id), u16::from_be_bytes([high, low]))
 }
 
-pub fn position_of_row(key: &[u8]) -> Position {
+pub fn position_of_row(key: &[u8]) -> LinkPosition {
     let bits = !key.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
-    Position { time: (bits >> 64) as u64, id2: bits as u64 }
+    LinkPosition { time: (bits >> 64) as u64, id2: bits as u64 }
 }
 
 /// An inverse write's destination and sequence number.

@@ -88,7 +88,7 @@ impl Replica {
         }
 
         let (ours, lost) = self.proposals.decide((index, term));
-        let refused = lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoLeader).into()));
+        let refused = lost.into_iter().map(|ticket| (ticket, Outcome::Refused(Refusal::NoPrimary).into()));
         let executed =
             ours.into_iter().zip(verdicts).filter_map(|(ticket, verdict)| Some((ticket?, verdict)));
         effects.decided.extend(refused.chain(executed));

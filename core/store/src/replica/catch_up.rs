@@ -8,8 +8,8 @@
 //! the acknowledgment of entries that are committed anyway, until it has nearly applied them.
 
 use liana_model::NodeId;
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::{Kind, RaftMessage};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 use raft::ProgressState;
 
 use super::envelope::raft_id;
@@ -23,7 +23,7 @@ const MAX_UNAPPLIED: usize = 8;
 
 impl Replica {
     /// Sends the messages whose sync is done. They keep their order, so one that is withheld holds up the rest.
-    pub(super) fn send_synced(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+    pub(super) fn send_synced(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Connections) {
         self.withheld.extend(messages);
         let count = self.withheld.iter().take_while(|(_, message)| !self.is_premature(message)).count();
         let due = self.withheld.drain(..count).collect();
@@ -31,7 +31,10 @@ impl Replica {
     }
 
     fn is_premature(&self, message: &RaftMessage) -> bool {
-        if message.kind != Kind::AppendResponse || message.reject.is_some() || self.inventory.diverged {
+        if message.kind != RaftMessageKind::AppendResponse
+            || message.reject.is_some()
+            || self.inventory.diverged
+        {
             return false;
         }
         let (log, through) = (self.raft.store(), message.index.min(self.raft.raft.raft_log.committed));

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
 use liana_model::history::HistoryId;
-use liana_protocol::peer::raft::{Kind, RaftMessage};
+use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 use raft::StateRole;
 
 use super::envelope;
@@ -123,7 +123,8 @@ impl Replica {
 
     /// Whether a vote that this replica has cast, for itself or for another, is still waiting for its sync.
     fn is_saving_vote(&self) -> bool {
-        let is_grant = |message: &RaftMessage| message.kind == Kind::VoteResponse && message.reject.is_none();
+        let is_grant =
+            |message: &RaftMessage| message.kind == RaftMessageKind::VoteResponse && message.reject.is_none();
         let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
         self.is_saving_own_vote()
             || (self.primary().is_none() && waiting.any(|(_, message)| is_grant(message)))
@@ -161,7 +162,7 @@ impl Replica {
             return self.step(envelope::unwrap(answer, from, self.host.me));
         }
         self.election.any_recovering |= self.recovering || answer.recovery_nonce.is_some();
-        let is_pre_vote = answer.kind == Kind::PreVoteResponse;
+        let is_pre_vote = answer.kind == RaftMessageKind::PreVoteResponse;
         // A pre-vote is granted for the term after this one.
         let is_for_this_round = answer.term == self.raft.raft.term + u64::from(is_pre_vote);
         if !is_for_this_round || !self.members().is_voter(from) || (is_pre_vote && self.election.gives_way())

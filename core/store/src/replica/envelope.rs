@@ -2,7 +2,7 @@
 
 use liana_model::NodeId;
 use liana_model::history::HistoryId;
-use liana_protocol::peer::raft::{Kind, RaftMessage};
+use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
@@ -11,17 +11,17 @@ use crate::state;
 /// No honest term or index comes near this, and below it Raft's sums cannot overflow.
 pub const MAX_COUNTER: u64 = 1 << 62;
 
-const KINDS: [(Kind, MessageType); 10] = [
-    (Kind::Append, MessageType::MsgAppend),
-    (Kind::AppendResponse, MessageType::MsgAppendResponse),
-    (Kind::Heartbeat, MessageType::MsgHeartbeat),
-    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
-    (Kind::PreVote, MessageType::MsgRequestPreVote),
-    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
-    (Kind::Vote, MessageType::MsgRequestVote),
-    (Kind::HandoverVote, MessageType::MsgRequestVote),
-    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
-    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
+const KINDS: [(RaftMessageKind, MessageType); 10] = [
+    (RaftMessageKind::Append, MessageType::MsgAppend),
+    (RaftMessageKind::AppendResponse, MessageType::MsgAppendResponse),
+    (RaftMessageKind::Heartbeat, MessageType::MsgHeartbeat),
+    (RaftMessageKind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (RaftMessageKind::PreVote, MessageType::MsgRequestPreVote),
+    (RaftMessageKind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (RaftMessageKind::Vote, MessageType::MsgRequestVote),
+    (RaftMessageKind::HandoverVote, MessageType::MsgRequestVote),
+    (RaftMessageKind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (RaftMessageKind::TimeoutNow, MessageType::MsgTimeoutNow),
 ];
 
 /// Raft keeps 0 for "nobody".
@@ -53,7 +53,7 @@ pub struct Sender {
 /// Returns `None` for the kinds that never cross the wire.
 pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<RaftMessage> {
     let kind = match KINDS.iter().find(|(_, other)| *other == message.msg_type)?.0 {
-        Kind::Vote if message.context == CAMPAIGN_TRANSFER => Kind::HandoverVote,
+        RaftMessageKind::Vote if message.context == CAMPAIGN_TRANSFER => RaftMessageKind::HandoverVote,
         kind => kind,
     };
     let Message { term, log_term, index, commit, commit_term, .. } = message;
@@ -71,7 +71,7 @@ pub fn wrap(message: Message, sender: Sender, stamp: Option<u64>) -> Option<Raft
         index,
         commit,
         commit_term,
-        replicated: if kind == Kind::Append { replicated } else { 0 },
+        replicated: if kind == RaftMessageKind::Append { replicated } else { 0 },
         entries,
         reject,
     })
@@ -92,7 +92,11 @@ pub fn unwrap(message: RaftMessage, from: NodeId, to: NodeId) -> Message {
         entries: (1..).zip(entries).map(entry).map(typed).collect(),
         reject: reject.is_some(),
         reject_hint: reject.unwrap_or_default(),
-        context: if kind == Kind::HandoverVote { CAMPAIGN_TRANSFER.into() } else { Default::default() },
+        context: if kind == RaftMessageKind::HandoverVote {
+            CAMPAIGN_TRANSFER.into()
+        } else {
+            Default::default()
+        },
         ..Message::default()
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
-use liana_model::history::{Position, Relation};
+use liana_model::history::{Relation, ShardPosition};
 
 /// A replica that is this many primaries behind ignores further positions. Their senders will repeat them.
 const MAX_UNJUDGED: usize = 16;
@@ -19,7 +19,7 @@ pub struct Evidence {
 }
 
 struct Unjudged {
-    position: Position,
+    position: ShardPosition,
     /// The first entry that this replica has proposed since it heard of the position. The position was committed
     /// by then, so it must come before that entry. This holds even if the lost writes had higher terms and clocks.
     precedes: Option<LogPosition>,
@@ -27,7 +27,7 @@ struct Unjudged {
 
 impl Evidence {
     /// `set_aside` is the position of a damaged copy on the same node.
-    pub fn new(set_aside: Option<Position>) -> Evidence {
+    pub fn new(set_aside: Option<ShardPosition>) -> Evidence {
         let mut evidence = Evidence::default();
         set_aside.into_iter().for_each(|position| evidence.keep(position));
         evidence
@@ -37,11 +37,11 @@ impl Evidence {
         self.rebuilding.is_empty() && self.unjudged.is_empty()
     }
 
-    pub fn unjudged(&self) -> impl Iterator<Item = Position> {
+    pub fn unjudged(&self) -> impl Iterator<Item = ShardPosition> {
         self.unjudged.values().map(|it| it.position)
     }
 
-    pub fn keep(&mut self, position: Position) {
+    pub fn keep(&mut self, position: ShardPosition) {
         let is_wanted = match self.unjudged.get(&position.nonce) {
             Some(kept) => kept.position.version < position.version,
             None => self.unjudged.len() < MAX_UNJUDGED,
@@ -63,7 +63,7 @@ impl Evidence {
     pub fn shows_divergence(
         &mut self,
         applied: LogPosition,
-        relation: impl Fn(&Position) -> Relation,
+        relation: impl Fn(&ShardPosition) -> Relation,
     ) -> bool {
         let mut has_diverged = false;
         self.unjudged.retain(|_, Unjudged { position, precedes }| {

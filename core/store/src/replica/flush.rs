@@ -5,8 +5,8 @@
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Outcome, Refusal};
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::{GroupMessage, Kind, RaftMessage};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
 use raft::eraftpb::{self, MessageType};
 
 use super::envelope::{self, Sender, node_id, raft_id};
@@ -81,7 +81,7 @@ impl Replica {
         }
         while let Some((_, bundle)) = self.proposals.next_bundle() {
             for ticket in bundle.tickets.into_iter().flatten() {
-                answer(ticket, Outcome::Refused(Refusal::NoLeader));
+                answer(ticket, Outcome::Refused(Refusal::NoPrimary));
             }
         }
     }
@@ -96,7 +96,7 @@ impl Replica {
     }
 
     /// Returns whether it still waits for a later sync.
-    pub(crate) fn synced(&mut self, sync: u64, links: &mut Links) -> bool {
+    pub(crate) fn synced(&mut self, sync: u64, links: &mut Connections) -> bool {
         while self.unsynced.front().is_some_and(|unsynced| unsynced.sync <= sync) {
             let Unsynced { ready, term, messages, .. } = self.unsynced.pop_front().expect("there is a front");
             self.synced_term = term;
@@ -119,7 +119,7 @@ impl Replica {
         }
         while let Some((term, bundle)) = self.proposals.next_bundle() {
             if let Err(bundle) = self.log_entry(term, bundle, context.now) {
-                let refusal = Outcome::Refused(Refusal::NoLeader);
+                let refusal = Outcome::Refused(Refusal::NoPrimary);
                 self.conclude(bundle.tickets.into_iter().flatten(), &refusal, context);
             }
         }
@@ -171,7 +171,7 @@ impl Replica {
             messages.append(&mut at_once);
         }
         let asks_for_vote = |(_, message): &mut (NodeId, RaftMessage)| {
-            matches!(message.kind, Kind::Vote | Kind::HandoverVote)
+            matches!(message.kind, RaftMessageKind::Vote | RaftMessageKind::HandoverVote)
         };
         at_once.extend(messages.extract_if(.., asks_for_vote));
         self.send_all(at_once, context.links);
@@ -230,7 +230,7 @@ impl Replica {
         wrapped
     }
 
-    pub(super) fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Links) {
+    pub(super) fn send_all(&mut self, messages: Vec<(NodeId, RaftMessage)>, links: &mut Connections) {
         let deaf = self.office.as_ref().is_some_and(|office| office.hearing.is_deaf());
         for (to, message) in messages {
             let can_wait = deaf || (!message.entries.is_empty() && links.is_congested(to));

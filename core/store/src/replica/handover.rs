@@ -24,7 +24,7 @@ impl Replica {
         self.fit_since = fit.then(|| self.fit_since.unwrap_or(context.now.steady));
         let proven = self.fit_since.is_some_and(|since| context.now.since(since) >= PROVEN_FIT);
         if let Some(lead) = self.primary().filter(|lead| proven && self.outranks(me, lead.node)) {
-            self.send(lead.node, GroupMessage::Claim, context.links);
+            self.send(lead.node, GroupMessage::RequestHandover, context.links);
         }
     }
 

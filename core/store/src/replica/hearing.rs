@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
 use super::envelope::raft_id;
@@ -51,7 +51,7 @@ impl Office {
 
 impl Replica {
     /// To be called on each beat. It sends nothing while the disk is quick.
-    pub(super) fn report_slow_sync(&self, links: &mut Links, now: Now) {
+    pub(super) fn report_slow_sync(&self, links: &mut Connections, now: Now) {
         let is_slow = self.unsynced.front().is_some_and(|oldest| now.since(oldest.since) >= TICK);
         if let Some(primary) = self.primary().filter(|_| is_slow && !self.is_primary()) {
             self.send(primary.node, GroupMessage::Syncing { term: primary.term, stamp: now.steady }, links);

@@ -19,8 +19,8 @@
 use std::collections::BTreeMap;
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::Round;
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::HeartbeatRound;
 use raft::eraftpb::MessageType;
 use raft::{ProgressState, StateRole};
 
@@ -55,7 +55,7 @@ pub struct Confirmation {
 
 impl Replica {
     /// Whether this replica leads, and a round can take the place of the next empty entry.
-    pub(super) fn may_skip_entry(&self, links: &Links, now: Now) -> bool {
+    pub(super) fn may_skip_entry(&self, links: &Connections, now: Now) -> bool {
         let Some(office) = &self.office else { return false };
         let is_healthy = |peer| {
             let progress = self.raft.raft.prs().get(raft_id(peer));
@@ -96,7 +96,7 @@ impl Replica {
     pub(crate) fn hear_heartbeat_response(
         &mut self,
         (from, term): (NodeId, u64),
-        (round, stamp): (Round, Millis),
+        (round, stamp): (HeartbeatRound, Millis),
         now: Now,
     ) -> bool {
         let office = self.office.as_mut().filter(|office| office.term == term && round.began <= now.steady);
@@ -111,7 +111,7 @@ impl Replica {
     }
 
     /// Confirms the round, the first time that a majority has responded to it.
-    pub(crate) fn confirm_if_majority(&mut self, round: Round, now: Now) -> Option<Confirmation> {
+    pub(crate) fn confirm_if_majority(&mut self, round: HeartbeatRound, now: Now) -> Option<Confirmation> {
         let is_settled = self.is_settled_primary();
         let rounds = &mut self.office.as_mut()?.rounds;
         let has_responded = |voter| {

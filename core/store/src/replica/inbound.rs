@@ -4,8 +4,8 @@ use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, Refusal};
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::{GroupMessage, Kind, RaftMessage};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
 use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState, StateRole};
 
@@ -27,13 +27,13 @@ impl Replica {
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         let office = self.office.as_ref().filter(|office| term.is_none_or(|term| term == office.term));
-        let office = office.ok_or(Refusal::NoLeader)?;
+        let office = office.ok_or(Refusal::NoPrimary)?;
         // Only new writes are turned away. The rest finish work that has already begun.
         if matches!(command, Command::Write(_)) && office.handover.is_some() {
-            return Err(Refusal::NoLeader);
+            return Err(Refusal::NoPrimary);
         }
         if self.members().awaits_voters && command != Command::Barrier {
-            return Err(Refusal::NoLeader);
+            return Err(Refusal::NoPrimary);
         }
         if self.proposals.is_full() {
             return Err(Refusal::Overloaded);
@@ -49,7 +49,7 @@ impl Replica {
         context: &mut Context,
     ) -> Result<()> {
         // A heartbeat commits entries without comparing logs. Its sender may remember a log that has been set aside.
-        if let GroupMessage::Raft(RaftMessage { kind: Kind::Heartbeat, commit, .. }) = &mut message
+        if let GroupMessage::Raft(RaftMessage { kind: RaftMessageKind::Heartbeat, commit, .. }) = &mut message
             && self.is_rebuilding()
         {
             *commit = 0;
@@ -70,7 +70,7 @@ impl Replica {
                 tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message")
             }
             GroupMessage::Syncing { term, stamp } => self.hear_syncing(from, term, stamp),
-            GroupMessage::Claim => self.consider_claim(from, context.now),
+            GroupMessage::RequestHandover => self.consider_claim(from, context.now),
             GroupMessage::Snapshot(chunk) if (least..MAX_COUNTER).contains(&chunk.term) => {
                 self.receive_chunk(from, chunk, context)
             }
@@ -102,7 +102,7 @@ impl Replica {
 
     /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
     /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
-    pub(crate) fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
+    pub(crate) fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Connections) {
         self.forget_status(peer);
         self.send_status(|holder| holder == peer, links);
         if up && self.members().is_voter(peer) {
@@ -146,9 +146,9 @@ impl Replica {
         message.term > 0
             && counters.iter().all(|&counter| counter < MAX_COUNTER)
             && match message.kind {
-                Kind::Append => in_order() && (message.log_term > 0 || message.index == 0),
-                Kind::Heartbeat => stale || message.commit <= last,
-                Kind::AppendResponse => {
+                RaftMessageKind::Append => in_order() && (message.log_term > 0 || message.index == 0),
+                RaftMessageKind::Heartbeat => stale || message.commit <= last,
+                RaftMessageKind::AppendResponse => {
                     message.term != raft.term || !self.is_primary() || message.index <= last
                 }
                 _ => true,
@@ -159,13 +159,15 @@ impl Replica {
     fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
         let (term, granted) = (self.raft.raft.term, message.reject.is_none());
         match message.kind {
-            Kind::PreVote | Kind::Vote | Kind::HandoverVote
+            RaftMessageKind::PreVote | RaftMessageKind::Vote | RaftMessageKind::HandoverVote
                 if !self.is_recent(message.log_term, message.index) =>
             {
                 return;
             }
-            Kind::PreVoteResponse | Kind::VoteResponse => return self.count_answer(from, message),
-            Kind::AppendResponse | Kind::HeartbeatResponse if message.term == term => {
+            RaftMessageKind::PreVoteResponse | RaftMessageKind::VoteResponse => {
+                return self.count_answer(from, message);
+            }
+            RaftMessageKind::AppendResponse | RaftMessageKind::HeartbeatResponse if message.term == term => {
                 if self.has_relapsed(from, &message) {
                     self.forget_progress(from);
                 }
@@ -175,17 +177,24 @@ impl Replica {
                 office.hear(from, message.stamp);
                 office.rounds.heard_at.insert(from, now.steady);
                 office.tick_due |= office.recovering_peers.hear(from, &message);
-                if message.recovery_nonce.is_some() && message.kind == Kind::AppendResponse && granted {
+                if message.recovery_nonce.is_some()
+                    && message.kind == RaftMessageKind::AppendResponse
+                    && granted
+                {
                     self.send_on_from(from, std::mem::take(&mut message.index));
                 }
             }
             // Raft would grant this to the candidate that it voted for. But that candidate may have led
             // this very term and forgotten it, so it is refused, and learns the term instead.
-            Kind::PreVote if message.term == term => return self.refuse_pre_vote(from),
-            Kind::PreVote if message.term > term && self.awaits_winner() => return,
-            Kind::PreVote if message.term > term => self.meet_rival(from, &message),
-            Kind::TimeoutNow if self.recovering || self.host.stopping || self.would_win_unsynced() => return,
-            Kind::Append if message.term >= term => {
+            RaftMessageKind::PreVote if message.term == term => return self.refuse_pre_vote(from),
+            RaftMessageKind::PreVote if message.term > term && self.awaits_winner() => return,
+            RaftMessageKind::PreVote if message.term > term => self.meet_rival(from, &message),
+            RaftMessageKind::TimeoutNow
+                if self.recovering || self.host.stopping || self.would_win_unsynced() =>
+            {
+                return;
+            }
+            RaftMessageKind::Append if message.term >= term => {
                 self.replicated = message.replicated;
                 message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
             }

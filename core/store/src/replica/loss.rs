@@ -13,10 +13,10 @@
 //!
 //! Both end when an operator starts a new history.
 
-use liana_model::history::{HistoryId, Position, Relation};
+use liana_model::history::{HistoryId, Relation, ShardPosition};
 use liana_model::recovery::Loss;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use super::state::{LEASE_TICKS, Replica};
@@ -29,11 +29,11 @@ impl Replica {
         self.inventory.history
     }
 
-    pub fn position(&self) -> Position {
-        Position { history: self.history(), ..self.machine.position() }
+    pub fn position(&self) -> ShardPosition {
+        ShardPosition { history: self.history(), ..self.machine.position() }
     }
 
-    pub fn relation(&self, other: &Position) -> Relation {
+    pub fn relation(&self, other: &ShardPosition) -> Relation {
         self.machine.failover_log().relation(&self.position(), other)
     }
 
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// Another node has seen the shard at this position.
-    pub(crate) fn observe_position(&mut self, position: Position) {
+    pub(crate) fn observe_position(&mut self, position: ShardPosition) {
         match self.relation(&position) {
             Relation::Diverged => self.diverge(),
             Relation::NotReached if position.history == self.history() => self.evidence.keep(position),
@@ -140,7 +140,7 @@ impl Replica {
         if status.diverged && status.position.history == self.history() {
             self.diverge();
         }
-        for position in status.unjudged.into_iter().chain([status.position]) {
+        for position in status.unverified.into_iter().chain([status.position]) {
             self.observe_position(position);
         }
     }
@@ -153,11 +153,11 @@ impl Replica {
     }
 
     /// Sends the status to each of the shard's other holders for which `is_wanted` is true.
-    pub(super) fn send_status(&self, is_wanted: impl Fn(NodeId) -> bool, links: &mut Links) {
+    pub(super) fn send_status(&self, is_wanted: impl Fn(NodeId) -> bool, links: &mut Connections) {
         let (rebuilding, diverged) = (self.is_rebuilding(), self.inventory.diverged);
         // Evidence is passed on, so that the primary has it before it acknowledges a write.
         let unjudged = self.evidence.unjudged().collect();
-        let status = ReplicaStatus { position: self.position(), unjudged, rebuilding, diverged };
+        let status = ReplicaStatus { position: self.position(), unverified: unjudged, rebuilding, diverged };
         for peer in self.host.topology.placement(self.shard).holders() {
             if peer != self.host.me && links.is_up(peer) && is_wanted(peer) {
                 self.send(peer, GroupMessage::Status(status.clone()), links);

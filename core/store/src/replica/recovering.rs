@@ -20,14 +20,14 @@
 use std::collections::BTreeMap;
 
 use liana_model::NodeId;
-use liana_protocol::peer::raft::{Kind, RaftMessage};
+use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
 use crate::state::Members;
 
 /// A candidate's count of one round of votes or pre-votes.
 #[derive(Default)]
 pub struct Ballot {
-    round: Option<(Kind, u64)>,
+    round: Option<(RaftMessageKind, u64)>,
     grants: BTreeMap<NodeId, RaftMessage>,
 }
 
@@ -79,7 +79,7 @@ impl RecoveringPeers {
         };
         let news = self.is_news(from, nonce);
         let known = if news { 0 } else { self.peers[&from].acknowledged };
-        let acknowledges = message.kind == Kind::AppendResponse && message.reject.is_none();
+        let acknowledges = message.kind == RaftMessageKind::AppendResponse && message.reject.is_none();
         let acknowledged = if acknowledges { known.max(message.index) } else { known };
         self.peers.insert(from, Claim { nonce, rebuilding: message.rebuilding, acknowledged });
         news

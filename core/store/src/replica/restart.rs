@@ -11,7 +11,7 @@
 //! only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits for that sync.
 
 use liana_model::Now;
-use liana_model::history::{Position, Relation};
+use liana_model::history::{Relation, ShardPosition};
 
 use super::state::Replica;
 
@@ -24,7 +24,7 @@ impl Replica {
         is_intact && is_synced && (!self.recovering || self.holds_what_it_reported() || is_sole_voter())
     }
 
-    pub(crate) fn note_reported(&mut self, reported: Position) {
+    pub(crate) fn note_reported(&mut self, reported: ShardPosition) {
         if reported.version > 0 && !self.holds_what_it_reported() {
             self.reported = Some(reported);
         }

@@ -12,8 +12,8 @@ use liana_model::cluster::Role;
 use liana_model::command::Outcome;
 use liana_model::history::Relation;
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Links;
-use liana_protocol::peer::raft::{Chunk, GroupMessage, PackedRows};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, PackedRows, SnapshotChunk};
 use raft::eraftpb::{Message, MessageType};
 
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
@@ -69,8 +69,8 @@ impl Replica {
         self.incoming.is_some() || self.raft.snap().is_some()
     }
 
-    pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: Chunk, context: &mut Context) {
-        let Chunk { transfer, primary, term, number, rows, last, .. } = chunk;
+    pub(super) fn receive_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let SnapshotChunk { transfer, primary, term, number, rows, last, .. } = chunk;
         let known = self.incoming.as_ref().filter(|it| (it.from, it.transfer) == (from, transfer));
         let is_expected = known.map_or(number == 0, |it| {
             number < it.received || (number == it.received && !it.has_last && number < it.written + WINDOW)
@@ -155,7 +155,7 @@ impl Replica {
         Ok(())
     }
 
-    fn end_transfer(&self, incoming: &Incoming, chunks: Option<u64>, links: &mut Links) {
+    fn end_transfer(&self, incoming: &Incoming, chunks: Option<u64>, links: &mut Connections) {
         self.send(incoming.from, GroupMessage::Received { transfer: incoming.transfer, chunks }, links);
     }
 

@@ -6,7 +6,7 @@
 //! with the term, or with the link to the peer, but a source keeps its place for a while, and a later order resumes it.
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
 use raft::{ProgressState, SnapshotStatus};
 
@@ -41,7 +41,7 @@ impl Replica {
     }
 
     /// To be called on each beat.
-    pub(super) fn repeat_snapshot_orders(&mut self, links: &mut Links, now: Now) {
+    pub(super) fn repeat_snapshot_orders(&mut self, links: &mut Connections, now: Now) {
         let Some(office) = &mut self.office else { return };
         let peers = self.raft.raft.prs();
         let is_waiting =
@@ -51,7 +51,7 @@ impl Replica {
         receivers.into_iter().for_each(|to| self.send_snapshot_order(to, links, now));
     }
 
-    pub(super) fn send_snapshot_order(&mut self, to: NodeId, links: &mut Links, now: Now) {
+    pub(super) fn send_snapshot_order(&mut self, to: NodeId, links: &mut Connections, now: Now) {
         let ordered = self.office.as_mut().and_then(|office| office.snapshot_orders.get_mut(&to));
         let Some(ordered) = ordered else { return };
         if now.since(ordered.last_heard) > SILENCE {

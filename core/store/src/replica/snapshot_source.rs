@@ -7,7 +7,7 @@
 
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
-use liana_protocol::peer::{Links, Message};
+use liana_protocol::peer::{Connections, Message};
 
 use super::chunk_read::{ChunkRead, ChunkReadResult};
 use super::state::{Context, Replica};
@@ -28,7 +28,7 @@ impl Replica {
         &mut self,
         primary: NodeId,
         order: SnapshotOrder,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         if !self.can_serve(primary, &order) {
@@ -129,7 +129,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn tick_transfers(&mut self, links: &Links, now: Now) {
+    pub(super) fn tick_transfers(&mut self, links: &Connections, now: Now) {
         self.transfers.retain(|&to, transfer| transfer.tick(links.is_up(to), now));
         self.incoming.take_if(|incoming| incoming.is_abandoned(now));
     }
@@ -145,7 +145,7 @@ impl Replica {
         primary: NodeId,
         order: SnapshotOrder,
         progress: SnapshotProgress,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         if primary == self.host.me {

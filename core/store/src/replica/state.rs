@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_model::cluster::{LogPosition, Topology};
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage};
-use liana_protocol::peer::{Health, Lead, Links, Message};
+use liana_protocol::peer::{Connections, Health, Message, Primary};
 use raft::eraftpb::Entry;
 use raft::{Config, RawNode, StateRole};
 
@@ -50,7 +50,7 @@ pub struct Host {
 /// What a replica may touch while it runs.
 pub struct Context<'a> {
     pub now: Now,
-    pub links: &'a mut Links,
+    pub links: &'a mut Connections,
     pub draft: &'a mut Draft,
     pub events: &'a mut Vec<Event>,
 }
@@ -112,7 +112,7 @@ pub struct Replica {
     /// The replica has been rebuilt, and its votes count once this sync has saved that fact.
     pub(super) trusted_after: Option<u64>,
     /// What a follower says that this replica had reported before it restarted.
-    pub(super) reported: Option<Position>,
+    pub(super) reported: Option<ShardPosition>,
     /// New each time that the replica is opened, even within one start of the node.
     pub(super) nonce: u64,
     pub(super) election: Election,
@@ -134,7 +134,7 @@ pub struct Replica {
     /// The snapshots that this replica is sending, or may be asked to resume, by receiver.
     pub(super) transfers: BTreeMap<NodeId, Outgoing>,
     pub(super) transfers_begun: u64,
-    pub(super) announced: Option<Lead>,
+    pub(super) announced: Option<Primary>,
     pub(super) announced_loss: bool,
 }
 
@@ -242,8 +242,8 @@ impl Replica {
     }
 
     /// Who leads the group, as far as this replica knows.
-    pub fn primary(&self) -> Option<Lead> {
-        node_id(self.raft.raft.leader_id).map(|node| Lead { node, term: self.raft.raft.term })
+    pub fn primary(&self) -> Option<Primary> {
+        node_id(self.raft.raft.leader_id).map(|node| Primary { node, term: self.raft.raft.term })
     }
 
     pub fn is_primary(&self) -> bool {
@@ -271,7 +271,7 @@ impl Replica {
     }
 
     /// Returns `None` if the live copy has never had an entry.
-    pub(crate) fn position_unless_empty(&self) -> Option<Position> {
+    pub(crate) fn position_unless_empty(&self) -> Option<ShardPosition> {
         (self.raft.raft.raft_log.last_index() > 0).then(|| self.position())
     }
 
@@ -283,7 +283,7 @@ impl Replica {
         self.host = host;
     }
 
-    pub(super) fn send(&self, to: NodeId, message: GroupMessage, links: &mut Links) -> bool {
+    pub(super) fn send(&self, to: NodeId, message: GroupMessage, links: &mut Connections) -> bool {
         links.send(to, &Message::Group { shard: self.shard, message })
     }
 

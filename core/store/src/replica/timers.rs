@@ -1,7 +1,7 @@
 //! What a replica does as time passes: ticks, and the beats on which a shard with no writes shows that it is current.
 
 use liana_model::{Millis, Now};
-use liana_protocol::peer::{Health, Links};
+use liana_protocol::peer::{Connections, Health};
 use raft::ProgressState;
 
 use super::state::{Context, Replica};
@@ -39,7 +39,7 @@ impl Replica {
         }
     }
 
-    fn beat(&mut self, links: &Links, now: Now) {
+    fn beat(&mut self, links: &Connections, now: Now) {
         let may_skip_entry = self.may_skip_entry(links, now);
         let Some(office) = &mut self.office else { return };
         let is_due = office.last_entry_at.is_none_or(|at| now.since(at) >= IDLE);

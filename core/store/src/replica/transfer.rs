@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::raft::{Chunk, PackedRows, SnapshotOrder};
+use liana_protocol::peer::raft::{PackedRows, SnapshotChunk, SnapshotOrder};
 
 use super::chunk_read::{ChunkRead, Purpose, Rows};
 use crate::engine::keys::RawKey;
@@ -114,14 +114,14 @@ impl Outgoing {
     }
 
     /// The rows must start at the cursor.
-    pub(super) fn next_chunk(&mut self, Rows { rows, bytes, next }: Rows, now: Now) -> Chunk {
+    pub(super) fn next_chunk(&mut self, Rows { rows, bytes, next }: Rows, now: Now) -> SnapshotChunk {
         let (number, last) = (self.received + self.unacknowledged(), next.is_none());
         let first = std::mem::replace(&mut self.cursor, next).expect("nothing is read after the last chunk");
         self.unacknowledged.push_back(first);
         self.waiting_since.get_or_insert(now.steady);
         self.bytes_sent += bytes;
         let SnapshotOrder { history, term, .. } = self.order;
-        Chunk {
+        SnapshotChunk {
             transfer: self.id,
             history,
             primary: self.primary,

@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
-use liana_model::command::{Assignment, Digest, InverseWrite, LinkEdit, Operation, Receipt, Report};
+use liana_model::command::{
+    Digest, InverseWrite, LinkAssignment, LinkEdit, Operation, Receipt, VersionRequest,
+};
 use liana_model::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
@@ -11,12 +13,13 @@ use super::writer::{CommandResult, Writer};
 use crate::engine::Result;
 
 type Edge = (Id, LinkType, Id);
-type Assignments = SmallVec<[Assignment; 4]>;
+type Assignments = SmallVec<[LinkAssignment; 4]>;
 
 /// Sets the link in its own list and, if that is a different link, in the inverse list.
 pub fn both_ways((id1, kind, id2): Edge, value: Option<(u64, Bytes)>) -> Assignments {
-    let forward = Assignment { list: Key::list(id1, kind.id), id2, value: value.clone() };
-    let backward = kind.inverse.map(|inverse| Assignment { list: Key::list(id2, inverse), id2: id1, value });
+    let forward = LinkAssignment { list: Key::list(id1, kind.id), id2, value: value.clone() };
+    let backward =
+        kind.inverse.map(|inverse| LinkAssignment { list: Key::list(id2, inverse), id2: id1, value });
     let backward = backward.filter(|backward| backward.list != forward.list);
     std::iter::once(forward).chain(backward).collect()
 }
@@ -47,8 +50,12 @@ impl Writer<'_> {
 
         let Some(far) = far else { return Ok(receipt.into()) };
         let assignments = distant.into_iter().filter(|_| changed).collect();
-        let report = (!self.is_local(named.id)).then_some(Report::Version { list: named, once });
-        Ok(self.issue(far, InverseWrite { assignments, report, first_number: None }, receipt))
+        let report = (!self.is_local(named.id)).then_some(VersionRequest::Version { list: named, once });
+        Ok(self.issue(
+            far,
+            InverseWrite { assignments, version_request: report, first_number: None },
+            receipt,
+        ))
     }
 
     /// Answers a write that was made before. The first attempt's inverse write may not have arrived yet, so this
@@ -61,8 +68,12 @@ impl Writer<'_> {
         digest: Digest,
     ) -> CommandResult {
         let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
-        let report = (!self.is_local(*id1)).then_some(Report::Replay(digest));
-        self.issue(far, InverseWrite { assignments: SmallVec::new(), report, first_number: None }, receipt)
+        let report = (!self.is_local(*id1)).then_some(VersionRequest::Replay(digest));
+        self.issue(
+            far,
+            InverseWrite { assignments: SmallVec::new(), version_request: report, first_number: None },
+            receipt,
+        )
     }
 
     fn plan(&self, edge: Edge, edit: LinkEdit) -> Result<Assignments> {

@@ -6,8 +6,8 @@
 
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
-use liana_model::command::Assignment;
-use liana_model::list::{Capacity, Link, List, Position};
+use liana_model::command::LinkAssignment;
+use liana_model::list::{Capacity, Link, LinkPosition, List};
 use liana_model::{Id, Key, Version};
 
 use super::writer::Writer;
@@ -34,13 +34,13 @@ impl Writer<'_> {
     /// Returns whether the link was there before. Removing one that was not changes nothing.
     pub fn assign(
         &mut self,
-        Assignment { list: key, id2, value }: Assignment,
+        LinkAssignment { list: key, id2, value }: LinkAssignment,
         version: Version,
     ) -> Result<bool> {
         let head = self.head(key)?;
         let old = List::decode(&head);
         let removed = self.position(key, &old, id2)?;
-        let added = value.map(|(time, data)| (Position { time, id2 }, data));
+        let added = value.map(|(time, data)| (LinkPosition { time, id2 }, data));
         if removed.is_none() && added.is_none() {
             return Ok(false);
         }
@@ -60,10 +60,10 @@ impl Writer<'_> {
         Ok(self.rows.get(self.area.item(list))?.unwrap_or_default())
     }
 
-    fn position(&self, key: Key, list: &List, id2: Id) -> Result<Option<Position>> {
+    fn position(&self, key: Key, list: &List, id2: Id) -> Result<Option<LinkPosition>> {
         match list.links.map(|link| link.position).find(|position| position.id2 == id2) {
             None if !list.is_whole() => {
-                Ok(self.rows.load(self.area.time(key, id2))?.map(|time| Position { time, id2 }))
+                Ok(self.rows.load(self.area.time(key, id2))?.map(|time| LinkPosition { time, id2 }))
             }
             found => Ok(found),
         }
@@ -74,7 +74,7 @@ impl Writer<'_> {
         key: Key,
         old: &List,
         fits: bool,
-        removed: Option<Position>,
+        removed: Option<LinkPosition>,
         added: Option<Link>,
     ) {
         match (old.is_whole(), fits) {
@@ -96,7 +96,7 @@ impl Writer<'_> {
         self.rows.save(self.area.time(list, position.id2), &position.time);
     }
 
-    fn delete_row(&mut self, list: Key, position: Position) {
+    fn delete_row(&mut self, list: Key, position: LinkPosition) {
         self.rows.delete(self.area.row(list, position));
         self.rows.delete(self.area.time(list, position.id2));
     }

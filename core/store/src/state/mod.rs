@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use liana_model::change::Change;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
-use liana_model::history::{FailoverLog, HistoryId, Position};
+use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::{Id, Millis, ShardId, Watermark};
 use serde::{Deserialize, Serialize};
 
@@ -106,9 +106,9 @@ impl Machine {
         (self.progress.index, self.progress.term)
     }
 
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> ShardPosition {
         let Progress { history, nonce, index, term, watermark, .. } = self.progress;
-        Position { history, nonce, entry: LogPosition { term, index }, version: watermark.version }
+        ShardPosition { history, nonce, entry: LogPosition { term, index }, version: watermark.version }
     }
 
     /// The state records its history too, so that a copy can be identified without its inventory.
@@ -199,11 +199,11 @@ impl Writer<'_> {
     fn execute(&mut self, command: Command) -> Result<CommandResult> {
         Ok(match command {
             Command::Write(write) => return self.write(write),
-            Command::Mirror { from, confirmed, first, writes } => {
+            Command::InverseWrites { from, confirmed, first, writes } => {
                 self.receive(from, confirmed, first, writes)?.into()
             }
             Command::Barrier => self.receipt(0, 0).into(),
-            Command::Settle { to, through } => {
+            Command::TrimOutbox { to, through } => {
                 self.settle(to, through);
                 self.receipt(0, 0).into()
             }
@@ -218,7 +218,7 @@ impl Writer<'_> {
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would look for one for ever.
         let fits_catalog = matches!(
             operation,
-            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reshape { .. }
+            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reconfigure { .. }
         );
         if shard != self.area.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
@@ -230,7 +230,7 @@ impl Writer<'_> {
             Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
-            Operation::Reshape { shape } => self.reshape(shape).into(),
+            Operation::Reconfigure { config: shape } => self.reshape(shape).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
             Operation::Link { id1, kind, id2, edit } => self.edit_link((id1, kind, id2), edit, far, once)?,
         };

@@ -13,7 +13,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::{InverseWrite, Outcome, Receipt, Report};
+use liana_model::command::{InverseWrite, Outcome, Receipt, VersionRequest};
 use liana_model::{ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -116,10 +116,10 @@ impl Writer<'_> {
             }
             self.rows.save(self.area.cursor(from), &cursor);
         }
-        Ok(Outcome::Mirrored {
+        Ok(Outcome::InversesApplied {
             through: cursor.received,
             watermark: self.progress.watermark.version,
-            reports,
+            versions: reports,
         })
     }
 
@@ -128,10 +128,12 @@ impl Writer<'_> {
         for assignment in write.assignments {
             self.assign(assignment, version)?;
         }
-        Ok(match write.report {
+        Ok(match write.version_request {
             None => None,
-            Some(Report::Replay(digest)) => self.recall(Some(digest))?.map(|(_, (_, version))| version),
-            Some(Report::Version { list, once }) => {
+            Some(VersionRequest::Replay(digest)) => {
+                self.recall(Some(digest))?.map(|(_, (_, version))| version)
+            }
+            Some(VersionRequest::Version { list, once }) => {
                 let version = self.list_version(list)?;
                 self.remember(once, 0, version);
                 Some(version)

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, Survive};
 use liana_model::command::LinkEdit;
-use liana_model::list::{List, Position};
+use liana_model::list::{LinkPosition, List};
 use liana_model::{Id, Key};
 
 use super::*;
@@ -50,7 +50,7 @@ impl Shard {
         let OutboxBacklog { issued, settled } = self.machine.outbox_backlog(to);
         for first in settled + 1..=issued {
             let writes = vec![self.draft.load(self.machine.area.inverse_write(to, first)).unwrap().unwrap()];
-            other.apply(Command::Mirror { from, confirmed: settled, first, writes });
+            other.apply(Command::InverseWrites { from, confirmed: settled, first, writes });
         }
     }
 
@@ -118,7 +118,7 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
     let list = Key::list(shard.ids()[0], 1);
     (0..200).for_each(|id2| shard.follow(list.id, id2, id2, LinkType { id: 1, inverse: None }));
     // A table that is missing from a salvaged store leaves no unreadable range.
-    shard.draft.delete(Space::Graph, shard.machine.area.row(list, Position { time: 5, id2: 5 }));
+    shard.draft.delete(Space::Graph, shard.machine.area.row(list, LinkPosition { time: 5, id2: 5 }));
     shard.draft.write().unwrap();
 
     let Shard { topology, engine, draft, machine } = &mut shard;

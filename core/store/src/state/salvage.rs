@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use liana_model::cluster::Topology;
-use liana_model::command::Assignment;
-use liana_model::list::{List, Position};
+use liana_model::command::LinkAssignment;
+use liana_model::list::{LinkPosition, List};
 use liana_model::object::Object;
 use liana_model::{Id, Key, Version};
 
@@ -64,8 +64,8 @@ impl Machine {
         let mut changes = Vec::new();
         let mut writer = self.writer(topology, draft, &mut changes);
         for list in affected {
-            for (Position { time, id2 }, data) in readable_links(rows, area, list)? {
-                writer.assign(Assignment { list, id2, value: Some((time, data)) }, version)?;
+            for (LinkPosition { time, id2 }, data) in readable_links(rows, area, list)? {
+                writer.assign(LinkAssignment { list, id2, value: Some((time, data)) }, version)?;
                 writer.changes.clear();
             }
         }
@@ -97,11 +97,11 @@ fn find_long_lists(
     Ok(())
 }
 
-fn readable_links(rows: &ReadableRows, area: CopyPrefix, list: Key) -> Result<BTreeMap<Position, Bytes>> {
+fn readable_links(rows: &ReadableRows, area: CopyPrefix, list: Key) -> Result<BTreeMap<LinkPosition, Bytes>> {
     let head = rows.get(Space::Graph, &area.item(list))?.unwrap_or_default();
     let in_head = List::decode(&head).links.map(|link| (link.position, Bytes::copy_from_slice(link.data)));
     let mut links: BTreeMap<_, _> = in_head.collect();
-    let range = area.rows_after(list, Position::TOP);
+    let range = area.rows_after(list, LinkPosition::TOP);
     rows.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, data| {
         links.insert(keys::position_of_row(row), Bytes::copy_from_slice(data));
         true

@@ -70,7 +70,7 @@ impl Writer<'_> {
     }
 
     pub fn receipt(&self, result: u64, version: Version) -> Receipt {
-        Receipt { result, version, watermark: self.progress.watermark.version, mirror: None }
+        Receipt { result, version, watermark: self.progress.watermark.version, inverse: None }
     }
 
     pub fn is_local(&self, id: Id) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use liana_model::ShardId;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
 use crate::copies::Inventory;
@@ -94,7 +94,7 @@ impl Store {
     pub(super) fn set_aside_damaged(
         &mut self,
         mut inventory: Inventory,
-        position: Option<Position>,
+        position: Option<ShardPosition>,
         reason: &str,
     ) -> Result<()> {
         let shard = inventory.shard();
@@ -124,7 +124,7 @@ impl Store {
     }
 
     /// Takes a replica out of service. Returns its inventory, and its position unless it is empty.
-    pub(super) fn close(&mut self, shard: ShardId) -> (Inventory, Option<Position>) {
+    pub(super) fn close(&mut self, shard: ShardId) -> (Inventory, Option<ShardPosition>) {
         let replica = self.remove(shard);
         let (inventory, position) = (replica.inventory().clone(), replica.position_unless_empty());
         replica.close(&mut self.events);

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use liana_model::cluster::Role;
 use liana_model::{Millis, NodeId, Now, ShardId};
-use liana_protocol::peer::raft::{HeartbeatStep, Round, SharedHeartbeat};
-use liana_protocol::peer::{Links, Message};
+use liana_protocol::peer::raft::{HeartbeatRound, HeartbeatStep, SharedHeartbeat};
+use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
 use crate::replica::{Confirmation, Replica};
@@ -24,8 +24,8 @@ struct ForPeer {
 
 impl Store {
     /// To be called on each beat, after the replicas have been ticked.
-    pub(super) fn begin_round(&mut self, links: &mut Links, now: Now) {
-        let round = Round { began: now.steady, wall_us: now.wall_us };
+    pub(super) fn begin_round(&mut self, links: &mut Connections, now: Now) {
+        let round = HeartbeatRound { began: now.steady, wall_us: now.wall_us };
         let (mut requests, mut confirmations) = (BTreeMap::<_, Vec<_>>::new(), Confirmations::default());
         for (&shard, replica) in &mut self.replicas {
             let Some(term) = replica.heartbeat_request() else { continue };
@@ -48,7 +48,7 @@ impl Store {
         &mut self,
         from: NodeId,
         heartbeat: SharedHeartbeat,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         if self.host.topology.node(from).role != Role::Leader || !self.takes_part() {
@@ -70,9 +70,9 @@ impl Store {
     fn respond(
         &mut self,
         to: NodeId,
-        round: Round,
+        round: HeartbeatRound,
         shards: Vec<(ShardId, u64)>,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         let (agreed, declined) = shards.into_iter().partition(|(shard, term)| {
@@ -85,9 +85,9 @@ impl Store {
     fn count_responses(
         &mut self,
         from: NodeId,
-        (round, stamp): (Round, Millis),
+        (round, stamp): (HeartbeatRound, Millis),
         shards: Vec<(ShardId, u64)>,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) {
         let mut confirmations = Confirmations::default();
@@ -136,14 +136,14 @@ impl Confirmations {
         }
     }
 
-    fn send(self, round: Round, links: &mut Links) {
+    fn send(self, round: HeartbeatRound, links: &mut Connections) {
         for (peer, ForPeer { stamp, shards }) in self.0 {
             send(peer, HeartbeatStep::Confirmation { wall_us: round.wall_us, stamp }, shards, links);
         }
     }
 }
 
-fn send(peer: NodeId, step: HeartbeatStep, shards: Vec<(ShardId, u64)>, links: &mut Links) {
+fn send(peer: NodeId, step: HeartbeatStep, shards: Vec<(ShardId, u64)>, links: &mut Connections) {
     if !shards.is_empty() {
         links.send(peer, &Message::SharedHeartbeat(SharedHeartbeat { step, shards }));
     }

@@ -1,9 +1,9 @@
 //! Passes what peers and followers send to the replica that it concerns.
 
 use liana_model::cluster::Role;
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
 use super::Store;
@@ -16,7 +16,7 @@ impl Store {
         from: NodeId,
         shard: ShardId,
         message: GroupMessage,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) -> Result<()> {
         // Messages from any leader node are accepted: a replica that is behind does not know who is in its group now.
@@ -46,7 +46,7 @@ impl Store {
         from: NodeId,
         shard: ShardId,
         message: GroupMessage,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) -> Result<()> {
         let takes_part = self.takes_part();
@@ -58,7 +58,7 @@ impl Store {
     }
 
     /// A follower has seen the shard at this position. That may show a loss, or a later history.
-    pub fn observe_position(&mut self, shard: ShardId, position: Position) -> Result<()> {
+    pub fn observe_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
         self.follow_history(shard, position.history)?;
         let takes_part = self.takes_part();
         if let Some(replica) = self.replicas.get_mut(&shard).filter(|_| takes_part) {
@@ -69,7 +69,7 @@ impl Store {
     }
 
     /// Before it restarted, the replica had reported that position to a follower.
-    pub fn receive_reminder(&mut self, shard: ShardId, reported: Position) {
+    pub fn receive_reminder(&mut self, shard: ShardId, reported: ShardPosition) {
         let takes_part = self.takes_part();
         let replica = self.replicas.get_mut(&shard).filter(|replica| replica.history() == reported.history);
         let Some(replica) = replica else { return };
@@ -81,7 +81,7 @@ impl Store {
     }
 
     /// The link to the peer has come up, or gone down.
-    pub fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Links) {
+    pub fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Connections) {
         if self.host.topology.node(peer).role == Role::Leader {
             self.replicas.values_mut().for_each(|replica| replica.connection_changed(peer, up, links));
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, InverseWrite, Refusal};
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::{Health, Links};
+use liana_protocol::peer::{Connections, Health};
 
 pub use self::damage::DamageCount;
 pub use self::operator::OperatorResult;
@@ -142,7 +142,7 @@ impl Store {
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }
-        self.replicas.get_mut(&shard).ok_or(Refusal::NoLeader)?.propose(term, ticket, command)?;
+        self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?.propose(term, ticket, command)?;
         self.touched.insert(shard);
         Ok(())
     }
@@ -158,7 +158,7 @@ impl Store {
 
     /// To be called every [`TICK`]; missed ticks must not be made up. Returns whether this one is a
     /// *beat*, on which idle shards show that they are current.
-    pub fn tick(&mut self, links: &mut Links, now: Now) -> bool {
+    pub fn tick(&mut self, links: &mut Connections, now: Now) -> bool {
         self.checks_for_damage = true;
         if !self.takes_part() {
             return false;
@@ -205,7 +205,7 @@ impl Store {
         self.sync
     }
 
-    pub fn synced(&mut self, sync: u64, links: &mut Links) {
+    pub fn synced(&mut self, sync: u64, links: &mut Connections) {
         self.touched.extend(&self.awaiting_sync);
         self.awaiting_sync
             .retain(|shard| self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, links)));
@@ -229,7 +229,7 @@ impl Store {
     }
 
     /// Ends a turn. The events describe what the engine now holds.
-    pub fn flush(&mut self, links: &mut Links, now: Now) -> Result<Vec<Event>> {
+    pub fn flush(&mut self, links: &mut Connections, now: Now) -> Result<Vec<Event>> {
         self.proposal_budget.end_turn();
         if std::mem::take(&mut self.checks_for_damage) {
             self.confine_reported_damage()?;
@@ -251,7 +251,7 @@ impl Store {
         Ok(std::mem::take(&mut self.events))
     }
 
-    fn flush_replica(&mut self, shard: ShardId, sync: u64, links: &mut Links, now: Now) -> Result<()> {
+    fn flush_replica(&mut self, shard: ShardId, sync: u64, links: &mut Connections, now: Now) -> Result<()> {
         let replica = self.replicas.get_mut(&shard).expect("only replicas are touched");
         let context = &mut Context { now, links, draft: &mut self.draft, events: &mut self.events };
         if replica.flush(sync, &mut self.prefetches, context)? {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
 use crate::copies::Inventory;
@@ -125,7 +125,7 @@ impl Store {
                 let machine = ReadableRows::with(&**self.draft.engine(), |rows| {
                     Machine::open(rows, inventory.live(), self.topology())
                 })?;
-                let position = Position { history: inventory.history, ..machine.position() };
+                let position = ShardPosition { history: inventory.history, ..machine.position() };
                 let has_history = inventory.history != HistoryId::NONE;
                 self.set_aside_damaged(inventory, has_history.then_some(position), &reason)
             }

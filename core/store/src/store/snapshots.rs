@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 
 use super::Store;
 use crate::engine::Result;
@@ -32,7 +32,7 @@ impl Store {
     pub fn finish_chunk_write(
         &mut self,
         written: ChunkWriteResult,
-        links: &mut Links,
+        links: &mut Connections,
         now: Now,
     ) -> Result<()> {
         let shard = written.shard;
@@ -46,7 +46,7 @@ impl Store {
     /// To be called after each flush. The read may run on any thread, and its results go to [`Store::finish_chunk_read`].
     ///
     /// Lower shards go first: a replica is of no use until it is whole, so sharing would only delay all.
-    pub fn start_chunk_read(&mut self, links: &Links) -> Option<ChunkRead> {
+    pub fn start_chunk_read(&mut self, links: &Connections) -> Option<ChunkRead> {
         self.transferring.retain(|shard| self.replicas[shard].is_transferring());
         if self.is_reading_chunks || self.allowance <= 0 {
             return None;
@@ -73,7 +73,7 @@ impl Store {
         read
     }
 
-    pub fn finish_chunk_read(&mut self, found: ChunkReadResult, links: &mut Links, now: Now) {
+    pub fn finish_chunk_read(&mut self, found: ChunkReadResult, links: &mut Connections, now: Now) {
         self.is_reading_chunks = false;
         if let Some(replica) = self.replicas.get_mut(&found.shard) {
             self.touched.insert(found.shard);

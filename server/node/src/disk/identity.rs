@@ -30,7 +30,7 @@ impl Identity {
             format: FORMAT,
             cluster,
             node,
-            layout: format!("{:016x}", topology.layout()),
+            layout: format!("{:016x}", topology.fingerprint()),
             checksum: String::new(),
         };
         Identity { checksum: identity.sum(), ..identity }

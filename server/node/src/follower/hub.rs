@@ -70,7 +70,7 @@ impl<'a> Turns<'a> for Hub<'a> {
             self.mesh.receive(now);
         }
         if ticking {
-            self.mesh.tick(self.dispatcher.mux.links(), now);
+            self.mesh.tick(self.dispatcher.mux.connections(), now);
         }
         ticking
     }
@@ -153,7 +153,7 @@ impl<'a> Hub<'a> {
             self.node.turn_spacing.set(is_on);
         }
         self.mesh.hold_until(self.coalescer.hold_until(hits, all_jobs, now.steady));
-        self.mesh.send(self.dispatcher.mux.links(), now);
+        self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();
     }
 
@@ -178,6 +178,6 @@ impl<'a> Hub<'a> {
         let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
         self.plan.admin.post_follower_inventory(Inventory { node, seen, ..Inventory::default() });
         self.plan.life.note_shape(&topology);
-        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.mux.links());
+        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.mux.connections());
     }
 }

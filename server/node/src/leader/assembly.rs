@@ -27,7 +27,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         cache_bytes: budget.items,
         replay_bytes: budget.replay,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
-        heat: Settings::HEAT,
+        hot_threshold: Settings::HOT_THRESHOLD,
         store: liana_store::Settings {
             start,
             log_age: plan.options.log_age.as_millis() as u64,

@@ -62,7 +62,7 @@ impl<'a> Network<'a> {
         }
         let ticking = self.ticker.fires(now);
         if ticking {
-            self.mesh.tick(self.dispatcher.mux.links(), now);
+            self.mesh.tick(self.dispatcher.mux.connections(), now);
             self.report();
         }
         self.dispatch();
@@ -106,7 +106,7 @@ impl<'a> Network<'a> {
     fn send(&mut self, scheduler: &Scheduler, now: Now) {
         scheduler.take_outputs().for_each(|output| self.dispatcher.collect(output));
         self.mesh.follow(self.dispatcher.mux.topology());
-        self.mesh.send(self.dispatcher.mux.links(), now);
+        self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();
     }
 
@@ -117,6 +117,6 @@ impl<'a> Network<'a> {
     fn report(&mut self) {
         let metrics = &self.node.plan.metrics;
         metrics.tier(Role::Leader).links.set(self.mesh.links() as i64);
-        metrics.board.count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.links());
+        metrics.board.count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.connections());
     }
 }

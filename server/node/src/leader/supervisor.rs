@@ -60,7 +60,7 @@ impl<'a> Supervisor<'a> {
             leaders.iter().for_each(|leader| leader.lock().begin_stopping());
             self.disk.see_to(Upkeep::Flush);
         }
-        life.note_leader(leaders.iter().all(|leader| leader.lock().has_parted()));
+        life.note_leader(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
         life.note_shape(&self.node.topology());
     }
 
@@ -73,7 +73,7 @@ impl<'a> Supervisor<'a> {
         metrics.blocking_reads.inc_by(stats.blocking_reads.saturating_sub(before.blocking_reads));
         metrics.replicas.set(stats.replicas as i64);
         metrics.replicas_current.set(stats.replicas_current as i64);
-        metrics.replicas_leading.set(stats.replicas_leading as i64);
+        metrics.replicas_leading.set(stats.replicas_primary as i64);
         metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
         metrics.snapshots_sending.set(stats.snapshots_sending as i64);
         metrics.damage.update(&stats, &before);
@@ -81,7 +81,7 @@ impl<'a> Supervisor<'a> {
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
         tier.ready.set((stats.replicas_current == stats.replicas).into());
-        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_leading, stats.replicas_lost);
+        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_primary, stats.replicas_lost);
         if self.posting.fires(now) || standing(stats) != standing(before) {
             self.post(&stats);
         }
@@ -90,7 +90,7 @@ impl<'a> Supervisor<'a> {
     fn post(&self, stats: &Stats) {
         let plan = self.node.plan;
         // A lone server answers nobody before its first history, so if it has none, it has lost it.
-        let mut has_history = plan.is_lone_server || stats.copies_set_aside > 0;
+        let mut has_history = plan.is_lone_server || stats.copies_quarantined > 0;
         let mut replicas = Vec::new();
         for leader in &self.node.leaders {
             let leader = leader.lock();
@@ -102,7 +102,7 @@ impl<'a> Supervisor<'a> {
             found: plan.metrics.damage.found.get(),
             repaired: plan.metrics.damage.repaired.get(),
             rebuilding: stats.replicas_rebuilding,
-            copies_set_aside: stats.copies_set_aside,
+            copies_quarantined: stats.copies_quarantined,
         };
         let cache_bytes = stats.cache_bytes as u64;
         let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };

@@ -42,7 +42,7 @@ impl<'a> Worker<'a> {
         let (now, began, _watch) = (clock::now(), Instant::now(), Watch::for_reads("a turn"));
         let ticking = self.inbox.take_tick();
         for inputs in self.inbox.take_inputs() {
-            inputs.iter().for_each(|input| leader.anticipate(input));
+            inputs.iter().for_each(|input| leader.prefetch(input));
             inputs.into_iter().try_for_each(|input| leader.handle(input, now))?;
         }
         self.hear_disk(leader);
@@ -51,7 +51,7 @@ impl<'a> Worker<'a> {
         }
         let is_backed_up = self.flush(leader, began, now)?;
         leader.take_deleted().into_iter().for_each(|shard| self.disk.see_to(Upkeep::Sweep(shard)));
-        self.timeout = match (leader.store().is_busy(), leader.is_pausing()) {
+        self.timeout = match (leader.store().is_busy(), leader.has_deferred_work()) {
             (true, _) if is_backed_up => RECHECK_QUEUE,
             (true, _) => Duration::ZERO,
             (false, true) => LOOK_AGAIN,

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use liana_health::Report;
 use liana_model::cluster::{Role, Topology};
 use liana_model::{Millis, NodeId};
-use liana_protocol::peer::Links;
+use liana_protocol::peer::Connections;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 
 use super::{add, lock};
@@ -36,13 +36,13 @@ impl Board {
     }
 
     /// `report` holds what only the tier's logic knows.
-    pub fn post(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Links) {
+    pub fn post(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Connections) {
         self.count_sent(topology, links);
         self.post_report(topology, me, report);
     }
 
-    pub fn count_sent(&self, topology: &Topology, links: &mut Links) {
-        for (peer, bytes) in links.take_carried() {
+    pub fn count_sent(&self, topology: &Topology, links: &mut Connections) {
+        for (peer, bytes) in links.take_bytes_sent() {
             self.sent.with_label_values(&[&topology.node(peer).region]).inc_by(bytes);
         }
     }

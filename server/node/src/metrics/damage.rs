@@ -33,7 +33,7 @@ impl Damage {
     pub fn update(&self, stats: &Stats, before: &Stats) {
         self.lost.set(stats.replicas_lost as i64);
         self.rebuilding.set(stats.replicas_rebuilding as i64);
-        self.set_aside.set(stats.copies_set_aside as i64);
+        self.set_aside.set(stats.copies_quarantined as i64);
         self.found.inc_by(stats.damage_found - before.damage_found);
         self.repaired.inc_by(stats.damage_repaired - before.damage_repaired);
     }

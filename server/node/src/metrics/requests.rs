@@ -3,9 +3,9 @@
 use std::sync::Mutex;
 
 use liana_follower::{Activity, HedgeCounts};
-use liana_health::Heat;
+use liana_health::ReadSamples;
 use liana_model::catalog::Catalog;
-use liana_protocol::client::Code;
+use liana_protocol::resp::Code;
 use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
 
 use super::histogram::Histogram;
@@ -27,7 +27,7 @@ pub struct Requests {
     fallbacks: IntCounter,
     hedges: IntCounterVec,
     slow_leaders: IntCounter,
-    pub heat: Mutex<Heat>,
+    pub heat: Mutex<ReadSamples>,
     /// In the order of their ids.
     pub link_types: Mutex<Vec<String>>,
 }

@@ -2,7 +2,7 @@
 
 use liana_follower::Terms;
 use liana_model::cluster::Survive;
-use liana_protocol::client::{Access, User, Users};
+use liana_protocol::resp::{Access, User, Users};
 use rand::Rng;
 use rand::rngs::SmallRng;
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use liana_model::NodeId;
 use liana_model::cluster::Survive;
-use liana_protocol::peer::{self, Hello, LinkEvent, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Hello, Message};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -48,7 +48,7 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
         let bytes = [&length.to_le_bytes()[..], &body].concat();
         round.input(|| {
             let Ok(Some(message)) = peer::decode(&mut &bytes[..]) else { return false };
-            rig.deliver(from, to, LinkEvent::Message(message));
+            rig.deliver(from, to, ConnectionEvent::Message(message));
             // Several messages may meet in one turn.
             if random.random() {
                 work(random, &mut rig);

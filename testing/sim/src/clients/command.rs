@@ -105,7 +105,7 @@ pub(super) fn words_of_write(operation: &Operation) -> Words {
     let mut words = Words::default();
     match operation {
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
-        Operation::AdminCommand { .. } | Operation::Reshape { .. } => {
+        Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
             unreachable!("no simulated client asks for one")
         }
         Operation::Define { name, inverse } => {

@@ -1,7 +1,7 @@
 //! The model's links. It keeps its own inverse writes, and takes from the log only when they are done.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{Assignment, InverseWrite, LinkEdit};
+use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::inverse_writes::{Half, Owed};
@@ -109,7 +109,7 @@ impl Model {
     }
 
     fn perform_logged(&mut self, logged: InverseWrite, version: Version) -> Checked {
-        for Assignment { list, id2, value } in logged.assignments {
+        for LinkAssignment { list, id2, value } in logged.assignments {
             let link = value.map(|(time, data)| self.ledger.link(time, id2, &data)).transpose()?;
             self.perform(&[Half { list, id2, link, applies: true }], list, version, &mut Effect::default());
         }

@@ -60,16 +60,16 @@ impl Model {
         for command in entry.commands {
             match command {
                 Command::Write(Write {
-                    operation: Operation::AdminCommand { .. } | Operation::Reshape { .. },
+                    operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..
                 }) => {}
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::Mirror { from, confirmed, first, writes } => {
+                Command::InverseWrites { from, confirmed, first, writes } => {
                     self.mirror((from, shard), (confirmed, first), writes)?
                 }
-                Command::Settle { to, through } => {
+                Command::TrimOutbox { to, through } => {
                     self.inverse_writes.entry((shard, to)).or_default().settle(through)
                 }
                 _ => {}
@@ -114,7 +114,9 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
-            Operation::AdminCommand { .. } | Operation::Reshape { .. } => unreachable!("it changes no item"),
+            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
+                unreachable!("it changes no item")
+            }
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

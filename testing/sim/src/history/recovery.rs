@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::query::{MAX_LIMIT, Query};
@@ -29,7 +29,7 @@ struct Expected<'a> {
 
 impl Witness {
     /// Whether a copy at this position holds a part of a true history, and not of a fork.
-    pub fn is_true(&self, shard: ShardId, position: &Position) -> bool {
+    pub fn is_true(&self, shard: ShardId, position: &ShardPosition) -> bool {
         let log = match position.history == self.histories[usize::from(shard)] {
             true => Some(&self.logs[usize::from(shard)]),
             false => self.former.get(&(shard, position.history)),
@@ -42,7 +42,7 @@ impl Witness {
     /// far that copy had really come, which the report cannot say if the row that records it is unreadable.
     pub fn begin_history(
         &mut self,
-        (report, position): (&CopyReport, Position),
+        (report, position): (&CopyReport, ShardPosition),
         store: &Store,
         model: &mut Model,
         now: Micros,
@@ -51,7 +51,7 @@ impl Witness {
         let replica = store.replica(shard).expect("a node that has obeyed has a replica");
         let is_true = self.is_true(shard, &position);
 
-        let Position { entry, version, nonce, .. } = replica.position();
+        let ShardPosition { entry, version, nonce, .. } = replica.position();
         let mut log = vec![Committed { at: now, ..Committed::default() }; entry.index as usize];
         log.push(Committed { term: entry.term, version, nonce, at: now });
         let ended = (shard, std::mem::replace(&mut self.histories[usize::from(shard)], replica.history()));
@@ -69,7 +69,7 @@ impl Witness {
         Ok(())
     }
 
-    fn expect<'a>(&self, report: &'a CopyReport, position: Position, model: &'a Model) -> Expected<'a> {
+    fn expect<'a>(&self, report: &'a CopyReport, position: ShardPosition, model: &'a Model) -> Expected<'a> {
         let (history, applied) = ((report.shard, position.history), position.entry);
         let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
         // If the copy has heard of no later term, the end of its log is from the primary of its last applied entry.

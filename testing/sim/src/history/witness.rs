@@ -1,13 +1,13 @@
 //! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
 
 use liana_model::cluster::LogPosition;
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::query::{MAX_LIMIT, Query};
 use liana_model::recovery::Loss;
 use liana_model::{Key, Map, NodeId, Now, ShardId, Version};
-use liana_protocol::peer::Lead;
+use liana_protocol::peer::Primary;
 use liana_store::{Reader, Replica, Store};
 
 use super::items::Value;
@@ -25,7 +25,7 @@ pub(super) struct Committed {
 }
 
 impl Committed {
-    pub fn is_at(&self, position: &Position) -> bool {
+    pub fn is_at(&self, position: &ShardPosition) -> bool {
         (self.term, self.version, self.nonce) == (position.entry.term, position.version, position.nonce)
     }
 }
@@ -70,7 +70,7 @@ impl Witness {
             }
             self.histories[usize::from(shard)] = history;
             self.watch_log(node, replica, model, now)?;
-            if let Some(Lead { term, .. }) = replica.primary().filter(|_| replica.is_primary()) {
+            if let Some(Primary { term, .. }) = replica.primary().filter(|_| replica.is_primary()) {
                 // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
                 let first = self.leaders.insert((shard, history, term), node).unwrap_or(node);
                 demand!(

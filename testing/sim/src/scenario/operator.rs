@@ -95,7 +95,7 @@ impl Operator {
         if let Some(next) = edited.or_else(|| shape.next_step(&arrivals, self.at_once)) {
             cluster.clients.admin_command(
                 inquiry.client,
-                &[b"SHAPE.SET", &next.encode()],
+                &[b"CONFIG.SET", &next.encode()],
                 &mut cluster.world,
             );
         }

@@ -23,7 +23,7 @@ pub fn draw(dice: &mut Dice) -> Plan {
         sync: dice.pick(&[200, 5 * MS, 30 * MS]),
         read: dice.pick(&[100, 5 * MS, 60 * MS]),
     };
-    plan.leader.heat = dice.pick(&[1, 1, 2, 64]);
+    plan.leader.hot_threshold = dice.pick(&[1, 1, 2, 64]);
     plan.workers = dice.clone().fork().fork().pick(&[1, 2, 2, 3, 4]);
     let log_dice = &mut dice.clone().fork().fork().fork();
     plan.leader.store.log_tail_bytes = log_dice.pick(&[0, 256, 4 << 10, 128 << 10]);

@@ -2,7 +2,7 @@
 
 use liana_health::{Member, Report, Status};
 use liana_leader::{Leader, operator};
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
 use liana_model::{NodeId, ShardId};
 use liana_store::{OperatorResult, Store};
@@ -27,7 +27,7 @@ impl World {
     }
 
     /// The furthest position that a running follower has been shown.
-    pub fn seen(&self, node: NodeId, shard: ShardId) -> Option<Position> {
+    pub fn seen(&self, node: NodeId, shard: ShardId) -> Option<ShardPosition> {
         let Some(Process::Follower(process)) = &self.machine(node).process else { return None };
         let seen = process.status(self.clocks(node)).seen;
         seen.into_iter().find(|seen| seen.shard == shard).map(|it| it.position)

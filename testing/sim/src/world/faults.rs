@@ -175,13 +175,15 @@ impl World {
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
         match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {
             Some(Process::Leader(process)) => {
-                process.dispatcher.mux.links().set_congestion_limit(bytes);
+                process.dispatcher.mux.connections().set_congestion_limit(bytes);
                 process
                     .leaders_mut()
                     .into_iter()
-                    .for_each(|leader| leader.links().set_congestion_limit(bytes));
+                    .for_each(|leader| leader.connections().set_congestion_limit(bytes));
             }
-            Some(Process::Follower(process)) => process.dispatcher.mux.links().set_congestion_limit(bytes),
+            Some(Process::Follower(process)) => {
+                process.dispatcher.mux.connections().set_congestion_limit(bytes)
+            }
             None => {}
         }
     }

@@ -84,7 +84,7 @@ impl FollowerProcess {
         self.desks.iter_mut().for_each(|desk| desk.now = now);
         mesh.receive(self.dispatcher.mux.topology(), outside);
         if ticking {
-            mesh.tick(self.dispatcher.mux.links(), outside);
+            mesh.tick(self.dispatcher.mux.connections(), outside);
         }
         mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         self.update_views(ticking, now);
@@ -95,7 +95,7 @@ impl FollowerProcess {
             self.owners[self.shared.partition_for(&job)].jobs.push(job);
         }
         self.run_partitions(now);
-        mesh.send(self.dispatcher.mux.links(), outside);
+        mesh.send(self.dispatcher.mux.connections(), outside);
         self.dispatcher.mux.note_sent();
         let resumed = self.write();
         self.crossing.0.append(&mut self.desks[1].jobs);

@@ -106,12 +106,12 @@ impl LeaderProcess {
     ) -> Result<Vec<DiskWork>> {
         mesh.receive(self.dispatcher.mux.topology(), outside);
         if ticking {
-            mesh.tick(self.dispatcher.mux.links(), outside);
+            mesh.tick(self.dispatcher.mux.connections(), outside);
         }
         mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         let mut work = self.run_workers(ticking, now)?;
         work.extend(self.begin_sync(disk));
-        mesh.send(self.dispatcher.mux.links(), outside);
+        mesh.send(self.dispatcher.mux.connections(), outside);
         self.dispatcher.mux.note_sent();
         Ok(work)
     }
@@ -177,7 +177,7 @@ impl Worker {
 
     fn has_work(&self) -> bool {
         let has_mail = self.tick_due || !self.inputs.is_empty() || !self.finished.is_empty();
-        has_mail || self.is_late || self.leader.store().is_busy() || self.leader.is_pausing()
+        has_mail || self.is_late || self.leader.store().is_busy() || self.leader.has_deferred_work()
     }
 
     fn turn(&mut self, worker: usize, now: Now, work: &mut Vec<DiskWork>) -> Result<()> {

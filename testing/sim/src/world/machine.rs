@@ -168,7 +168,7 @@ impl Machine {
             {
                 Ok(work) => {
                     work.into_iter().for_each(|work| leader::schedule(work, node, life, self.pace, outside));
-                    if process.leaders().any(Leader::is_pausing) && self.pause_ends <= outside.now() {
+                    if process.leaders().any(Leader::has_deferred_work) && self.pause_ends <= outside.now() {
                         self.pause_ends = outside.now() + PAUSED_TURN;
                         outside.agenda.at(self.pause_ends, Event::Turn(node));
                     }

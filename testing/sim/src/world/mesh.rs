@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_protocol::peer::timing::{GREET_WITHIN, PING_AFTER, REDIAL_AFTER, SILENCE};
-use liana_protocol::peer::{self, LinkEvent, Links, Message};
+use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 
 use super::outside::{Connection, Outside, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -29,7 +29,7 @@ pub struct Mesh {
     next_dial: BTreeMap<NodeId, Micros>,
     /// What has arrived since the last turn.
     pub inbox: Vec<Packet>,
-    pub events: Vec<(NodeId, LinkEvent)>,
+    pub events: Vec<(NodeId, ConnectionEvent)>,
 }
 
 impl End {
@@ -64,13 +64,13 @@ impl Mesh {
         self.inbox = inbox;
     }
 
-    pub fn tick(&mut self, links: &mut Links, outside: &mut Outside) {
+    pub fn tick(&mut self, links: &mut Connections, outside: &mut Outside) {
         for peer in 0..self.ends.len() as NodeId {
             let Some(end) = &self.ends[usize::from(peer)] else { continue };
             let patience = if end.linked {
-                SILENCE
+                SILENCE_TIMEOUT
             } else {
-                GREET_WITHIN + 2 * outside.topology.distance(self.me, peer)
+                HANDSHAKE_TIMEOUT + 2 * outside.topology.distance(self.me, peer)
             };
             if outside.now() - end.heard_at > patience * MS {
                 self.close(peer, outside);
@@ -80,7 +80,7 @@ impl Mesh {
         }
     }
 
-    pub fn send(&mut self, links: &mut Links, outside: &mut Outside) {
+    pub fn send(&mut self, links: &mut Connections, outside: &mut Outside) {
         for peer in links.take_unsent() {
             let Some(end) = self.ends[usize::from(peer)].as_mut().filter(|end| end.linked) else { continue };
             let (connection, mut bytes) = (end.connection, links.pending(peer).to_vec());
@@ -133,7 +133,8 @@ impl Mesh {
     }
 
     fn greet(&mut self, connection: Connection, peer: NodeId, outside: &mut Outside) {
-        let wins = |own: &End| own.dialled && self.me < peer && outside.now() - own.opened_at < SILENCE * MS;
+        let wins =
+            |own: &End| own.dialled && self.me < peer && outside.now() - own.opened_at < SILENCE_TIMEOUT * MS;
         let is_later = |link: &End| link.linked && link.connection > connection;
         if self.ends[usize::from(peer)].as_ref().is_some_and(|end| wins(end) || is_later(end)) {
             return self.post(connection, peer, Payload::Close, outside);
@@ -146,7 +147,7 @@ impl Mesh {
 
     fn link_up(&mut self, peer: NodeId, outside: &Outside) {
         outside.trace(self.me, format_args!("link to {peer} up"));
-        self.events.push((peer, LinkEvent::Up));
+        self.events.push((peer, ConnectionEvent::Up));
     }
 
     fn close(&mut self, peer: NodeId, outside: &mut Outside) {
@@ -154,7 +155,7 @@ impl Mesh {
         self.post(end.connection, peer, Payload::Close, outside);
         if end.linked {
             outside.trace(self.me, format_args!("link to {peer} down"));
-            self.events.push((peer, LinkEvent::Down));
+            self.events.push((peer, ConnectionEvent::Down));
         }
     }
 

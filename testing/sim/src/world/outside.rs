@@ -8,7 +8,7 @@ use std::sync::Arc;
 use liana_leader::ReadBatch;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_protocol::peer::{LinkEvent, Message};
+use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::agenda::Agenda;
 use super::reports::Reports;
@@ -78,7 +78,7 @@ pub struct Outside {
     /// If set, it collects each message that a node hears, after its sender and that node.
     pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes that hear of no shape for now, and the shapes that wait for each, after their senders.
-    pub withheld: BTreeMap<NodeId, Vec<(NodeId, LinkEvent)>>,
+    pub withheld: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
     pub reports: Reports,
     connections: Vec<Pipes>,
     cuts: BTreeSet<(NodeId, NodeId)>,
@@ -122,13 +122,15 @@ impl Outside {
         from: NodeId,
         to: NodeId,
         message: Message,
-        events: &mut Vec<(NodeId, LinkEvent)>,
+        events: &mut Vec<(NodeId, ConnectionEvent)>,
     ) {
         if self.tracing {
             self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
         }
         match (self.withheld.get_mut(&to), &message) {
-            (Some(shapes), Message::Shape(_)) => return shapes.push((from, LinkEvent::Message(message))),
+            (Some(shapes), Message::ClusterConfig(_)) => {
+                return shapes.push((from, ConnectionEvent::Message(message)));
+            }
             (Some(_), Message::Group { shard, .. }) if *shard == self.topology.catalog_shard() => return,
             _ => {}
         }
@@ -136,7 +138,7 @@ impl Outside {
         let copy = (self.duplicating && matches!(message, Message::Propose(_))).then(|| message.clone());
         for message in copy.into_iter().chain([message]) {
             self.wiretap.iter_mut().for_each(|wiretap| wiretap.push((from, to, message.clone())));
-            events.push((from, LinkEvent::Message(message)));
+            events.push((from, ConnectionEvent::Message(message)));
         }
     }
 

@@ -38,7 +38,7 @@ impl Plan {
                 cache_bytes: 1 << 20,
                 replay_bytes: 1 << 20,
                 largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
-                heat: liana_leader::Settings::HEAT,
+                hot_threshold: liana_leader::Settings::HOT_THRESHOLD,
                 store: Default::default(),
             },
             workers: 1,

@@ -164,7 +164,7 @@ impl World {
 
     /// Whether a leader that was told to stop could do so now.
     pub fn has_parted(&self, node: NodeId) -> bool {
-        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.has_parted()))
+        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.is_ready_to_stop()))
     }
 
     /// The node that believes it leads the shard, in the highest term if there are several.

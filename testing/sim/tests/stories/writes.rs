@@ -134,7 +134,7 @@ fn a_write_of_an_item_that_its_follower_does_not_hold_takes_one_round_trip() -> 
     let messages = cluster.world.wiretap();
     let count = |is_wanted: fn(&Message) -> bool| messages.iter().filter(|(.., it)| is_wanted(it)).count();
     assert_eq!(count(|message| matches!(message, Message::Propose(_))), 10);
-    assert_eq!(count(|message| matches!(message, Message::Await { .. })), 0);
+    assert_eq!(count(|message| matches!(message, Message::AwaitWatermark { .. })), 0);
     Ok(())
 }
 

@@ -33,7 +33,7 @@ impl<'a> Reconciler<'a> {
     /// Returns a config that is at least as new as the last one proposed.
     pub async fn fetch(&self) -> Result<Topology> {
         for _ in 0..MAX_POLLS_FOR_CONFIG {
-            let config = Topology::decode(&self.client.call::<Vec<u8>>(&cmd("SHAPE.GET")).await?)?;
+            let config = Topology::decode(&self.client.call::<Vec<u8>>(&cmd("CONFIG.GET")).await?)?;
             if config.epoch() >= self.known_epoch {
                 return Ok(config);
             }
@@ -55,7 +55,7 @@ impl<'a> Reconciler<'a> {
 
     /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or another operator's.
     async fn propose(&mut self, next: &Topology) -> Result<()> {
-        match self.client.call::<Value>(cmd("SHAPE.SET").arg(next.encode())).await {
+        match self.client.call::<Value>(cmd("CONFIG.SET").arg(next.encode())).await {
             Ok(_) | Err(Error::Conflict(_)) => self.known_epoch = next.epoch(),
             Err(error) => return Err(error.into()),
         }

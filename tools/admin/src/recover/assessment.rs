@@ -65,7 +65,7 @@ impl Assessment {
             leaderless: status
                 .shards
                 .iter()
-                .filter(|it| it.state == ShardState::Leaderless)
+                .filter(|it| it.state == ShardState::NoPrimary)
                 .map(|it| it.shard)
                 .collect(),
             set_aside,

@@ -1,6 +1,6 @@
 //! A surviving copy of a shard, and the witnesses that show which writes it lacks.
 
-use liana_model::history::Position;
+use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyReport;
 use serde::Serialize;
 
@@ -25,7 +25,7 @@ pub struct Span {
 #[derive(Clone, Debug, Serialize)]
 pub struct Witness {
     pub node: String,
-    pub position: Position,
+    pub position: ShardPosition,
     pub wall_us: u64,
 }
 

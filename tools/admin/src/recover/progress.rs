@@ -55,7 +55,7 @@ pub async fn await_service(nodes: &Nodes, steps: &[Step], follower: &str) -> Res
 }
 
 fn serves(status: &Status, shard: ShardId) -> bool {
-    status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::Recovering)
+    status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::AwaitingVoters)
 }
 
 /// Reserving no ids is a write that changes nothing.

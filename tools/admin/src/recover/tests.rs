@@ -1,7 +1,7 @@
-use liana_health::admin::{Action, Inventory, Seen};
+use liana_health::admin::{Action, Inventory, SeenPosition};
 use liana_health::{Member, ShardStatus, Status};
 use liana_model::cluster::{LogPosition, Role};
-use liana_model::history::{FailoverLog, HistoryId, Position};
+use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
 
 use super::assessment::Assessment;
@@ -12,12 +12,12 @@ use crate::nodes::{Silent, Survey, Surveyed};
 const SECOND: u64 = 1_000_000;
 
 /// The primary with this nonce has the term of the same number. One entry is written each second.
-fn at(nonce: u32, index: u64, second: u64) -> Position {
+fn at(nonce: u32, index: u64, second: u64) -> ShardPosition {
     let entry = LogPosition { term: nonce.into(), index };
-    Position { history: HistoryId(5), nonce, entry, version: second * SECOND }
+    ShardPosition { history: HistoryId(5), nonce, entry, version: second * SECOND }
 }
 
-fn copy(position: Position) -> CopyReport {
+fn copy(position: ShardPosition) -> CopyReport {
     CopyReport {
         shard: 0,
         number: 0,
@@ -33,7 +33,7 @@ fn copy(position: Position) -> CopyReport {
 }
 
 fn empty() -> CopyReport {
-    CopyReport { state: CopyState::Rebuilding, ..copy(Position::default()) }
+    CopyReport { state: CopyState::Rebuilding, ..copy(ShardPosition::default()) }
 }
 
 fn node(name: &str, role: Role, inventory: Inventory) -> Surveyed {
@@ -49,8 +49,8 @@ fn learner(name: &str, copy: CopyReport) -> Surveyed {
     node(name, Role::Leader, Inventory { copies: vec![copy], ..Inventory::default() })
 }
 
-fn follower(position: Position) -> Surveyed {
-    let seen = vec![Seen { shard: 0, position, wall_us: position.version }];
+fn follower(position: ShardPosition) -> Surveyed {
+    let seen = vec![SeenPosition { shard: 0, position, wall_us: position.version }];
     node("follower", Role::Follower, Inventory { seen, ..Inventory::default() })
 }
 

@@ -29,7 +29,7 @@ fn regions(status: &Status) -> String {
         let nodes = status.nodes.iter().filter(|node| node.member.region == region.name);
         let well = nodes.clone().filter(|node| node.problem.is_none()).count();
         let leads =
-            status.shards.iter().filter(|shard| shard.led_from.as_ref() == Some(&region.name)).count();
+            status.shards.iter().filter(|shard| shard.primary_region.as_ref() == Some(&region.name)).count();
         let start = [region.name.clone(), format!("{well}/{}", nodes.count()), leads.to_string()];
         start.into_iter().chain(cells(Some(&region.figures))).collect()
     });
@@ -51,7 +51,7 @@ fn damage(status: &Status) -> Option<String> {
     }
     let affected = status.nodes.iter().filter(|node| node.damage != DamageReport::default());
     let rows = affected.map(|node| {
-        let DamageReport { found, repaired, rebuilding, copies_set_aside } = node.damage;
+        let DamageReport { found, repaired, rebuilding, copies_quarantined: copies_set_aside } = node.damage;
         let counts = [found, repaired, rebuilding as u64, copies_set_aside as u64];
         [node.member.name.clone()].into_iter().chain(counts.map(|count| count.to_string())).collect()
     });
@@ -63,12 +63,15 @@ fn shards(status: &Status) -> Option<String> {
         return None;
     }
     let count = |state| status.shards.iter().filter(|shard| shard.state == state).count();
-    let away = status.shards.iter().filter(|shard| shard.led_from.is_some() && shard.led_from != shard.home);
+    let away = status
+        .shards
+        .iter()
+        .filter(|shard| shard.primary_region.is_some() && shard.primary_region != shard.home);
     Some(format!(
         "{} shards with the catalog's: {} lost, {} without a leader, {} under-replicated, {} led away from home.",
         status.shards.len(),
         count(ShardState::Lost),
-        count(ShardState::Leaderless),
+        count(ShardState::NoPrimary),
         count(ShardState::UnderReplicated),
         away.count()
     ))

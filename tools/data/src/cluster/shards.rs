@@ -71,12 +71,12 @@ impl Cluster {
     }
 
     pub async fn pin(&self, shard: Shard) -> Result<Pin> {
-        Ok(Pin { shard, index: self.admin_command(cmd("SHARD.PIN").arg(shard)).await? })
+        Ok(Pin { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
     }
 
     /// Returns once `to` has the other half of every link that `from` has written.
     pub async fn drain(&self, from: Shard, to: Shard) -> Result<()> {
-        self.admin_command(cmd("SHARD.DRAIN").arg(from).arg(to)).await.map(drop)
+        self.admin_command(cmd("OUTBOX.DRAIN").arg(from).arg(to)).await.map(drop)
     }
 
     /// The shard will hand out no id up to this one. Returns the highest that is now spoken for.

@@ -2,9 +2,9 @@
 
 use liana_model::Millis;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
-use liana_model::history::{HistoryId, Position};
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_protocol::peer::Health::{Behind, Current};
-use liana_protocol::peer::{Health, HeartbeatEntry, Links};
+use liana_protocol::peer::{Connections, Health, HeartbeatEntry};
 
 use super::super::{HeartbeatRequests, Stream};
 use super::*;
@@ -17,8 +17,8 @@ struct Stage {
     now: Now,
 }
 
-fn at(version: Version) -> Position {
-    Position { history: HistoryId(1), version, ..Position::default() }
+fn at(version: Version) -> ShardPosition {
+    ShardPosition { history: HistoryId(1), version, ..ShardPosition::default() }
 }
 
 impl Stage {
@@ -36,18 +36,24 @@ impl Stage {
         stage
     }
 
-    fn hear(&mut self, from: NodeId, position: Position, health: Health) {
+    fn hear(&mut self, from: NodeId, position: ShardPosition, health: Health) {
         self.hear_late(0, from, position, health);
     }
 
-    fn hear_late(&mut self, delay: Millis, from: NodeId, position: Position, health: Health) {
+    fn hear_late(&mut self, delay: Millis, from: NodeId, position: ShardPosition, health: Health) {
         let round_trip = self.source.replicas.iter().find(|it| it.node == from).unwrap().round_trip;
         let status = HeartbeatEntry { shard: 0, position, health, may_answer: true };
-        self.source.hear(from, status, self.now.steady - round_trip - delay, &mut Links::new(6), self.now);
+        self.source.hear(
+            from,
+            status,
+            self.now.steady - round_trip - delay,
+            &mut Connections::new(6),
+            self.now,
+        );
     }
 
     /// Lets rounds of these heartbeats pass until the rule names another replica. Returns it, and how long that took.
-    fn await_move(&mut self, heartbeats: &[(NodeId, Position, Health)]) -> Option<(Choice, Millis)> {
+    fn await_move(&mut self, heartbeats: &[(NodeId, ShardPosition, Health)]) -> Option<(Choice, Millis)> {
         (250..=10_000).step_by(250).find_map(|waited| {
             self.now.steady += 250;
             heartbeats.iter().for_each(|&(from, position, health)| self.hear(from, position, health));
@@ -109,7 +115,7 @@ fn it_never_falls_back_on_another_region_or_on_an_earlier_history() {
     assert_eq!(Stage::streaming_from(NEAR).await_move(&[(FAR, at(150), Behind)]), None);
 
     let mut stage = Stage::streaming_from(FAR);
-    stage.source.advanced(Position { history: HistoryId(2), ..at(300) }, Current, stage.now);
+    stage.source.advanced(ShardPosition { history: HistoryId(2), ..at(300) }, Current, stage.now);
     assert_eq!(stage.await_move(&[(NEAR, at(400), Current)]), None);
 }
 
@@ -150,9 +156,9 @@ fn every_far_replica_is_asked_as_soon_as_the_near_one_is_not_current_though_its_
         stage.hear(NEAR, at(210), health);
         stage.source.advanced(at(210), health, stage.now);
 
-        let (mut requests, mut links) = (HeartbeatRequests::default(), Links::new(6));
+        let (mut requests, mut links) = (HeartbeatRequests::default(), Connections::new(6));
         let far = [FAR, 4];
-        far.iter().for_each(|&node| links.set_up(node, true));
+        far.iter().for_each(|&node| links.set_connected(node, true));
         stage.source.ask(&mut requests, &mut links, stage.now);
         requests.send(&mut links, stage.now);
         assert_eq!(far.map(|node| links.pending(node).is_empty()), [health == Current; 2]);

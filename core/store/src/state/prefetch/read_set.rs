@@ -2,7 +2,7 @@
 
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, Report, Write};
+use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, VersionRequest, Write};
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
@@ -34,11 +34,11 @@ impl Machine {
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
-                Command::Mirror { from, writes, .. } => {
+                Command::InverseWrites { from, writes, .. } => {
                     set.lookups.push(Lookup::Row(area.cursor(*from)));
                     writes.iter().for_each(|write| set.add_inverse_write(write));
                 }
-                Command::Barrier | Command::Settle { .. } => {}
+                Command::Barrier | Command::TrimOutbox { .. } => {}
             }
         }
         if set.new_objects > 0 {
@@ -66,7 +66,7 @@ impl ReadSet<'_> {
                     self.add_local_sides((id1, new, id2));
                 }
             }
-            Operation::AdminCommand { .. } | Operation::Reshape { .. } => {}
+            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {}
         }
     }
 
@@ -74,9 +74,9 @@ impl ReadSet<'_> {
         for assignment in &write.assignments {
             self.add_link(assignment.list, assignment.id2);
         }
-        match &write.report {
-            Some(Report::Version { list, .. }) => self.add_item(*list),
-            Some(Report::Replay(digest)) => self.add_once(digest),
+        match &write.version_request {
+            Some(VersionRequest::Version { list, .. }) => self.add_item(*list),
+            Some(VersionRequest::Replay(digest)) => self.add_once(digest),
             None => {}
         }
     }

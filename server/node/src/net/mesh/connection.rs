@@ -4,7 +4,7 @@ use std::io;
 
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
-use liana_protocol::peer::{self, Hello, LinkEvent, Links, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello, Message};
 
 use crate::net::socket::Socket;
 use crate::spacing::Spacing;
@@ -58,14 +58,14 @@ impl Connection {
         Some(self.input.drain(..=end).collect())
     }
 
-    pub fn take_messages(&mut self, events: &mut Vec<(NodeId, LinkEvent)>, now: Now) -> io::Result<()> {
+    pub fn take_messages(&mut self, events: &mut Vec<(NodeId, ConnectionEvent)>, now: Now) -> io::Result<()> {
         let Some(peer) = self.link() else { return Ok(()) };
         let mut rest = &self.input[..];
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
             if !matches!(message, Message::Ping) {
                 self.used_at = now.steady;
             }
-            events.push((peer, LinkEvent::Message(message)));
+            events.push((peer, ConnectionEvent::Message(message)));
         }
         let taken = self.input.len() - rest.len();
         discard(&mut self.input, taken);
@@ -73,11 +73,11 @@ impl Connection {
     }
 
     /// Whether it has bytes to send, but too few to be worth a packet of their own.
-    pub fn has_partial_packet(&self, links: &Links) -> bool {
+    pub fn has_partial_packet(&self, links: &Connections) -> bool {
         self.link().is_some_and(|peer| (1..FULL).contains(&links.pending(peer).len()))
     }
 
-    pub fn write(&mut self, links: &mut Links, now: Now) -> io::Result<()> {
+    pub fn write(&mut self, links: &mut Connections, now: Now) -> io::Result<()> {
         self.greeting.drain(..self.socket.write(&self.greeting)?);
         let Some(peer) = self.link().filter(|_| self.greeting.is_empty()) else { return Ok(()) };
         let sent = self.socket.write(links.pending(peer))?;

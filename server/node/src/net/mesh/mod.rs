@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use liana_model::cluster::Topology;
 use liana_model::{Millis, NodeId, Now};
-use liana_protocol::peer::timing::{GREET_WITHIN, PING_AFTER, SILENCE};
-use liana_protocol::peer::{Hello, LinkEvent, Links, Message};
+use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, SILENCE_TIMEOUT};
+use liana_protocol::peer::{ConnectionEvent, Connections, Hello, Message};
 use liana_security::Identity;
 use mio::event::Event;
 use mio::net::TcpListener;
@@ -56,7 +56,7 @@ pub struct Mesh {
     scratch: Vec<u8>,
     last_refusal: String,
     /// For the logic, which must be given them all before the next [`Mesh::send`].
-    pub events: Vec<(NodeId, LinkEvent)>,
+    pub events: Vec<(NodeId, ConnectionEvent)>,
 }
 
 impl Mesh {
@@ -149,7 +149,7 @@ impl Mesh {
     }
 
     /// Carries the logic's bytes, and dials the peers that it wants.
-    pub fn send(&mut self, links: &mut Links, now: Now) {
+    pub fn send(&mut self, links: &mut Connections, now: Now) {
         let mut keys = std::mem::take(&mut self.stirred);
         keys.extend(links.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
         keys.append(&mut self.gathering);
@@ -171,12 +171,12 @@ impl Mesh {
         links.take_wanted().into_iter().for_each(|peer| self.dial(peer, now));
     }
 
-    pub fn tick(&mut self, links: &mut Links, now: Now) {
+    pub fn tick(&mut self, links: &mut Connections, now: Now) {
         self.accept(now);
         let (mut dead, trips) = (Vec::new(), if self.identity.is_some() { 3 } else { 2 });
         for (key, connection) in &self.connections {
-            let trip = connection.peer.map_or(SILENCE, |peer| self.topology.distance(self.me, peer));
-            let patience = if connection.linked { SILENCE } else { GREET_WITHIN + trips * trip };
+            let trip = connection.peer.map_or(SILENCE_TIMEOUT, |peer| self.topology.distance(self.me, peer));
+            let patience = if connection.linked { SILENCE_TIMEOUT } else { HANDSHAKE_TIMEOUT + trips * trip };
             if now.since(connection.heard_at) > patience {
                 dead.push(key);
             } else if let Some(peer) = connection.link()
@@ -223,7 +223,7 @@ impl Mesh {
         let Connection { peer: Some(peer), linked, .. } = self.connections.remove(key) else { return };
         self.by_peer.remove(&peer);
         if linked {
-            self.events.push((peer, LinkEvent::Down));
+            self.events.push((peer, ConnectionEvent::Down));
             tracing::info!(peer = self.topology.node(peer).name, reason, "link down");
         }
     }

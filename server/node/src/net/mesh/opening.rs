@@ -3,8 +3,8 @@
 use std::io;
 
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::LinkEvent;
-use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE};
+use liana_protocol::peer::ConnectionEvent;
+use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE_TIMEOUT};
 use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
@@ -93,7 +93,7 @@ impl Mesh {
         (connection.peer, connection.linked, connection.heard_at) = (Some(peer), true, now.steady);
         connection.spacing = Spacing::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
-        self.events.push((peer, LinkEvent::Up));
+        self.events.push((peer, ConnectionEvent::Up));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
         Ok(())
     }
@@ -102,7 +102,7 @@ impl Mesh {
     fn may_displace(&self, key: usize, other: usize, peer: NodeId, now: Now) -> Result<(), &'static str> {
         let Connection { dialled, linked, opened_at, .. } = self.connections[other];
         // When both dial at once, both ends must keep the same connection: the lower node's.
-        if dialled && self.me < peer && now.since(opened_at) < SILENCE {
+        if dialled && self.me < peer && now.since(opened_at) < SILENCE_TIMEOUT {
             return Err("both ends dialled");
         }
         // TCP goes on trying to deliver a greeting long after its sender has given up, and has dialled again.

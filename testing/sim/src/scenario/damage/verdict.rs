@@ -5,7 +5,7 @@
 
 use liana_health::{ShardState, ShardStatus};
 use liana_model::cluster::Role;
-use liana_model::history::{Position, Relation};
+use liana_model::history::{Relation, ShardPosition};
 use liana_model::recovery::{CopyReport, Unreadable};
 use liana_model::{NodeId, ShardId};
 
@@ -25,7 +25,7 @@ const HANDOVER: Micros = 700 * MS;
 pub struct Survivor {
     shard: ShardId,
     node: NodeId,
-    position: Position,
+    position: ShardPosition,
     /// A follower forgets what it has seen when this run of its process ends.
     follower_life: Option<u32>,
 }
@@ -94,7 +94,7 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], stage: &mut Stage) -> C
         let status = stage.cluster.world.status(&stage.cluster.world.nodes());
         let is_right = |it: &ShardStatus| match lost.contains(&it.shard) {
             true => it.state == ShardState::Lost && !status.problems.is_empty(),
-            false => it.state > ShardState::Leaderless,
+            false => it.state > ShardState::NoPrimary,
         };
         let wrong = status.shards.iter().find(|shard| !is_right(shard));
         demand!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
@@ -110,7 +110,7 @@ fn await_handovers(lost: &[ShardId], stage: &mut Stage) -> Checked {
         let (world, shape) = (&cluster.world, cluster.world.topology());
         world.status(&world.nodes()).shards.iter().any(|it| {
             let is_moving = !lost.contains(&it.shard) && shape.placement(it.shard).is_moving();
-            is_moving && it.state == ShardState::Leaderless && it.current == it.replicas
+            is_moving && it.state == ShardState::NoPrimary && it.current == it.replicas
         })
     };
     if is_handing_over(&stage.cluster) {

@@ -22,4 +22,4 @@ pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use request::{Control, Request};
 pub use shard::ScanRequest;
-pub use write::{Place, WriteRequest};
+pub use write::{ObjectPlacement, WriteRequest};

@@ -64,7 +64,7 @@ impl User {
 
 impl Users {
     /// Digests are compared, so the time that it takes says nothing about a password.
-    pub fn admit(&self, Login { user, password }: Login) -> Result<Access, Error> {
+    pub fn authenticate(&self, Login { user, password }: Login) -> Result<Access, Error> {
         // Stock clients that were given no name send `default`.
         let name = user.filter(|name| !matches!(*name, b"" | b"default"));
         let digest: [u8; 32] = Sha256::digest(password).into();

@@ -91,7 +91,7 @@ impl<'a> Reply<'a> {
     }
 
     /// Pushes the reply that a ticket stood for.
-    pub fn redeem(&mut self, ticket: u64, reply: &[u8]) {
+    pub fn push_ticket_reply(&mut self, ticket: u64, reply: &[u8]) {
         self.raw(b">3\r\n+ticket\r\n").integer(ticket).raw(reply);
     }
 

@@ -1,6 +1,6 @@
 //! The grammar of reads.
 
-use liana_model::list::Position;
+use liana_model::list::LinkPosition;
 use liana_model::query::Query;
 use liana_model::token::Token;
 use liana_model::{Key, Millis};
@@ -117,14 +117,15 @@ fn item(form: Form, arguments: &mut Arguments) -> Parsed<(Key, Query)> {
     let query = match form {
         Form::Range => Query::Range { offset: arguments.number("the offset")?, limit: arguments.limit()? },
         Form::TimeRange => {
-            let position = Position::above(arguments.number("the high time")?);
+            let position = LinkPosition::above(arguments.number("the high time")?);
             Query::After { position, low: arguments.number("the low time")?, limit: arguments.limit()? }
         }
         Form::Page => {
-            let position = Position { time: arguments.number("the time")?, id2: arguments.number("id2")? };
+            let position =
+                LinkPosition { time: arguments.number("the time")?, id2: arguments.number("id2")? };
             Query::After { position, low: 0, limit: arguments.limit()? }
         }
-        Form::OneLink => Query::Pick(smallvec::smallvec![arguments.number("id2")?]),
+        Form::OneLink => Query::ByIds(smallvec::smallvec![arguments.number("id2")?]),
         Form::ManyLinks => many_links(arguments)?,
         Form::Count | Form::Object | Form::Batch => Query::Count,
     };
@@ -137,7 +138,7 @@ fn many_links(arguments: &mut Arguments) -> Parsed<Query> {
         ids.push(arguments.number("id2")?);
     }
     match ids.len() {
-        ..=MAX_ITEMS => Ok(Query::pick(ids)),
+        ..=MAX_ITEMS => Ok(Query::by_ids(ids)),
         _ => Err(invalid(format!("LINK.GET takes at most {MAX_ITEMS} ids"))),
     }
 }

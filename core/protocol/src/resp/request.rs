@@ -31,7 +31,7 @@ pub enum Control<'w> {
     Hello(Option<Protocol>, Option<Login<'w>>),
     Auth(Login<'w>),
     /// Something that stock clients send, and that needs no more than `OK`.
-    Courtesy,
+    NoOp,
     /// From now on, whatever must wait is answered with a ticket.
     Tickets,
     Command(CommandRequest),
@@ -47,7 +47,7 @@ pub enum Control<'w> {
     Cluster(ClusterRequest),
     Locate(Id),
     Replicas(ShardId),
-    Shape,
+    ClusterConfig,
 }
 
 impl<'w> Request<'w> {
@@ -86,9 +86,7 @@ impl<'w> Request<'w> {
             | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
                 Access::Read
             }
-            Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | Courtesy | Command(_) | Quit) => {
-                Access::Read
-            }
+            Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | Queued) => Access::Read,
             Request::Write(write) if matches!(write.operation, Add { .. } | Object { .. } | Link { .. }) => {
                 Access::Write
@@ -108,10 +106,10 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
             Control::Auth(Login { user, password: arguments.word("the password")? })
         }
         b"CLIENT" => client(arguments)?,
-        b"SELECT" if arguments.number("the database")? == 0 => Control::Courtesy,
+        b"SELECT" if arguments.number("the database")? == 0 => Control::NoOp,
         b"SELECT" => return Err(invalid("there is only database 0")),
         b"COMMAND" => Control::Command(cluster::command_request(arguments)?),
-        b"READONLY" | b"READWRITE" => Control::Courtesy,
+        b"READONLY" | b"READWRITE" => Control::NoOp,
         b"INFO" => {
             arguments.words = &[];
             Control::Info
@@ -124,7 +122,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"LINK.TYPES" => Control::LinkTypes,
         b"TOPOLOGY" => Control::Topology,
         b"CLUSTER" => Control::Cluster(cluster::cluster(arguments)?),
-        b"SHAPE.GET" => Control::Shape,
+        b"CONFIG.GET" => Control::ClusterConfig,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
         b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
         _ => return Ok(None),
@@ -164,5 +162,5 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         b"SETINFO" => arguments.word("the attribute").and_then(|_| arguments.word("the value"))?,
         _ => return Err(invalid(format!("unknown subcommand {} of CLIENT", quoted(word)))),
     };
-    Ok(Control::Courtesy)
+    Ok(Control::NoOp)
 }

@@ -14,7 +14,7 @@ use super::shard;
 #[derive(Debug)]
 pub struct WriteRequest {
     pub operation: Operation,
-    pub place: Option<Place>,
+    pub place: Option<ObjectPlacement>,
     pub once: Option<Digest>,
     pub session: Option<Token>,
     pub priority: Option<Priority>,
@@ -22,7 +22,7 @@ pub struct WriteRequest {
 
 /// Where `OBJ.ADD` should put the object.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
-pub enum Place {
+pub enum ObjectPlacement {
     Home(RegionId),
     Near(Id),
 }
@@ -36,10 +36,10 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
-        b"SHARD.PIN" | b"SHARD.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
+        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
             shard::admin_command(name, arguments)?
         }
-        b"SHAPE.SET" => shard::reshape(arguments)?,
+        b"CONFIG.SET" => shard::reshape(arguments)?,
         _ => return Ok(None),
     };
     with_options(operation, arguments).map(Some)
@@ -99,8 +99,10 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"HOME" | b"NEAR", Operation::Add { .. }) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
             }
-            (b"HOME", Operation::Add { .. }) => place = Some(Place::Home(region(arguments)?)),
-            (b"NEAR", Operation::Add { .. }) => place = Some(Place::Near(arguments.number("the id")?)),
+            (b"HOME", Operation::Add { .. }) => place = Some(ObjectPlacement::Home(region(arguments)?)),
+            (b"NEAR", Operation::Add { .. }) => {
+                place = Some(ObjectPlacement::Near(arguments.number("the id")?))
+            }
             (b"IFVERSION", Operation::Object { if_version, .. }) => {
                 set_once(if_version, arguments.number("the version")?, word)?;
             }
@@ -132,7 +134,7 @@ pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
 }
 
 /// Hashes the parsed command, so that neither case nor the order of options makes a retry differ.
-fn digest(key: &[u8], operation: &Operation, place: Option<Place>) -> Parsed<Digest> {
+fn digest(key: &[u8], operation: &Operation, place: Option<ObjectPlacement>) -> Parsed<Digest> {
     if !(1..=64).contains(&key.len()) {
         return Err(invalid("a ONCE key is 1 to 64 bytes"));
     }

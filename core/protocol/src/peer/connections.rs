@@ -17,7 +17,7 @@ const MAX_RESERVED: usize = 64 << 10;
 
 /// What the driver tells the logic.
 #[derive(Debug)]
-pub enum LinkEvent {
+pub enum ConnectionEvent {
     /// Always follows a `Down` for any earlier link to that peer. The peer may have restarted.
     Up,
     Down,
@@ -43,7 +43,7 @@ struct Link {
     sent: usize,
 }
 
-pub struct Links {
+pub struct Connections {
     links: Vec<Link>,
     unsent: BTreeSet<NodeId>,
     wanted: BTreeSet<NodeId>,
@@ -51,10 +51,10 @@ pub struct Links {
     carried: BTreeMap<NodeId, u64>,
 }
 
-impl Links {
-    pub fn new(nodes: usize) -> Links {
+impl Connections {
+    pub fn new(nodes: usize) -> Connections {
         let links = std::iter::repeat_with(Link::default).take(nodes).collect();
-        Links {
+        Connections {
             links,
             unsent: BTreeSet::new(),
             wanted: BTreeSet::new(),
@@ -69,7 +69,7 @@ impl Links {
     }
 
     /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
-    pub fn set_up(&mut self, peer: NodeId, up: bool) {
+    pub fn set_connected(&mut self, peer: NodeId, up: bool) {
         let link = &mut self.links[usize::from(peer)];
         *link = Link { up, generation: link.generation + 1, ..Link::default() };
         self.unsent.remove(&peer);
@@ -111,12 +111,12 @@ impl Links {
     }
 
     pub fn is_congested(&self, peer: NodeId) -> bool {
-        self.is_backed_up(peer)
+        self.is_congested_locally(peer)
             || self.links.get(usize::from(peer)).is_some_and(|link| link.is_congested_downstream)
     }
 
     /// Whether the bytes that are pending here congest the link by themselves.
-    pub fn is_backed_up(&self, peer: NodeId) -> bool {
+    pub fn is_congested_locally(&self, peer: NodeId) -> bool {
         self.pending(peer).len() > self.congested_past
     }
 
@@ -166,7 +166,7 @@ impl Links {
     }
 
     /// How many bytes have gone to each peer since the last call.
-    pub fn take_carried(&mut self) -> BTreeMap<NodeId, u64> {
+    pub fn take_bytes_sent(&mut self) -> BTreeMap<NodeId, u64> {
         std::mem::take(&mut self.carried)
     }
 

@@ -6,19 +6,19 @@ use crate::Id;
 use crate::cluster::scramble;
 
 #[derive(Clone, Debug)]
-pub struct Filter(Vec<u64>);
+pub struct BloomFilter(Vec<u64>);
 
 /// A member, hashed.
 #[derive(Clone, Copy, Debug)]
-pub struct Mark {
+pub struct BloomHash {
     place: u32,
     bits: u64,
 }
 
-impl Mark {
-    pub fn of_id(id: Id) -> Mark {
+impl BloomHash {
+    pub fn of_id(id: Id) -> BloomHash {
         let hash = scramble(id);
-        Mark { place: (hash >> 32) as u32, bits: bits(hash) }
+        BloomHash { place: (hash >> 32) as u32, bits: bits(hash) }
     }
 }
 
@@ -26,9 +26,9 @@ fn bits(hash: u64) -> u64 {
     (0..4).fold(0, |bits, part| bits | 1 << (hash >> (6 * part) & 63))
 }
 
-impl Filter {
-    pub fn new(bytes: usize) -> Filter {
-        Filter(vec![0; bytes.div_ceil(8).max(1)])
+impl BloomFilter {
+    pub fn new(bytes: usize) -> BloomFilter {
+        BloomFilter(vec![0; bytes.div_ceil(8).max(1)])
     }
 
     pub fn bytes(&self) -> usize {
@@ -36,18 +36,18 @@ impl Filter {
     }
 
     #[inline]
-    pub fn insert(&mut self, mark: Mark) {
+    pub fn insert(&mut self, mark: BloomHash) {
         let at = self.word_of(mark);
         self.0[at] |= mark.bits;
     }
 
     #[inline]
-    pub fn may_have(&self, mark: Mark) -> bool {
+    pub fn may_contain(&self, mark: BloomHash) -> bool {
         self.0[self.word_of(mark)] & mark.bits == mark.bits
     }
 
     #[inline]
-    fn word_of(&self, mark: Mark) -> usize {
+    fn word_of(&self, mark: BloomHash) -> usize {
         ((u64::from(mark.place) * self.0.len() as u64) >> 32) as usize
     }
 }
@@ -58,9 +58,10 @@ mod tests {
 
     #[test]
     fn with_two_bytes_for_each_member_it_has_them_all_and_few_others() {
-        let mut filter = Filter::new(20_000);
-        (0..10_000).for_each(|id| filter.insert(Mark::of_id(id)));
-        let found = |ids: std::ops::Range<Id>| ids.filter(|&id| filter.may_have(Mark::of_id(id))).count();
+        let mut filter = BloomFilter::new(20_000);
+        (0..10_000).for_each(|id| filter.insert(BloomHash::of_id(id)));
+        let found =
+            |ids: std::ops::Range<Id>| ids.filter(|&id| filter.may_contain(BloomHash::of_id(id))).count();
         assert_eq!(found(0..10_000), 10_000);
         assert!(found(10_000..20_000) < 100);
     }

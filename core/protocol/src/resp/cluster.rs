@@ -68,11 +68,11 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.types", 1, READ, 0),
     command("locate", 2, READ, 1),
     command("topology", 1, READ, 0),
-    command("shape.get", 1, ADMIN, 0),
-    command("shape.set", 2, ADMIN, 0),
+    command("config.get", 1, ADMIN, 0),
+    command("config.set", 2, ADMIN, 0),
     command("shard.arrived", 3, ADMIN, 0),
-    command("shard.drain", 3, ADMIN, 0),
-    command("shard.pin", 2, ADMIN, 0),
+    command("outbox.drain", 3, ADMIN, 0),
+    command("shard.readview", 2, ADMIN, 0),
     command("shard.replicas", 2, ADMIN, 0),
     command("shard.reserve", 3, ADMIN, 0),
     command("shard.scan", 4, ADMIN, 0),
@@ -131,7 +131,7 @@ mod tests {
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
 
     use super::*;
-    use crate::client::{ParseError, ReadRequest, Request};
+    use crate::resp::{ParseError, ReadRequest, Request};
 
     #[test]
     fn the_parser_knows_every_listed_command_and_needs_arguments_exactly_where_the_list_says_so() {

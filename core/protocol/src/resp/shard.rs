@@ -25,10 +25,10 @@ pub(super) fn shard(arguments: &mut Arguments) -> Parsed<ShardId> {
 pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let this = shard(arguments)?;
     let admin_command = match name {
-        b"SHARD.PIN" => AdminCommand::Pin,
-        b"SHARD.DRAIN" => AdminCommand::Drain(shard(arguments)?),
-        b"SHARD.ARRIVED" => AdminCommand::Arrived(arguments.number("the epoch")?),
-        _ => AdminCommand::Reserve(arguments.number("the id")?),
+        b"SHARD.READVIEW" => AdminCommand::OpenReadView,
+        b"OUTBOX.DRAIN" => AdminCommand::DrainOutbox(shard(arguments)?),
+        b"SHARD.ARRIVED" => AdminCommand::CheckArrived(arguments.number("the epoch")?),
+        _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: this, admin_command })
 }
@@ -39,8 +39,8 @@ pub(super) fn reshape(arguments: &mut Arguments) -> Parsed<Operation> {
     if next.epoch() != present.epoch() + 1 {
         return Err(ParseError::Invalid(Code::Conflict.because(format!("the epoch is {}", present.epoch()))));
     }
-    present.check_descent(&next).map_err(|error| invalid(error.to_string()))?;
-    arguments.end().map(|()| Operation::Reshape { shape: shape.to_vec().into() })
+    present.check_successor(&next).map_err(|error| invalid(error.to_string()))?;
+    arguments.end().map(|()| Operation::Reconfigure { config: shape.to_vec().into() })
 }
 
 pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
@@ -55,7 +55,7 @@ pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(ScanRequest { scan: Scan { shard, pin, cursor, digest: digest.is_some() }, replica })
+    Ok(ScanRequest { scan: Scan { shard, read_view: pin, cursor, digest: digest.is_some() }, replica })
 }
 
 fn replica_of(shard: ShardId, arguments: &mut Arguments) -> Parsed<NodeId> {

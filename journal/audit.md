@@ -360,3 +360,26 @@ statements in the documents that were too hopeful or too broad. Those are correc
 
 The auditor corrected the checker twice after seeing a verdict, and nobody has reviewed those changes. It had demanded that a restarted region refuse even the shards whose majority
 is inside it, and it had assumed that every fallback happens within 3 s.
+
+## A review of the last changes to the damage checks
+
+A reviewer who had written none of them read commits ed2add3, b83e8b3, d908ab7 and 0eb548f, and tested them at 1341b4e. **All four are sound.**
+
+**The check of the best copy (ed2add3).** The old check was wrong for damage seeds 402359 and 416739. In both, a damaged copy stood later in the true history than the best position
+(entry 103 against 102, and 16 against 13). Its failover log was unreadable and so looked empty, which made the old check call the copy diverged.
+The new case needs both positions to lie in the simulator's own record of one history, and that record only grows. So it cannot accept a fork or an older copy.
+With the fix of b83e8b3 taken out, the new check still fails seeds 415411 and 415933, which are real losses.
+One limit is older than the change: the check compares positions, and does not ask how many of the copy's rows are readable. In seed 416739 the injected damage covered all of them.
+
+**A snapshot that proves a divergence (b83e8b3).** The new case cannot fire on a healthy shard. It needs a snapshot that has a lower version than the replica, at a log position
+that is not lower. Along one history the version, the term and the index never fall, so an old or delayed snapshot, or a lagging replica's, is lower in position too.
+To test that, every replica's state after every iteration was treated as a snapshot, and judged against the shard's last 12 positions.
+That made 1.3 billion pairs in 600 ordinary seeds and 500 damage seeds, leaving out the shards that were allowed to fork. In 79 million the snapshot was the older one, and the case never fired.
+Those seeds also delivered 13 real snapshots that were older than their receivers, and none was taken for a divergence.
+Without the fix, both seeds fail, and `make test` replays them. They depend on a narrow race, so a change to the simulator's random draws would end that cover; no story replaces them yet.
+
+| Changed test | Verdict |
+|---|---|
+| The stories' `recover_all` (d908ab7) | Stricter, by two assertions. Only one story ends with unrecovered forks: two shards with no items, and the catalog, which that story does not use. |
+| The planted defect *old-barrier* (d908ab7) | Stricter. It now plants one fault and not two, and a story still catches it. |
+| The story of a voter on an old disk (0eb548f) | New, and the older story is kept. It passes on the real code, and is the only story of its file that fails with *forgotten-arrival*. |

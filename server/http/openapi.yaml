@@ -9,7 +9,7 @@ info:
     `data` when they are UTF-8, and `data_base64` otherwise.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 
-# A cluster without passwords asks for none.
+# A cluster without passwords needs no authentication.
 security: [{}, {password: []}]
 
 paths:
@@ -18,8 +18,8 @@ paths:
       operationId: addObject
       summary: Create an object with a new id (OBJ.ADD)
       parameters:
-        - {name: home, in: query, description: "Its home region; by default the follower's.", schema: &name {$ref: "#/components/schemas/Name"}}
-        - {name: near, in: query, description: "Instead of `home`: put it on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
+        - {name: home, in: query, description: "The object's home region. The default is the follower's region.", schema: &name {$ref: "#/components/schemas/Name"}}
+        - {name: near, in: query, description: "Instead of `home`: put the object on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
         - &session {$ref: "#/components/parameters/session"}
         - &once {$ref: "#/components/parameters/once"}
         - &priority {$ref: "#/components/parameters/priority"}
@@ -161,10 +161,10 @@ paths:
     parameters:
       - *id1
       - *type
-      - {name: ids, in: path, required: true, description: "Up to 1,000, with commas between.", example: "2,3", schema: {type: string, pattern: "^[0-9]{1,19}(,[0-9]{1,19})*$"}}
+      - {name: ids, in: path, required: true, description: "Up to 1,000 ids, separated by commas.", example: "2,3", schema: {type: string, pattern: "^[0-9]{1,19}(,[0-9]{1,19})*$"}}
     get:
       operationId: getLinks
-      summary: Read those of the links to these ids that exist (LINK.GET)
+      summary: Read the links to these ids, leaving out any that do not exist (LINK.GET)
       parameters: *readOptions
       responses: *links
 
@@ -269,7 +269,7 @@ paths:
             example: {inverse: friend}
             schema: {type: object, additionalProperties: false, properties: {inverse: &nameOrNull {oneOf: [*name, {type: "null"}]}}}
       responses:
-        "200": {description: "It is defined, now or earlier.", content: {application/json: {schema: *linkType}}}
+        "200": {description: "The type is defined, by this request or an earlier one.", content: {application/json: {schema: *linkType}}}
         <<: *errors
 
   /v1/topology:
@@ -305,7 +305,7 @@ paths:
       summary: Find an id's shard (LOCATE)
       responses:
         "200":
-          description: The shard, its home region, and the node that orders its writes, if one is known.
+          description: The shard, its home region, and in `leader` the node that holds its primary, if that is known.
           content:
             application/json:
               schema:
@@ -322,7 +322,7 @@ components:
     session:
       name: session
       in: query
-      description: A token from an earlier write. A read sees all that it covers, and a write's token covers it too.
+      description: A token from an earlier write. A read sees every write that the token covers. A write returns a new token that covers those writes too.
       schema: {type: string}
     max_age_ms:
       name: max_age_ms
@@ -342,7 +342,7 @@ components:
     priority:
       name: priority
       in: query
-      description: An overloaded follower refuses the lowest first. Give every request of one page the same.
+      description: An overloaded follower sheds the lowest priorities first. Use the same priority for all requests of one page.
       schema: {type: integer, minimum: 0, maximum: 99}
     if_version:
       name: if_version
@@ -358,13 +358,13 @@ components:
         - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
         - 404 `NOTFOUND`.
         - 409 `CONFLICT`: `if_version` did not match.
-        - 422 `ERR`: it is well formed and still wrong, as with an undefined link type or a garbled token.
+        - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
     Failed:
       description: |
-        - 503 `UNAVAILABLE`: a read cannot be answered rightly now; or a write was refused, and never takes effect.
-        - 504 `UNKNOWN`: the write may take effect or not. Send it again with the same `once`.
+        - 503 `UNAVAILABLE`: a read cannot be answered correctly now, or a write was refused and will never take effect.
+        - 504 `UNKNOWN`: the write may or may not take effect. Send it again with the same `once`.
       content: {application/json: {schema: *error}}
     NothingToChange:
       description: There is no such object or link. The `token` covers its absence.
@@ -395,7 +395,7 @@ components:
     Count:
       type: object
       required: [version, count]
-      properties: &count {version: *decimal, count: {type: integer, description: Of the whole list.}}
+      properties: &count {version: *decimal, count: {type: integer, description: The number of links in the whole list.}}
     List:
       type: object
       required: [version, count, links]

@@ -183,7 +183,7 @@ fn objects_refused_by_a_lone_server_after_damage(extension: &str, restarts: usiz
         let mut server = site.spawn(&format!("serve --data data --port {}", site.port));
         eventually("it names a remedy", || server.output().contains("liana recover"));
         assert!(start > 0 || server.output().contains("the store is damaged"));
-        assert!(site.fail(&format!("status --connect {}", site.address())).contains("not well"));
+        assert!(site.fail(&format!("status --connect {}", site.address())).contains("not healthy"));
         refused.push(ledger.count_refused(&mut Client::connect(&site.address())));
         server.stop(Signal::KILL);
     }

@@ -39,7 +39,7 @@ fn fails(mut process: Process) -> String {
 fn await_status(site: &Site, words: &str) -> String {
     obtain(words, || {
         let mut status = follow(site, "liana status", &[]);
-        assert_eq!(status.wait().success(), status.output().contains("All is well"));
+        assert_eq!(status.wait().success(), status.output().contains("The cluster is healthy"));
         Some(status.output()).filter(|output| output.contains(words))
     })
 }
@@ -78,7 +78,7 @@ fn ids_on(db: &mut Client, shard: u64) -> Vec<u64> {
 
 #[track_caller]
 fn assert_whole(site: &Site, dev: &Dev, ledger: &mut Ledger) {
-    await_status(site, "All is well");
+    await_status(site, "The cluster is healthy");
     for region in &dev.cluster.regions {
         ledger.add(&mut dev.client(region), 10);
         ledger.audit(&mut dev.client(region)).unwrap();
@@ -168,7 +168,7 @@ fn a_shard_whose_voters_are_all_empty_is_recovered_from_a_learner_while_the_othe
     let start_empty = follow(&site, "liana recover --shard SHARD --empty --accept-loss", &[("SHARD", "0")]);
     assert!(fails(start_empty).contains(&format!("{learner} did not answer")));
     dev.fault(&format!("start {learner}"));
-    eventually("every node answers", || assessment(&site)["silent"] == serde_json::json!([]));
+    eventually("every node answers", || assessment(&site)["unreachable"] == serde_json::json!([]));
 
     let order = "liana recover --shard SHARD --from NODE --accept-loss";
     succeeds(follow(&site, order, &[("SHARD", "0"), ("NODE", learner)]));
@@ -187,7 +187,7 @@ fn roll_back_past_a_link(site: &Site, dev: &Dev, ledger: &mut Ledger) -> (u64, u
     db.insist(&format!("LINK.ADD {fan} likes {post} TIME 5 DATA hello"));
     // Enough entries for this branch of the history to be plainly the longer one.
     (0..100).for_each(|count| _ = db.insist(&format!("OBJ.PUT {fan} user {count}")));
-    await_status(site, "All is well");
+    await_status(site, "The cluster is healthy");
     succeeds(follow(site, "liana check", &[]));
 
     replace_disks(dev, &VOTERS, restore_disk_snapshot);
@@ -219,7 +219,7 @@ fn a_recovery_that_loses_writes_says_so_and_keeps_the_other_copies_and_check_rep
                 .contains("of writes, from")
         );
     }
-    await_status(&site, "All is well");
+    await_status(&site, "The cluster is healthy");
     ["a", "b"].iter().for_each(|region| assert_eq!(dev.client(region).data(fan), None));
     assert!(fails(follow(&site, "liana check", &[])).contains(&format!("({fan}, likes, {post}) is missing")));
     assert!(succeeds(follow(&site, "liana check --repair", &[])).contains("Links that were repaired: 1"));
@@ -227,11 +227,11 @@ fn a_recovery_that_loses_writes_says_so_and_keeps_the_other_copies_and_check_rep
         dev.client("a").call(&format!("LINK.RANGE {fan} likes 0 9 FRESH"));
     assert_eq!(likes, [(post, 5, "hello".into())]);
 
-    assert!(await_status(&site, "All is well").contains("COPIES SET ASIDE"));
+    assert!(await_status(&site, "The cluster is healthy").contains("QUARANTINED COPIES"));
     assert!(succeeds(follow(&site, "liana recover", &[])).contains("superseded"));
     fails(follow(&site, "liana recover --discard", &[]));
     succeeds(follow(&site, "liana recover --discard --accept-loss", &[]));
-    assert_eq!(assessment(&site)["set_aside"], serde_json::json!([]));
+    assert_eq!(assessment(&site)["quarantined"], serde_json::json!([]));
     assert_whole(&site, &dev, &mut ledger);
 }
 
@@ -301,6 +301,6 @@ fn a_damaged_lone_server_keeps_running_and_salvages_what_can_be_read() {
         missing.iter().all(|id| ranges.iter().any(|range| range.contains(id))),
         "a loss was not reported"
     );
-    await_status(&site, "All is well");
+    await_status(&site, "The cluster is healthy");
     succeeds(follow(&site, "liana check --repair", &[]));
 }

@@ -11,7 +11,7 @@ const TOO_FAR_BEHIND: Millis = 2000;
 const EXAMPLES: usize = 3;
 
 /// The one problem of a cluster whose nodes are all empty. Its shards' other troubles only follow from it.
-pub const NO_HISTORY: &str = "no node has a history, so every shard refuses: run `liana bootstrap` if the cluster is new; \
+pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `liana bootstrap` if the cluster is new; \
     if it is not, its disks are missing";
 
 /// The worst one. Figures are left out, so that nodes with the same trouble can be named together.
@@ -23,14 +23,14 @@ pub fn of_node(report: &Report) -> Option<String> {
         (any(Condition::ReadOnly), "cannot write to disk"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
-        (follower.audit_mismatches > 0, "the auditor has found wrong entries"),
+        (follower.audit_mismatches > 0, "the auditor has found wrong cache entries"),
         (follower.unreadable > 0, "cannot read some shards"),
         (follower.unwritable > 0, "cannot write to some shards"),
         (report.damage.rebuilding > 0, "some replicas are being rebuilt"),
         (report.replicas.iter().any(|replica| !replica.may_answer), "has restarted, and has not caught up"),
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
-        (follower.remote > 0, "misses go to another region"),
+        (follower.remote > 0, "cache misses go to another region"),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
     problems.into_iter().find(|problem| problem.0).map(|problem| problem.1.into())
@@ -44,7 +44,7 @@ pub fn of_cluster<'a>(
     let mut lines = of_lost_shards(shards);
     lines.extend(of_restarted_shards(shards));
     for (state, problem) in [
-        (ShardState::NoPrimary, "no leader"),
+        (ShardState::NoPrimary, "no primary"),
         (ShardState::AwaitingVoters, "recovered, but no writes until its voters are rebuilt"),
         (ShardState::UnderReplicated, "under-replicated"),
     ] {
@@ -79,7 +79,7 @@ fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
     let waiting: Vec<_> = shards.iter().filter(is_waiting).map(|it| it.shard).collect();
     (!waiting.is_empty()).then(|| {
         format!(
-            "{}: no replica may answer, because each that runs has restarted and has not caught up; start the missing \
+            "{}: no replica may answer, because every running replica has restarted and not caught up; start the missing \
              voters, or restart the running ones with `liana serve --trust-disk` if their disks are not old copies",
             name_shards(&waiting)
         )

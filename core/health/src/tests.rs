@@ -50,7 +50,7 @@ fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
 fn a_stuck_node_is_not_believed_when_it_says_that_it_leads() {
     let mut cluster = cluster();
     report(&mut cluster[0]).age_ms = 60_000;
-    assert_eq!(Status::new(&cluster).problems, ["shard 0: no leader", "node east-leader: stuck"]);
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: no primary", "node east-leader: stuck"]);
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn a_shard_whose_running_replicas_have_all_restarted_says_what_ends_the_wait() {
     assert!(problem.starts_with("shard 0: no replica may answer") && problem.contains("--trust-disk"));
 
     report(&mut cluster[0]).replicas[0].may_answer = true;
-    assert_eq!(Status::new(&cluster).problems[0], "shard 0: no leader");
+    assert_eq!(Status::new(&cluster).problems[0], "shard 0: no primary");
 }
 
 #[test]

@@ -1,7 +1,7 @@
-// One id: its object, its version in each region, and its lists.
+// The explorer view, which shows one id: its object, its version in each region, and its lists.
 
 import { brief, data, linkTime, plural, time } from "./format.js";
-import { ask, byId, h, itemLink, note, pill, row, show, table } from "./page.js";
+import { fetchJson, byId, h, itemLink, note, pill, row, show, table } from "./page.js";
 
 const PAGE = 10;
 const BATCH = 1000;
@@ -9,7 +9,7 @@ const TRAIL = 6;
 const SHOWN_CHARACTERS = 20_000;
 
 const trail = [];
-/** Refreshes the open item's cards. It does nothing to those of an item opened later. */
+/** Refreshes the cards of the item that is open. Opening another item replaces this function. */
 let refreshOpen = async () => {};
 
 export const refresh = () => refreshOpen();
@@ -37,36 +37,36 @@ export async function open(id) {
   }
 }
 
-/** One answer for each item, though any may be an `error`. */
+/** Returns one answer for each item. Any answer may be an `error`. */
 async function read(items) {
   const answers = [];
   for (let start = 0; start < items.length; start += BATCH) {
-    answers.push(...(await ask("read", { items: items.slice(start, start + BATCH) })).items);
+    answers.push(...(await fetchJson("read", { items: items.slice(start, start + BATCH) })).items);
   }
   return answers;
 }
 
-function sound(answer) {
+function orThrow(answer) {
   if (answer?.error) throw new Error(`${answer.error.code} ${answer.error.message}`);
   return answer;
 }
 
 async function objectCard(id) {
-  const [[answer], place] = await Promise.all([read([{ read: "object", id }]), ask(`locate/${id}`)]);
-  const object = sound(answer);
+  const [[answer], location] = await Promise.all([read([{ read: "object", id }]), fetchJson(`locate/${id}`)]);
+  const object = orThrow(answer);
   return [
     h("h2", {}, `Object ${id}`, object && pill("good", object.type)),
-    note(`Shard ${place.shard}, at home in ${place.home}, led by ${place.leader ?? "nobody that this follower knows of"}.`),
+    note(`Shard ${location.shard}. Home region: ${location.home}. Primary: ${location.leader ?? "unknown"}.`),
     object ? h("pre", {}, data(object).slice(0, SHOWN_CHARACTERS) || "(no data)") : note("There is no object with this id. It may still have links."),
   ];
 }
 
 async function versionsCard(id) {
-  const { regions } = await ask(`versions/${id}`);
+  const { regions } = await fetchJson(`versions/${id}`);
   const newest = regions.reduce((most, { version }) => (BigInt(version ?? 0) > most ? BigInt(version) : most), 0n);
   const state = ({ version, problem }) => {
     if (problem) return pill("bad", problem);
-    // Absence has no version, so there is no telling whether it came before the object or after.
+    // An absent object has no version, so this region may be either behind the creation or ahead, after a deletion.
     if (version === "0") return pill(newest > 0n ? "warn" : "", "absent");
     return BigInt(version) === newest ? pill("good", "newest") : pill("warn", `older by ${time(Number(newest - BigInt(version)) / 1000)}`);
   };
@@ -75,24 +75,24 @@ async function versionsCard(id) {
 }
 
 async function listCards(id1) {
-  const { types } = await ask("link-types");
+  const { types } = await fetchJson("link-types");
   const lists = await read(types.map(({ type }) => ({ read: "range", id1, type, limit: PAGE })));
-  const cards = lists.flatMap((list, place) => (sound(list).count > 0 ? [listCard(id1, types[place].type, list)] : []));
+  const cards = lists.flatMap((list, index) => (orThrow(list).count > 0 ? [listCard(id1, types[index].type, list)] : []));
   return cards.length > 0 ? Promise.all(cards) : [h("section", { class: "wide" }, h("h2", {}, "Links"), note("No link starts at this id."))];
 }
 
 async function listCard(id1, type, first) {
-  const [links, more] = [table(["To", "Time", "What is there"], [], "links"), h("button", {}, "More")];
+  const [links, more] = [table(["To", "Time", "Target"], [], "links"), h("button", {}, "More")];
   let last;
   const add = async (page) => {
     const targets = await read(page.links.map(({ id2 }) => ({ read: "object", id: id2 })));
-    links.tBodies[0].append(...page.links.map((link, place) => row(linkCells(link, targets[place]))));
+    links.tBodies[0].append(...page.links.map((link, index) => row(linkCells(link, targets[index]))));
     last = page.links.at(-1);
     more.hidden = page.links.length < PAGE || links.tBodies[0].rows.length >= page.count;
   };
   more.onclick = async () => {
     more.disabled = true;
-    const next = ask(`lists/${id1}/${type}/page?time=${last.time}&id2=${last.id2}&limit=${PAGE}`).then(add);
+    const next = fetchJson(`lists/${id1}/${type}/page?time=${last.time}&id2=${last.id2}&limit=${PAGE}`).then(add);
     more.textContent = await next.then(() => "More", (error) => `${error.message}. Try again`);
     more.disabled = false;
   };

@@ -1,4 +1,4 @@
-// Figures, in few digits. One that is not known is a dash.
+// Formats numbers compactly. An unknown value is shown as a dash.
 
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const known = (format) => (value) => (value == null ? "–" : format(value));

@@ -1,9 +1,9 @@
-// Chooses the view by the address, and keeps it live.
+// Chooses the view from the URL, and refreshes it every second.
 
 import * as explorer from "./explorer.js";
 import { plural } from "./format.js";
 import { hotItems, showNodes, showRegions, showTiles } from "./overview.js";
-import { ask, byId, h, show } from "./page.js";
+import { fetchJson, byId, h, show } from "./page.js";
 import { showLag, showShards } from "./placement.js";
 
 const REFRESH_MS = 1000;
@@ -25,15 +25,15 @@ function suggest() {
   show(byId("item"), h("section", {}, h("h2", {}, "Or start from a hot item"), hotItems(status)));
 }
 
-function showVerdict(tone, text) {
-  byId("verdict").className = tone;
-  show(byId("verdict"), new Text(text));
+function showHealth(tone, text) {
+  byId("health").className = tone;
+  show(byId("health"), new Text(text));
 }
 
 function showCluster() {
   const { problems, regions, nodes, shards } = status;
-  showVerdict(problems.length > 0 ? "bad" : "good", problems.length > 0 ? plural(problems.length, "problem") : "All is well");
-  byId("census").textContent = [plural(regions.length, "region"), plural(nodes.length, "node"), plural(shards.length, "shard")].join(" · ");
+  showHealth(problems.length > 0 ? "bad" : "good", problems.length > 0 ? plural(problems.length, "problem") : "The cluster is healthy");
+  byId("summary").textContent = [plural(regions.length, "region"), plural(nodes.length, "node"), plural(shards.length, "shard")].join(" · ");
   byId("problems").hidden = problems.length === 0;
   show(byId("problems"), problems.map((problem) => h("li", {}, problem)));
   show(byId("hot"), hotItems(status));
@@ -41,15 +41,15 @@ function showCluster() {
 }
 
 async function refreshCluster() {
-  const answer = await ask("status").catch(() => null);
+  const answer = await fetchJson("status").catch(() => null);
   byId("cluster").classList.toggle("stale", !answer);
-  if (!answer) return showVerdict("bad", "This follower does not answer");
+  if (!answer) return showHealth("bad", "This follower does not answer");
   status = answer;
   showCluster();
 }
 
-/** Never two at once, and none for a tab that nobody is looking at. */
-async function keep(refresh) {
+/** Refreshes never overlap, and are skipped while the tab is hidden. */
+async function refreshForever(refresh) {
   for (;;) {
     await Promise.all([document.hidden || refresh(), new Promise((wake) => setTimeout(wake, REFRESH_MS))]);
   }
@@ -64,5 +64,5 @@ byId("open").onsubmit = (event) => {
 };
 addEventListener("hashchange", route);
 route();
-keep(refreshCluster);
-keep(explorer.refresh);
+refreshForever(refreshCluster);
+refreshForever(explorer.refresh);

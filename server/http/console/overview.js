@@ -1,15 +1,15 @@
-// The cluster's figures: in all, by region and by node, and the hottest items.
+// The cluster's metrics: in total, by region and by node, and the hottest items.
 
 import { bytes, count, percent, plural, time } from "./format.js";
 import { byId, h, itemLink, note, pill, show, table } from "./page.js";
 import { regionName } from "./placement.js";
 
 const HISTORY = 60;
-const MOST_NODES = 40;
+const MAX_NODES = 40;
 const READS_PER_RENDER = 10;
 
 const TILES = [
-  ["reads", "Reads a second", count, (total) => `as in ${count(total.reads / READS_PER_RENDER)} feed renders`],
+  ["reads", "Reads a second", count, (total) => `equal to ${count(total.reads / READS_PER_RENDER)} feed renders`],
   ["hit_rate", "Hit rate", percent, (total) => `${bytes(total.cache_bytes)} cached`],
   ["read_p99_ms", "Read latency, p99", time, (total) => `median ${time(total.read_p50_ms)}`],
   ["writes", "Writes a second", count, (total) => `median ${time(total.write_p50_ms)}`],
@@ -43,7 +43,7 @@ export function showTiles({ total }) {
   show(byId("tiles"), TILES.map(tile));
 }
 
-/** From zero, so that noise does not look like news. */
+/** The axis starts at zero, so that small fluctuations look small. */
 function sparkline(values) {
   const [top, end] = [Math.max(...values) || 1, Math.max(1, values.length - 1)];
   const points = values.map((value, index) => `${(index / end).toFixed(3)},${(1 - value / top).toFixed(3)}`).join(" ");
@@ -55,15 +55,15 @@ export function showRegions(status) {
   const mark = (node) => h("span", { class: `node ${node.role} ${tone(node)}`, title: `${node.name}: ${node.problem ?? "healthy"}` });
   const rows = status.regions.map(({ name, figures }) => {
     const nodes = status.nodes.filter((node) => node.region === name).sort((a, b) => b.role.localeCompare(a.role));
-    const heard = nodes.some((node) => node.figures);
-    return [regionName(status, name), h("div", { class: "marks" }, nodes.map(mark)), ...cells(heard ? figures : null)];
+    const hasReports = nodes.some((node) => node.figures);
+    return [regionName(status, name), h("div", { class: "marks" }, nodes.map(mark)), ...cells(hasReports ? figures : null)];
   });
   show(byId("regions"), table(["Region", "Nodes", ...Object.keys(COLUMNS)], rows, "named"));
 }
 
 export function showNodes(status) {
   const found = status.nodes.filter((node) => node.name.includes(byId("filter").value.trim().toLowerCase()));
-  const rows = found.sort((a, b) => severity(b) - severity(a)).slice(0, MOST_NODES).map((node) => [
+  const rows = found.sort((a, b) => severity(b) - severity(a)).slice(0, MAX_NODES).map((node) => [
     h("span", { title: `HTTP on ${node.http}, version ${node.version ?? "unknown"}` }, regionName(status, node.region, node.name)),
     pill(tone(node), node.problem ?? "healthy"),
     ...cells(node.role === "leader" ? { ...node.figures, reads: null, writes: null, failures: null } : node.figures),
@@ -72,7 +72,7 @@ export function showNodes(status) {
   ]);
   const more = found.length - rows.length;
   show(byId("nodes"), table(["Node", "State", ...Object.keys(COLUMNS), "Up", "Clients"], rows, "named"),
-    more > 0 ? note(`And ${plural(more, "more node")}. Those in trouble come first; filter to find another.`) : null);
+    more > 0 ? note(`And ${plural(more, "more node")}. Unhealthy nodes come first; filter to find another.`) : null);
 }
 
 export function hotItems({ hot }) {

@@ -1,7 +1,7 @@
-// Building the page, and asking the node. Text only ever becomes a text node, so stored data cannot be markup.
+// Helpers that build the page and call the node. Text only ever becomes a text node, so stored data cannot be markup.
 
 const SVG = new Set(["svg", "polyline", "polygon"]);
-const PATIENCE_MS = 8000;
+const TIMEOUT_MS = 8000;
 
 export const byId = (id) => document.getElementById(id);
 
@@ -16,8 +16,8 @@ export function h(tag, { style = {}, ...attributes }, ...children) {
 /** Changes only what differs, so that a click, a tooltip or a selection outlives the next refresh. */
 export function show(parent, ...children) {
   const wanted = children.flat().filter((child) => child != null);
-  wanted.forEach((fresh, place) => {
-    const old = parent.childNodes[place];
+  wanted.forEach((fresh, index) => {
+    const old = parent.childNodes[index];
     if (!old) parent.append(fresh);
     else if (fresh.nodeType === Node.ELEMENT_NODE && old.cloneNode().isEqualNode(fresh.cloneNode())) show(old, [...fresh.childNodes]);
     else if (!old.isEqualNode(fresh)) old.replaceWith(fresh);
@@ -37,9 +37,9 @@ export const note = (...text) => h("p", { class: "faint" }, ...text);
 export const itemLink = (id, ...text) => h("a", { href: `#explore/${id}` }, id, ...text);
 
 /** Paths are relative, so the console also works under a proxy's prefix. */
-export async function ask(path, body) {
+export async function fetchJson(path, body) {
   const post = body && { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
-  const response = await fetch(`v1/${path}`, { ...post, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(`v1/${path}`, { ...post, signal: AbortSignal.timeout(TIMEOUT_MS) });
   const answer = await response.json();
   if (!response.ok) throw new Error(`${answer.code} ${answer.message}`);
   return answer;

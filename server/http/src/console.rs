@@ -1,4 +1,4 @@
-//! The console's files, and the questions that only it asks.
+//! The web console's static files, and the routes that only the console uses.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,14 +17,14 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 
 use crate::api::{Decimal, Path};
-use crate::failure::Result;
+use crate::error::Result;
 use crate::gateway::{Command, Gateway};
-use crate::survey::{self, Peers};
+use crate::survey::{self, NodeClient};
 
-/// However many are watching, the nodes are asked no more often than this.
-const SURVEY_EVERY: Duration = Duration::from_millis(800);
+/// The nodes are surveyed at most this often, however many consoles are open.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
 /// How many of a region's followers to try for its version of an object.
-const TRIES: usize = 2;
+const FOLLOWERS_TO_TRY: usize = 2;
 
 macro_rules! asset {
     ($name:literal, $kind:literal) => {
@@ -50,15 +50,16 @@ const FILES: [(&str, &str, &str); 9] = [
 
 struct Console {
     follower: Arc<Gateway>,
-    peers: Peers,
+    node_client: NodeClient,
+    /// The last survey's time and JSON.
     latest: Mutex<Option<(Instant, Bytes)>>,
 }
 
-pub fn routes(follower: Arc<Gateway>, peers: Peers) -> Router {
+pub fn routes(follower: Arc<Gateway>, node_client: NodeClient) -> Router {
     let files = FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
         router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)))
     });
-    let console = Console { follower, peers, latest: Mutex::default() };
+    let console = Console { follower, node_client, latest: Mutex::default() };
     files
         .route("/v1/status", get(status))
         .route("/v1/versions/{id}", get(versions))
@@ -69,9 +70,9 @@ pub fn routes(follower: Arc<Gateway>, peers: Peers) -> Router {
 async fn status(State(console): State<Arc<Console>>) -> Result<impl IntoResponse> {
     let mut latest = console.latest.lock().await;
     let json = match &*latest {
-        Some((at, json)) if at.elapsed() < SURVEY_EVERY => json.clone(),
+        Some((at, json)) if at.elapsed() < SURVEY_INTERVAL => json.clone(),
         _ => {
-            let status = survey::status(console.members().await?, &console.peers).await;
+            let status = survey::status(console.members().await?, &console.node_client).await;
             let json = serde_json::to_vec(&status).expect("a status always encodes");
             latest.insert((Instant::now(), json.into())).1.clone()
         }
@@ -81,7 +82,8 @@ async fn status(State(console): State<Arc<Console>>) -> Result<impl IntoResponse
 
 /// The object's version, as a plain read in each region sees it.
 async fn versions(State(console): State<Arc<Console>>, Path(id): Path<Decimal>) -> Result<Json<Value>> {
-    let (members, mut regions) = (console.members().await?, BTreeMap::<_, Vec<_>>::new());
+    let members = console.members().await?;
+    let mut regions = BTreeMap::<_, Vec<_>>::new();
     for member in members.iter().filter(|member| member.role == Role::Follower) {
         regions.entry(&member.region).or_default().push(member);
     }
@@ -89,7 +91,8 @@ async fn versions(State(console): State<Arc<Console>>, Path(id): Path<Decimal>) 
     Ok(Json(json!({ "regions": versions })))
 }
 
-/// It spares sending the data across the world. An absent object's version is 0.
+/// Returns only the object's version in this region, so that its data need not cross regions. An absent object's
+/// version is 0.
 async fn version_here(State(console): State<Arc<Console>>, Path(id): Path<Decimal>) -> Result<Json<Decimal>> {
     let object = console.follower.send(Command::new("OBJ.GET").word(id)).await?.or_nil();
     let version = object.map_or(Ok(0), |object| object.fields().and_then(|[version, _, _]| version.number()));
@@ -103,8 +106,8 @@ impl Console {
 
     async fn version(&self, id: &Decimal, followers: &[&Member]) -> Value {
         let mut answer = Value::Null;
-        for Member { name, region, http, .. } in followers.iter().take(TRIES) {
-            match self.peers.get::<Decimal>(http, &format!("/v1/versions/{id}/here")).await {
+        for Member { name, region, http, .. } in followers.iter().take(FOLLOWERS_TO_TRY) {
+            match self.node_client.get::<Decimal>(http, &format!("/v1/versions/{id}/here")).await {
                 Ok(version) => return json!({ "region": region, "node": name, "version": version }),
                 Err(problem) => answer = json!({ "region": region, "node": name, "problem": problem }),
             }

@@ -1,21 +1,34 @@
-//! What a node offers over HTTP. It is one more client of the follower, and knows none of its rules.
+//! The HTTP side of a node: the JSON API for the graph, the web console, and the checks in front of them.
+//!
+//! The crate knows none of the follower's rules. It is one more RESP client of the follower in the same process, so a
+//! request over HTTP gets the same guarantees, limits and errors as a command over the Redis protocol.
 //!
 //! ```text
-//! request ─► login ─► guard ─┬─► api: JSON to a command, and its reply to JSON ─► gateway ─► a session
-//!                            └─► console ─► survey ─► every node's report
-//!                           liana status ───┘
+//! request ─► memory limit ─► login ─► origin check ─┬─► api ─────► gateway ─► the follower, over RESP
+//!                                                   └─► console ─► survey ──► every node, over HTTP
 //! ```
+//!
+//! 1. [`limit_memory`] bounds the memory that request and response bodies take together.
+//! 2. [`require_login`] checks the password and the role, if the cluster has keys.
+//! 3. `origin_check` keeps other web sites from using a visitor's browser to reach the node.
+//! 4. `api` turns a request into one command, and the reply into JSON. `gateway` carries the command.
+//! 5. `console` serves the web console, for which [`survey`] collects a report from every node. The operator commands,
+//!    such as `liana status`, use the same survey.
+//!
+//! The node owns the sockets and TLS, and calls [`router`] for the routes.
+
+#![warn(missing_docs)]
 
 pub mod survey;
 
 mod api;
+mod body_limit;
 mod console;
-mod failure;
+mod error;
 mod gateway;
-mod guard;
 mod login;
-mod ration;
-mod room;
+mod memory;
+mod origin_check;
 
 use std::sync::Arc;
 
@@ -23,31 +36,36 @@ use axum::http::StatusCode;
 use axum::{Router, middleware};
 use liana_security::Credentials;
 
-use crate::failure::Failure;
+use crate::error::ApiError;
 use crate::gateway::Gateway;
-use crate::survey::Peers;
+use crate::survey::NodeClient;
 
+pub use body_limit::limit_memory;
 pub use gateway::{FollowerConnector, FollowerSession};
-pub use guard::Endpoint;
 pub use login::{CertificateRole, require_login};
-pub use ration::limit_memory;
+pub use origin_check::Endpoint;
 pub use survey::REPORT_PATH;
 
-/// Puts the guard in front of the node's `own` routes, and of the graph's and the console's if the process
-/// has a follower to connect to. `pass` lets the console ask other nodes.
-pub fn router(site: Endpoint, own: Router, follower: Option<FollowerConnector>, pass: Credentials) -> Router {
+/// Builds the routes behind the origin check: the node's own, and those of the graph and the console if the process
+/// has a follower. The console uses `credentials` to ask other nodes for their reports.
+pub fn router(
+    endpoint: Endpoint,
+    node_routes: Router,
+    follower: Option<FollowerConnector>,
+    credentials: Credentials,
+) -> Router {
     let routes = match follower.map(|connect| Arc::new(Gateway::new(connect))) {
-        Some(gateway) => own
+        Some(gateway) => node_routes
             .merge(api::routes().with_state(gateway.clone()))
-            .merge(console::routes(gateway, Peers::new(pass)))
-            .fallback(async || Failure::not_found("there is no such path; see /openapi.json")),
-        None => own.fallback(async || {
-            Failure::not_found("this is a leader; followers serve the graph and the console")
+            .merge(console::routes(gateway, NodeClient::new(credentials)))
+            .fallback(async || ApiError::not_found("there is no such path; see /openapi.json")),
+        None => node_routes.fallback(async || {
+            ApiError::not_found("this is a leader; followers serve the graph and the console")
         }),
     };
     routes
         .method_not_allowed_fallback(async || {
-            Failure::refused(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+            ApiError::refused(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
-        .layer(middleware::from_fn_with_state(Arc::new(site), guard::admit))
+        .layer(middleware::from_fn_with_state(Arc::new(endpoint), origin_check::middleware))
 }

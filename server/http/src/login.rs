@@ -1,7 +1,7 @@
-//! The roles of the Redis protocol, over HTTP.
+//! Authentication over HTTP, with the same users and roles as the Redis protocol.
 //!
-//! A program sends its password as a bearer token. A browser is asked for Basic credentials, so the console
-//! needs no login page, cookie or stored password of its own.
+//! A program sends its password as a bearer token. A browser is asked for Basic credentials, so the console needs no
+//! login page, cookie or stored password of its own.
 
 use std::sync::Arc;
 
@@ -13,25 +13,25 @@ use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use liana_protocol::resp::{Access, Code, Error, Login, Users};
 
-use crate::failure::Failure;
-use crate::guard::needed;
+use crate::error::ApiError;
+use crate::origin_check::required_access;
 
-/// Load balancers ask these, and learn only yes or no.
-const OPEN: [&str; 3] = ["/health", "/ready", "/serving"];
+/// These probes need no password, because load balancers send none. They reveal only yes or no.
+const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
 
-/// Marks a request whose connection has a role from its certificate: a node's may read, and an
-/// operator's may do everything.
+/// A request extension that holds the role given by the connection's client certificate. A node's certificate may
+/// read, and an operator's may do everything.
 #[derive(Clone, Copy)]
 pub struct CertificateRole(pub Access);
 
 /// Puts every route that the router has behind a password.
 pub fn require_login(router: Router, users: Users) -> Router {
-    router.layer(middleware::from_fn_with_state(Arc::new(users), admit))
+    router.layer(middleware::from_fn_with_state(Arc::new(users), middleware))
 }
 
-async fn admit(State(users): State<Arc<Users>>, request: Request, next: Next) -> Response {
+async fn middleware(State(users): State<Arc<Users>>, request: Request, next: Next) -> Response {
     let Err(error) = check(&users, &request) else { return next.run(request).await };
-    let mut response = Failure::new(error.code.as_str(), error.message).into_response();
+    let mut response = ApiError::new(error.code.as_str(), error.message).into_response();
     if response.status() == StatusCode::UNAUTHORIZED {
         response
             .headers_mut()
@@ -41,10 +41,10 @@ async fn admit(State(users): State<Arc<Users>>, request: Request, next: Next) ->
 }
 
 fn check(users: &Users, request: &Request) -> Result<(), Error> {
-    if OPEN.contains(&request.uri().path()) {
+    if PUBLIC_PATHS.contains(&request.uri().path()) {
         Ok(())
     } else {
-        access(users, request)?.allows(needed(request))
+        access(users, request)?.allows(required_access(request))
     }
 }
 

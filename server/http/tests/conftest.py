@@ -24,7 +24,7 @@ class Server:
         return requests.request(method, self.url + path, json=body, params=query, timeout=10)
 
     @contextlib.contextmanager
-    def suffering(self, fault, target):
+    def with_fault(self, fault, target):
         liana("fault", "--dir", self.folder, fault, target).check_returncode()
         try:
             yield

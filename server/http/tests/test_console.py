@@ -23,15 +23,15 @@ def browser():
 @pytest.fixture
 def page(browser, cluster):
     """The console, which must throw nothing, break no policy and fetch nothing from elsewhere."""
-    page, trouble = browser.new_page(), []
-    page.on("pageerror", lambda error: trouble.append(error))
-    page.on("console", lambda message: trouble.append(message.text))
-    page.on("request", lambda request: request.url.startswith(cluster.url) or trouble.append(request.url))
+    page, errors = browser.new_page(), []
+    page.on("pageerror", lambda error: errors.append(error))
+    page.on("console", lambda message: errors.append(message.text))
+    page.on("request", lambda request: request.url.startswith(cluster.url) or errors.append(request.url))
     page.goto(cluster.url)
-    expect(page.locator("#verdict")).to_have_text("All is well")
+    expect(page.locator("#health")).to_have_text("The cluster is healthy")
     yield page
     page.close()
-    assert trouble == []
+    assert errors == []
 
 
 def test_traffic_shows_and_its_hottest_item_opens_in_the_explorer(page, cluster):
@@ -67,17 +67,17 @@ def test_a_region_that_is_cut_off_is_seen_to_fall_behind_and_to_catch_up(page, c
     page.goto(f"{cluster.url}/#explore/{path.split('/')[-1]}")
     south = page.locator("#versions tr", has_text="south")
     expect(south).to_contain_text("newest")
-    with cluster.suffering("isolate", "south"):
+    with cluster.with_fault("isolate", "south"):
         eventually(lambda: cluster("PUT", path + "/data", {"data": "second"}).ok)
         expect(south).to_contain_text("older by")
         expect(page.locator("#problems")).to_contain_text("node south-follower-1: cannot write")
         expect(page.locator("#lag td.bad")).to_have_count(3)
         expect(page.locator("#shards tr", has_text="south").locator(".shard")).to_have_count(0)
     expect(south).to_contain_text("newest")
-    expect(page.locator("#verdict")).to_have_text("All is well")
+    expect(page.locator("#health")).to_have_text("The cluster is healthy")
 
 
-def test_a_thousand_nodes_fit_on_the_page_and_the_sick_one_comes_first(page, cluster):
+def test_a_thousand_nodes_fit_on_the_page_and_the_unhealthy_one_comes_first(page, cluster):
     status = cluster("GET", "/v1/status").json()
     status["nodes"] = [{**status["nodes"][n % 6], "name": f"node-{n}"} for n in range(1000)]
     status["nodes"][777].update(figures=None, problem="no answer")
@@ -94,7 +94,7 @@ def test_another_site_can_neither_write_nor_read(browser, cluster):
     page = browser.new_page()
     # As after DNS rebinding: to the browser, the node is the attacker's own origin.
     assert page.goto(cluster.url.replace("127.0.0.1", "evil.example")).status == 403
-    # This one has no policy, so the browser lets it try anything.
+    # This page has no content security policy, so the browser lets it try anything.
     page.goto(cluster.url.replace("127.0.0.1", "evil.example") + "/health")
     attack = """([url, method, mode]) => fetch(url, {method, mode, headers: {"content-type": "application/json"},
         body: method == "GET" ? undefined : '{"type": "close-friend"}'}).then(reply => reply.ok, () => false)"""

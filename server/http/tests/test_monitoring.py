@@ -29,25 +29,25 @@ def metric(cluster, node, name):
 
 def test_status_fails_while_a_leader_is_down_and_says_what_that_means(cluster):
     eventually(lambda: status(cluster).returncode == 0)
-    with cluster.suffering("kill", "west-leader-1"):
-        eventually(lambda: "0 lost, 0 without a leader, 13 under-replicated, 4 led away from home" in status(cluster).stdout)
-        ill = status(cluster, "--json")
-        assert ill.returncode == 1 and "node west-leader-1: no answer" in json.loads(ill.stdout)["problems"]
-    eventually(lambda: "All is well" in status(cluster).stdout)
+    with cluster.with_fault("kill", "west-leader-1"):
+        eventually(lambda: "0 lost, 0 without a primary, 13 under-replicated, 4 with their primary outside the home" in status(cluster).stdout)
+        unhealthy = status(cluster, "--json")
+        assert unhealthy.returncode == 1 and "node west-leader-1: no answer" in json.loads(unhealthy.stdout)["problems"]
+    eventually(lambda: "The cluster is healthy" in status(cluster).stdout)
 
 
-def test_status_fails_when_there_is_nobody_to_ask():
+def test_status_fails_when_no_follower_answers():
     nobody = liana("status", "--connect", f"127.0.0.1:{PORT + 9}")
-    assert nobody.returncode == 1 and "cannot ask a follower" in nobody.stderr
+    assert nobody.returncode == 1 and "cannot reach a follower" in nobody.stderr
 
 
 def test_a_region_that_is_cut_off_goes_on_serving_and_its_lag_shows(cluster):
     probes = lambda: [get(cluster, "south-follower-1", path).ok for path in ["/health", "/serving", "/ready"]]
     lag = lambda: metric(cluster, "south-follower-1", 'liana_lag_seconds{home="east",tier="follower"}')
     eventually(lambda: probes() == [True, True, True] and lag() < 2)
-    with cluster.suffering("isolate", "south"):
+    with cluster.with_fault("isolate", "south"):
         eventually(lambda: probes() == [True, True, False] and lag() > 2)
-    with cluster.suffering("isolate", "south-follower-1"):
+    with cluster.with_fault("isolate", "south-follower-1"):
         eventually(lambda: probes() == [True, False, False])
     eventually(lambda: probes() == [True, True, True])
 

@@ -1,4 +1,4 @@
-//! `liana keys`.
+//! `liana keys`: adds a user or a node's certificate to a cluster's key folder.
 
 use std::path::PathBuf;
 
@@ -9,9 +9,10 @@ use liana_protocol::resp::Access;
 
 use crate::key_folder::KeyFolder;
 
+/// The arguments of `liana keys`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The folder that `liana init` made
+    /// The key folder that `liana init` created
     #[arg(long, value_name = "DIR", default_value = "cluster.keys", global = true)]
     keys: PathBuf,
     #[command(subcommand)]
@@ -22,13 +23,17 @@ pub struct Args {
 enum Action {
     /// Make a certificate for a node that was added to the cluster, or whose host has changed
     Node {
+        /// The node's name
         name: String,
+        /// A cluster file that lists the node
         #[arg(long, value_name = "FILE", default_value = "cluster.toml")]
         cluster: PathBuf,
     },
     /// Add a user, or replace one, and print its new password. Nodes read the users when they start
     User {
+        /// The user's name
         name: String,
+        /// `read` may only read, `write` may also write, and `admin` may also manage the cluster
         #[arg(long, value_name = "read|write|admin", value_parser = parse_role)]
         role: Access,
     },
@@ -38,6 +43,7 @@ fn parse_role(word: &str) -> Result<Access, &'static str> {
     Access::ALL.into_iter().find(|role| role.as_str() == word).ok_or("it must be read, write or admin")
 }
 
+/// Adds the certificate or the user, and prints the file's path or the new password.
 pub fn run(Args { keys, action }: Args) -> Result<()> {
     let folder = KeyFolder(keys);
     match action {

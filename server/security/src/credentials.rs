@@ -1,10 +1,11 @@
-//! How the program's own commands get into a cluster.
+//! How the `liana` program's own commands connect to a cluster and log in.
 
 use std::io::{self, BufRead, Read, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
+use liana_protocol::resp::CommandBuilder;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
@@ -13,62 +14,75 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
-use crate::trust::{ANY_NODE, roots, trusting};
+use crate::trust::{ANY_NODE, client_config_builder, load_roots};
 
-const MAX_REPLY: u64 = 1024;
-const MAX_PAGE: u64 = 64 << 20;
+const MAX_AUTH_REPLY: u64 = 1024;
+const MAX_HTTP_RESPONSE: u64 = 64 << 20;
 
-/// The default is for a cluster without keys.
+/// The TLS settings and the password with which to connect. The default has neither, which suits a cluster without
+/// keys.
 #[derive(Clone, Default)]
 pub struct Credentials {
+    /// `None` means plain TCP.
     pub tls: Option<Arc<ClientConfig>>,
+    /// Sent with `AUTH` to a follower, and as a bearer token over HTTP.
     pub password: Option<String>,
 }
 
-/// A connection that is encrypted if the cluster's are.
+/// A blocking connection, with or without TLS.
 pub enum Stream<S: Read + Write> {
+    /// Without TLS.
     Plain(S),
+    /// With TLS.
     Secure(Box<StreamOwned<ClientConnection, S>>),
 }
 
+/// An asynchronous connection, with or without TLS.
 pub type AsyncStream = Either<TcpStream, TlsStream<TcpStream>>;
 
 impl Credentials {
-    /// `authority` is the cluster's `ca.pem`.
+    /// Uses TLS if `authority`, the path of the cluster's `ca.pem`, is given.
     pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Credentials> {
-        let config = |authority| anyhow::Ok(Arc::new(trusting(roots(authority)?)?.with_no_client_auth()));
+        let config = |authority| {
+            anyhow::Ok(Arc::new(client_config_builder(load_roots(authority)?)?.with_no_client_auth()))
+        };
         Ok(Credentials { tls: authority.map(config).transpose()?, password })
     }
 
-    /// From `LIANA_CA` and `LIANA_PASSWORD`. A flag would show the password to everyone on the machine.
+    /// Reads `LIANA_CA` and `LIANA_PASSWORD`. There is no flag for the password, because everyone on the machine can
+    /// see a process's arguments.
     pub fn from_environment() -> io::Result<&'static Credentials> {
-        static PASS: OnceLock<Result<Credentials>> = OnceLock::new();
+        static CREDENTIALS: OnceLock<Result<Credentials>> = OnceLock::new();
         let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let read =
             || Credentials::new(variable("LIANA_CA").as_deref().map(Path::new), variable("LIANA_PASSWORD"));
-        PASS.get_or_init(read).as_ref().map_err(|error| io::Error::other(format!("LIANA_CA: {error:#}")))
+        CREDENTIALS
+            .get_or_init(read)
+            .as_ref()
+            .map_err(|error| io::Error::other(format!("LIANA_CA: {error:#}")))
     }
 
-    /// The handshake takes place with the first read or write.
+    /// Adds TLS to a blocking socket, if these credentials use it. The handshake takes place with the first read or
+    /// write.
     pub fn wrap<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
         let Some(config) = self.tls.clone() else { return Ok(Stream::Plain(socket)) };
         let connection = ClientConnection::new(config, any_node()).map_err(io::Error::other)?;
         Ok(Stream::Secure(Box::new(StreamOwned::new(connection, socket))))
     }
 
-    /// Wraps a blocking socket that leads to a follower, and logs in.
+    /// Adds TLS to a blocking socket that is connected to a follower, and logs in.
     pub fn wrap_and_log_in<S: Read + Write>(&self, socket: S) -> io::Result<Stream<S>> {
         let mut stream = self.wrap(socket)?;
-        if let Some(login) = self.auth_command() {
-            stream.write_all(&login)?;
+        if let Some(command) = self.auth_command() {
+            stream.write_all(&command)?;
             let mut reply = String::new();
-            io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply)?;
-            check(&reply)?;
+            io::BufReader::new(&mut stream).take(MAX_AUTH_REPLY).read_line(&mut reply)?;
+            check_auth_reply(&reply)?;
         }
         Ok(stream)
     }
 
-    /// Connects to any port of a node.
+    /// Connects to any port of a node, without logging in.
     pub async fn dial(&self, address: &str) -> io::Result<AsyncStream> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
@@ -79,30 +93,30 @@ impl Credentials {
     /// Connects to a follower, and logs in.
     pub async fn connect(&self, address: &str) -> io::Result<AsyncStream> {
         let mut stream = self.dial(address).await?;
-        if let Some(login) = self.auth_command() {
-            stream.write_all(&login).await?;
+        if let Some(command) = self.auth_command() {
+            stream.write_all(&command).await?;
             let mut reply = String::new();
-            tokio::io::BufReader::new(&mut stream).take(MAX_REPLY).read_line(&mut reply).await?;
-            check(&reply)?;
+            tokio::io::BufReader::new(&mut stream).take(MAX_AUTH_REPLY).read_line(&mut reply).await?;
+            check_auth_reply(&reply)?;
         }
         Ok(stream)
     }
 
     /// The `AUTH` command, if there is a password.
     pub fn auth_command(&self) -> Option<Vec<u8>> {
-        let command =
-            |password: &String| format!("*2\r\n$4\r\nAUTH\r\n${}\r\n{password}\r\n", password.len());
-        self.password.as_ref().map(|password| command(password).into())
+        let password = self.password.as_ref()?;
+        Some(CommandBuilder::default().word("AUTH").data(password).encode())
     }
 
-    /// Fetches a page of a node's HTTP address, over a blocking socket.
+    /// Sends an HTTP `GET` over a blocking socket, and returns the body of a successful response.
     pub fn get(&self, socket: impl Read + Write, path: &str) -> io::Result<String> {
-        let (mut stream, mut response) = (self.wrap(socket)?, String::new());
+        let mut stream = self.wrap(socket)?;
+        let mut response = String::new();
         let authorization = self.bearer().map_or(String::new(), |it| format!("Authorization: {it}\r\n"));
         stream.write_all(format!("GET {path} HTTP/1.0\r\n{authorization}\r\n").as_bytes())?;
-        stream.take(MAX_PAGE).read_to_string(&mut response)?;
+        stream.take(MAX_HTTP_RESPONSE).read_to_string(&mut response)?;
         match response.split_once("\r\n\r\n") {
-            Some((head, page)) if head.split(' ').nth(1) == Some("200") => Ok(page.into()),
+            Some((head, body)) if head.split(' ').nth(1) == Some("200") => Ok(body.into()),
             _ => Err(io::Error::other(response.lines().next().unwrap_or("there was no answer"))),
         }
     }
@@ -117,12 +131,13 @@ fn any_node() -> ServerName<'static> {
     ANY_NODE.try_into().expect("it is a DNS name")
 }
 
-fn check(reply: &str) -> io::Result<()> {
+fn check_auth_reply(reply: &str) -> io::Result<()> {
     let refusal = || io::Error::new(io::ErrorKind::PermissionDenied, reply.trim_matches(['-', '\r', '\n']));
     if reply == "+OK\r\n" { Ok(()) } else { Err(refusal()) }
 }
 
 impl<S: Read + Write> Stream<S> {
+    /// Whether the connection is without TLS.
     pub fn is_plain(&self) -> bool {
         matches!(self, Stream::Plain(_))
     }

@@ -1,4 +1,4 @@
-//! Makes the folder, and adds to it.
+//! Creates and updates the folder that holds a cluster's keys.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
@@ -13,35 +13,38 @@ use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, 
 use rustls::pki_types::PrivatePkcs8KeyDer;
 
 use crate::credentials::Credentials;
-use crate::trust::{ANY_NODE, OPERATOR, roots, tls_name_of, trusting};
+use crate::trust::{ANY_NODE, OPERATOR, client_config_builder, load_roots, tls_name_of};
 
 const AUTHORITY_KEY: &str = "ca.key";
-const AUTHORITY: &str = "ca.pem";
+const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const USERS: &str = "users.toml";
+const PASSWORD_BYTES: usize = 20;
 
+/// The path of a key folder. The crate's documentation lists the files in it.
 #[derive(Clone, Debug)]
 pub struct KeyFolder(pub PathBuf);
 
 impl KeyFolder {
-    /// The usual place: `cluster.keys` for `cluster.toml`.
+    /// The default folder for a cluster file: `cluster.keys` for `cluster.toml`.
     pub fn beside(cluster_file: &Path) -> KeyFolder {
         KeyFolder(cluster_file.with_extension("keys"))
     }
 
-    /// Makes a certificate for each node, and a user named after each role. Returns their passwords, which
-    /// are kept nowhere.
+    /// Creates the folder, with an authority, a certificate for each node, and a user named after each role. Returns
+    /// the users' passwords, which are not stored anywhere.
     pub fn create(&self, cluster: &ClusterSpec) -> Result<Vec<(Access, String)>> {
         let made = DirBuilder::new().mode(0o700).create(&self.0);
         made.with_context(|| format!("cannot make {}", self.0.display()))?;
         let key = KeyPair::generate()?;
         self.write(AUTHORITY_KEY, &key.serialize_pem())?;
-        self.write(AUTHORITY, &authority(cluster).self_signed(&key)?.pem())?;
+        self.write(AUTHORITY_CERTIFICATE, &authority(cluster).self_signed(&key)?.pem())?;
         cluster.nodes.iter().try_for_each(|node| self.certify(cluster, node))?;
         self.write(USERS, "")?;
         Access::ALL.into_iter().map(|role| Ok((role, self.set_user(role.as_str(), role)?))).collect()
     }
 
-    /// The certificate proves the node's name to its peers, and its hosts to clients.
+    /// Writes a node's certificate and private key. The certificate proves the node's name to other nodes, and its
+    /// host names to clients.
     pub fn certify(&self, cluster: &ClusterSpec, node: &NodeSpec) -> Result<()> {
         let issuer = self.issuer(cluster)?;
         let mut names = vec![
@@ -65,41 +68,48 @@ impl KeyFolder {
         self.write(&node_file(&node.name), &pem)
     }
 
+    /// Whether the folder has `ca.key`, and so can sign certificates.
     pub fn has_authority_key(&self) -> bool {
         self.0.join(AUTHORITY_KEY).exists()
     }
 
-    /// A pass with the admin role at the nodes' HTTP addresses. Whoever holds the authority's key could make
-    /// a node anyway, so this grants nothing new. The pass's own key is never written down.
+    /// Signs a certificate that has the admin role at the nodes' HTTP addresses. Whoever holds the authority's key
+    /// could already impersonate any node, so this grants nothing new. The certificate's key is never written to disk.
     pub fn operator(&self, cluster: &ClusterSpec) -> Result<Credentials> {
         let (mut certificate, key) = (CertificateParams::new([OPERATOR.to_owned()])?, KeyPair::generate()?);
         certificate.distinguished_name.push(DnType::CommonName, "operator");
         let chain = vec![certificate.signed_by(&key, &self.issuer(cluster)?)?.into()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
-        let config = trusting(roots(&self.authority())?)?.with_client_auth_cert(chain, key)?;
+        let config =
+            client_config_builder(load_roots(&self.authority())?)?.with_client_auth_cert(chain, key)?;
         Ok(Credentials { tls: Some(Arc::new(config)), password: None })
     }
 
     /// Adds the user, or replaces it, and returns its new password.
     pub fn set_user(&self, name: &str, role: Access) -> Result<String> {
-        let (mut users, password) = (self.users()?, hex::encode(rand::random::<[u8; 20]>()));
+        let mut users = self.users()?;
+        let password = hex::encode(rand::random::<[u8; PASSWORD_BYTES]>());
         users.all.retain(|user| user.name != name);
         users.all.push(User::new(name, role, &password));
-        self.write(USERS, &toml::to_string(&users)?).map(|()| password)
+        self.write(USERS, &toml::to_string(&users)?)?;
+        Ok(password)
     }
 
+    /// Reads `users.toml`.
     pub fn users(&self) -> Result<Users> {
-        // The parser's own report would quote the line, and someone may have put a password there.
-        let place = |error: toml::de::Error| error.span().map_or(0, |span| span.start);
-        toml::from_str(&self.read(USERS)?).map_err(place).map_err(|byte| {
+        // The parser's error message would quote the line, and someone may have put a password there.
+        let offset = |error: toml::de::Error| error.span().map_or(0, |span| span.start);
+        toml::from_str(&self.read(USERS)?).map_err(offset).map_err(|byte| {
             anyhow!("{} is malformed at byte {byte}; add users with liana keys", self.0.join(USERS).display())
         })
     }
 
+    /// The path of `ca.pem`, the authority's certificate.
     pub fn authority(&self) -> PathBuf {
-        self.0.join(AUTHORITY)
+        self.0.join(AUTHORITY_CERTIFICATE)
     }
 
+    /// The path of a node's certificate and private key.
     pub fn node(&self, name: &str) -> PathBuf {
         self.0.join(node_file(name))
     }
@@ -113,15 +123,15 @@ impl KeyFolder {
         fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// For its owner's eyes only, and whole or not at all.
+    /// Writes a file atomically, readable only by its owner.
     fn write(&self, name: &str, text: &str) -> Result<()> {
-        let (draft, path) = (self.0.join(format!("{name}.new")), self.0.join(name));
+        let (temporary, path) = (self.0.join(format!("{name}.new")), self.0.join(name));
         let write = || {
             let mut file =
-                File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
-            fs::rename(&draft, &path)
+            fs::rename(&temporary, &path)
         };
         write().with_context(|| format!("cannot write {}", path.display()))
     }
@@ -135,7 +145,7 @@ fn node_file(name: &str) -> String {
     format!("{name}.node")
 }
 
-/// Certificates are valid from 1975 to 4096, as rcgen makes them, so no wrong clock can split a cluster.
+/// Certificates keep rcgen's default validity, from 1975 to 4096, so that a wrong clock cannot disconnect a node.
 fn authority(cluster: &ClusterSpec) -> CertificateParams {
     let mut authority = CertificateParams::default();
     authority.distinguished_name.push(DnType::CommonName, format!("Liana cluster {}", cluster.id));

@@ -1,11 +1,21 @@
-//! A cluster's certificates and passwords. They are kept in one folder:
+//! A cluster's certificates and passwords.
+//!
+//! Each cluster has a private certificate authority, which `liana init` creates. The authority signs one certificate
+//! for each node. Nodes connect to each other with mutual TLS, so each end knows which node the other is. Clients check
+//! the node's certificate, and then log in with a password, which gives them the role `read`, `write` or `admin`.
+//!
+//! All the files are in one [`KeyFolder`]:
 //!
 //! ```text
-//! ca.key      signs nodes' certificates. Only `liana keys` and `liana bootstrap` read it; keep it off the nodes
+//! ca.key      signs certificates. Only `liana keys` and `liana bootstrap` read it; keep it off the nodes
 //! ca.pem      for every node and every client
-//! users.toml  for every node: names, roles and the digests of passwords
+//! users.toml  for every node: the users' names and roles, and the hashes of their passwords
 //! NODE.node   for that node alone: its certificate and private key
 //! ```
+//!
+//! A node loads its files as an [`Identity`]. The `liana` program's own commands connect with [`Credentials`].
+
+#![warn(missing_docs)]
 
 pub mod cli;
 

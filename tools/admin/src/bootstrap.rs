@@ -10,30 +10,32 @@ use liana_model::cluster::{ClusterSpec, Role};
 use liana_model::history::HistoryId;
 use liana_security::{Credentials, KeyFolder};
 
-use crate::nodes::{Nodes, Silent, Surveyed};
-use crate::notes::Notes;
+use crate::nodes::{Nodes, SurveyedNode, UnreachableNode};
+use crate::poller::Poller;
 
-const FIRST_NOTE_AFTER: Duration = Duration::from_secs(2);
-const NODES_NAMED: usize = 5;
+const FIRST_MESSAGE_AFTER: Duration = Duration::from_secs(2);
+const MAX_NODES_LISTED: usize = 5;
 
+/// The arguments of `liana bootstrap`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file that `liana init` wrote
+    /// The cluster file that `liana init` wrote
     #[arg(long, value_name = "FILE", default_value = "cluster.toml")]
     cluster: PathBuf,
-    /// The folder of keys [default: beside the cluster file, if it is there]
+    /// The key folder [default: the one beside the cluster file, if it exists]
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
 }
 
+/// Waits for every node, refuses if any node has a history, starts one, and returns once every shard takes writes.
 pub fn run(args: Args) -> Result<()> {
-    let cluster =
-        read(&args.cluster).with_context(|| format!("the cluster file {}", args.cluster.display()))?;
-    let pass = args.pass(&cluster)?;
+    let cluster = read_cluster_file(&args.cluster)
+        .with_context(|| format!("the cluster file {}", args.cluster.display()))?;
+    let credentials = args.credentials(&cluster)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        let nodes = reach(&cluster, pass).await?;
+        let nodes = connect(&cluster, credentials).await?;
         let surveyed = await_nodes(&nodes, |surveyed| choose_history(surveyed).map(drop)).await?;
-        give_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
+        start_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
         await_shards(&nodes).await;
         println!("Bootstrapped the cluster {}. All {} shards take writes.", cluster.id, cluster.shards);
         Ok(())
@@ -44,37 +46,38 @@ pub fn run(args: Args) -> Result<()> {
 /// recorded that this step is unfinished. It may therefore finish an attempt that was interrupted at any point.
 pub async fn first_start(nodes: &Nodes) -> Result<()> {
     let surveyed = await_nodes(nodes, |_| Ok(())).await?;
-    give_history(nodes, &surveyed, begun_or_new(&surveyed)).await
+    start_history(nodes, &surveyed, existing_or_new_history(&surveyed)).await
 }
 
-fn read(file: &Path) -> Result<ClusterSpec> {
+fn read_cluster_file(file: &Path) -> Result<ClusterSpec> {
     toml::from_str(&std::fs::read_to_string(file)?).or_else(|error| bail!("{}", error.message()))
 }
 
 impl Args {
-    /// The authority's key needs no password. Without it, the credentials are those of any other command.
-    fn pass(&self, cluster: &ClusterSpec) -> Result<Credentials> {
-        let (keys, given) = (KeyFolder::beside(&self.cluster), Credentials::from_environment()?);
-        let keys = self.keys.clone().map_or(keys, KeyFolder);
+    /// With the authority's key, the command signs its own admin certificate and needs no password. Otherwise it takes
+    /// its credentials from the environment, like any other command.
+    fn credentials(&self, cluster: &ClusterSpec) -> Result<Credentials> {
+        let from_environment = Credentials::from_environment()?;
+        let keys = self.keys.clone().map_or_else(|| KeyFolder::beside(&self.cluster), KeyFolder);
         if keys.has_authority_key() {
             keys.operator(cluster)
         } else if self.keys.is_some() || keys.authority().exists() {
-            Credentials::new(Some(&keys.authority()), given.password.clone())
+            Credentials::new(Some(&keys.authority()), from_environment.password.clone())
         } else {
-            Ok(given.clone())
+            Ok(from_environment.clone())
         }
     }
 }
 
-/// Nodes on loopback may run without the keys that `liana init` made. Until the first node answers, both ways
-/// are therefore tried. No password is ever sent without TLS.
-async fn reach(cluster: &ClusterSpec, pass: Credentials) -> Result<Nodes> {
-    if pass.tls.is_none() {
-        return Nodes::of_cluster(cluster, pass);
+/// Nodes on loopback may run without the keys that `liana init` created, so this tries both with and without TLS until
+/// a node answers. It never sends a password without TLS.
+async fn connect(cluster: &ClusterSpec, credentials: Credentials) -> Result<Nodes> {
+    if credentials.tls.is_none() {
+        return Nodes::of_cluster(cluster, credentials);
     }
-    let (secure, plain) =
-        (Nodes::of_cluster(cluster, pass)?, Nodes::of_cluster(cluster, Credentials::default())?);
-    let mut notes = Notes::starting_in(FIRST_NOTE_AFTER);
+    let secure = Nodes::of_cluster(cluster, credentials)?;
+    let plain = Nodes::of_cluster(cluster, Credentials::default())?;
+    let mut poller = Poller::with_first_message_after(FIRST_MESSAGE_AFTER);
     loop {
         let survey = secure.survey().await?;
         if !survey.answered.is_empty() {
@@ -83,39 +86,44 @@ async fn reach(cluster: &ClusterSpec, pass: Credentials) -> Result<Nodes> {
         if !plain.survey().await?.answered.is_empty() {
             return Ok(plain);
         }
-        notes.pause(|| format!("Waiting for {}", name_silent(&survey.silent))).await;
+        poller.wait(|| format!("Waiting for {}", list_unreachable(&survey.unreachable))).await;
     }
 }
 
-/// Waits until every node answers, since one that does not may hold a history. `check` sees each partial
-/// survey, so that a refusal does not wait for a node that is down.
-async fn await_nodes(nodes: &Nodes, check: impl Fn(&[Surveyed]) -> Result<()>) -> Result<Vec<Surveyed>> {
-    let mut notes = Notes::starting_in(FIRST_NOTE_AFTER);
+/// Waits until every node answers, because an unreachable node may hold a history. `check` sees each partial survey,
+/// so that the command can refuse without waiting for a node that is down.
+async fn await_nodes(
+    nodes: &Nodes,
+    check: impl Fn(&[SurveyedNode]) -> Result<()>,
+) -> Result<Vec<SurveyedNode>> {
+    let mut poller = Poller::with_first_message_after(FIRST_MESSAGE_AFTER);
     loop {
         let survey = nodes.survey().await?;
         check(&survey.answered)?;
-        if survey.silent.is_empty() {
+        if survey.unreachable.is_empty() {
             return Ok(survey.answered);
         }
-        notes.pause(|| format!("Waiting for {}", name_silent(&survey.silent))).await;
+        poller.wait(|| format!("Waiting for {}", list_unreachable(&survey.unreachable))).await;
     }
 }
 
-fn name_silent(silent: &[Silent]) -> String {
-    let named = silent.iter().take(NODES_NAMED).map(|it| format!("{} ({})", it.node, it.reason));
+fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
+    let named = unreachable.iter().take(MAX_NODES_LISTED).map(|it| format!("{} ({})", it.node, it.reason));
     let named = named.collect::<Vec<_>>().join(", ");
-    match silent.len().saturating_sub(NODES_NAMED) {
+    match unreachable.len().saturating_sub(MAX_NODES_LISTED) {
         0 => named,
         more => format!("{named} and {more} more"),
     }
 }
 
-/// A history in which no election has begun holds nothing that could be lost, so an interrupted bootstrap may go
-/// on with it. After that, a shard that is still empty looks just like one that was wiped. Versions alone do not
-/// tell, because the replicas that applied entries may be the ones that were wiped.
-fn choose_history(nodes: &[Surveyed]) -> Result<HistoryId> {
-    let history = begun_or_new(nodes);
-    for Surveyed { member, inventory } in nodes {
+/// Returns the history to start, or fails if the cluster is not new.
+///
+/// A history in which no election has begun holds nothing that could be lost, so an interrupted bootstrap may continue
+/// with it. After an election, a shard that is still empty looks exactly like a shard that was wiped. It is not enough
+/// to look at versions, because the replicas that applied entries may be the ones that were wiped.
+fn choose_history(nodes: &[SurveyedNode]) -> Result<HistoryId> {
+    let history = existing_or_new_history(nodes);
+    for SurveyedNode { member, inventory } in nodes {
         let is_unused = inventory
             .positions()
             .all(|position| position.version == 0 && [HistoryId::NONE, history].contains(&position.history));
@@ -137,28 +145,28 @@ fn choose_history(nodes: &[Surveyed]) -> Result<HistoryId> {
     Ok(history)
 }
 
-/// The history that some node already has, or else a new one.
-fn begun_or_new(nodes: &[Surveyed]) -> HistoryId {
+/// Returns the history that some node already has, or else a new history.
+fn existing_or_new_history(nodes: &[SurveyedNode]) -> HistoryId {
     let histories = nodes.iter().flat_map(|node| node.inventory.positions()).map(|position| position.history);
     let now_us = UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as u64);
     histories.max().filter(|&begun| begun != HistoryId::NONE).unwrap_or(HistoryId::NONE.successor(now_us))
 }
 
-async fn give_history(nodes: &Nodes, surveyed: &[Surveyed], history: HistoryId) -> Result<()> {
+async fn start_history(nodes: &Nodes, surveyed: &[SurveyedNode], history: HistoryId) -> Result<()> {
     let leaders = surveyed.iter().filter(|node| node.member.role == Role::Leader).collect();
     ask_each(leaders, |leader| nodes.order(leader, Action::Bootstrap(history))).await.into_iter().collect()
 }
 
 /// Waits until every replica is current and every follower can write to every shard.
 async fn await_shards(nodes: &Nodes) {
-    let mut notes = Notes::default();
+    let mut poller = Poller::default();
     loop {
         let status = nodes.status().await;
         if status.takes_writes {
             return;
         }
-        notes
-            .pause(|| format!("Waiting for the shards to take writes: {}", status.problems.join("; ")))
+        poller
+            .wait(|| format!("Waiting for the shards to take writes: {}", status.problems.join("; ")))
             .await;
     }
 }
@@ -172,10 +180,10 @@ mod tests {
 
     use super::*;
 
-    fn node_at(history: u64, version: u64) -> Surveyed {
+    fn node_at(history: u64, version: u64) -> SurveyedNode {
         let (name, region, http) = ("node".into(), String::new(), String::new());
         let position = ShardPosition { history: HistoryId(history), version, ..ShardPosition::default() };
-        Surveyed {
+        SurveyedNode {
             member: Member { name, role: Role::Follower, region, client: None, http },
             inventory: Inventory {
                 seen: vec![SeenPosition { shard: 0, position, wall_us: 0 }],

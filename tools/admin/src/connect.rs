@@ -10,7 +10,7 @@ use redis::IntoConnectionInfo;
 
 use crate::Nodes;
 
-/// Long enough for several failovers, and well short of the minute after which a replica releases an unused pin.
+/// Long enough for several failovers, and well short of the minute after which a replica releases an unused read view.
 const RETRY_FOR: Duration = Duration::from_secs(20);
 
 /// The connection flags that `liana reconfigure` and the data commands share.

@@ -20,6 +20,8 @@
 //!    so a node that has restarted since, perhaps with another disk, rejects it. A node answers an order only after it
 //!    has synced the result.
 
+#![warn(missing_docs)]
+
 pub mod bootstrap;
 pub mod reconfigure;
 pub mod recover;
@@ -27,7 +29,7 @@ pub mod status;
 
 mod connect;
 mod nodes;
-mod notes;
+mod poller;
 mod table;
 
 pub use connect::ConnectArgs;

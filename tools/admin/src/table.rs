@@ -1,5 +1,6 @@
-//! Columns of text, for a terminal.
+//! Aligns text in columns, for a terminal.
 
+/// Returns the headings and the rows, one to a line. Every row must have a cell for each heading.
 pub fn table(headings: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows: Vec<Vec<String>> =
         [headings.iter().map(|&text| text.into()).collect()].into_iter().chain(rows).collect();

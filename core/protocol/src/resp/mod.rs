@@ -3,6 +3,7 @@
 
 mod access;
 mod arguments;
+mod client;
 mod cluster;
 mod decimal;
 mod error;
@@ -15,6 +16,7 @@ mod write;
 
 pub use access::{Access, Login, User, Users};
 pub use arguments::{PRIORITIES, Priority};
+pub use client::{CommandBuilder, Header, Value};
 pub use cluster::{COMMANDS, ClusterRequest, CommandInfo, CommandRequest};
 pub use error::{Code, Error, ParseError};
 pub use frame::{Frame, Framing};

@@ -1,28 +1,28 @@
-//! `READ`.
+//! `POST /v1/read`, which reads many items with one `READ` command.
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 
 use super::Follower;
-use super::input::{Body, Options, Plain, Query, ReadOptions};
-use super::links::usual_limit;
+use super::input::{Body, NoParameters, Options, Query, ReadOptions};
+use super::links::default_limit;
 use super::output::{Count, List, Object};
-use super::values::{Decimal, Name, whole};
-use crate::failure::{Failure, Result};
+use super::values::{Decimal, Name, whole_number};
+use crate::error::{ApiError, Result};
 use crate::gateway::{Command, Reply};
 
-/// Checked here as well, since a follower hangs up on a command that is far too long.
+/// The follower has the same limit, but it closes the connection instead of answering if a command is far too long.
 const MAX_ITEMS: usize = 1000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
-    items: Vec<Item>,
+    items: Vec<BatchItem>,
 }
 
 #[derive(Deserialize)]
 #[serde(tag = "read", rename_all = "lowercase", deny_unknown_fields)]
-enum Item {
+enum BatchItem {
     Object {
         id: Decimal,
     },
@@ -33,9 +33,9 @@ enum Item {
     Range {
         id1: Decimal,
         r#type: Name,
-        #[serde(default, deserialize_with = "whole")]
+        #[serde(default, deserialize_with = "whole_number")]
         offset: u64,
-        #[serde(default = "usual_limit", deserialize_with = "whole")]
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
         limit: u64,
     },
     TimeRange {
@@ -43,7 +43,7 @@ enum Item {
         r#type: Name,
         high: Decimal,
         low: Decimal,
-        #[serde(default = "usual_limit", deserialize_with = "whole")]
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
         limit: u64,
     },
     Page {
@@ -51,7 +51,7 @@ enum Item {
         r#type: Name,
         time: Decimal,
         id2: Decimal,
-        #[serde(default = "usual_limit", deserialize_with = "whole")]
+        #[serde(default = "default_limit", deserialize_with = "whole_number")]
         limit: u64,
     },
     Link {
@@ -72,16 +72,16 @@ enum Answer {
     Object(Option<Object>),
     Count(Count),
     List(List),
-    Failed { error: Failure },
+    Failed { error: ApiError },
 }
 
 pub async fn read(
     follower: Follower,
-    Query(_, options): Query<Plain, ReadOptions>,
+    Query(_, options): Query<NoParameters, ReadOptions>,
     Body(Batch { items }): Body<Batch>,
 ) -> Result<Response> {
     if !(1..=MAX_ITEMS).contains(&items.len()) {
-        return Err(Failure::malformed(format!("a batch holds 1 to {MAX_ITEMS} items")));
+        return Err(ApiError::malformed(format!("a batch holds 1 to {MAX_ITEMS} items")));
     }
     let command = items.iter().fold(Command::new("READ"), |command, item| item.add_to(command));
     let convert = |reply: Reply| {
@@ -91,30 +91,30 @@ pub async fn read(
     follower.read(options.add_to(command), convert).await
 }
 
-impl Item {
+impl BatchItem {
     fn add_to(&self, command: Command) -> Command {
         match self {
-            Item::Object { id } => command.word("OBJ").word(id),
-            Item::Count { id1, r#type } => command.word("COUNT").word(id1).word(r#type),
-            Item::Range { id1, r#type, offset, limit } => {
+            BatchItem::Object { id } => command.word("OBJ").word(id),
+            BatchItem::Count { id1, r#type } => command.word("COUNT").word(id1).word(r#type),
+            BatchItem::Range { id1, r#type, offset, limit } => {
                 command.word("RANGE").word(id1).word(r#type).number(*offset).number(*limit)
             }
-            Item::TimeRange { id1, r#type, high, low, limit } => {
+            BatchItem::TimeRange { id1, r#type, high, low, limit } => {
                 command.word("TIMERANGE").word(id1).word(r#type).word(high).word(low).number(*limit)
             }
-            Item::Page { id1, r#type, time, id2, limit } => {
+            BatchItem::Page { id1, r#type, time, id2, limit } => {
                 command.word("PAGE").word(id1).word(r#type).word(time).word(id2).number(*limit)
             }
-            Item::Link { id1, r#type, id2 } => command.word("LINK").word(id1).word(r#type).word(id2),
+            BatchItem::Link { id1, r#type, id2 } => command.word("LINK").word(id1).word(r#type).word(id2),
         }
     }
 
     fn answer(self, reply: Reply) -> Result<Answer> {
-        match (self, reply.or_failure()) {
+        match (self, reply.or_error()) {
             (_, Err(error)) => Ok(Answer::Failed { error }),
-            (Item::Object { id }, Ok(reply)) => Object::of(id, reply).map(Answer::Object),
-            (Item::Count { .. }, Ok(reply)) => Count::of(reply).map(Answer::Count),
-            (_, Ok(reply)) => List::of(reply).map(Answer::List),
+            (BatchItem::Object { id }, Ok(reply)) => Object::from_reply(id, reply).map(Answer::Object),
+            (BatchItem::Count { .. }, Ok(reply)) => Count::from_reply(reply).map(Answer::Count),
+            (_, Ok(reply)) => List::from_reply(reply).map(Answer::List),
         }
     }
 }

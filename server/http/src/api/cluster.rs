@@ -1,4 +1,4 @@
-//! Link types, nodes and shards.
+//! The routes for link types, the list of nodes, and an id's shard.
 
 use axum::Json;
 use serde::Deserialize;
@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::Follower;
 use super::input::{Body, Path};
 use super::values::{Decimal, Name};
-use crate::failure::Result;
+use crate::error::Result;
 use crate::gateway::Command;
 use crate::survey;
 
@@ -40,6 +40,6 @@ pub async fn topology(follower: Follower) -> Result<Json<Value>> {
 }
 
 pub async fn locate(follower: Follower, Path(id): Path<Decimal>) -> Result<Json<Value>> {
-    let [shard, home, leader] = follower.send(Command::new("LOCATE").word(id)).await?.fields()?;
-    Ok(Json(json!({ "shard": shard.number()?, "home": home.text()?, "leader": leader.text_or_nil()? })))
+    let [shard, home, primary] = follower.send(Command::new("LOCATE").word(id)).await?.fields()?;
+    Ok(Json(json!({ "shard": shard.number()?, "home": home.text()?, "leader": primary.text_or_nil()? })))
 }

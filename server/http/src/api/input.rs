@@ -1,4 +1,4 @@
-//! The parts of a request. They are axum's, but are refused in our own form.
+//! Extractors for the parts of a request. They wrap axum's extractors, so that bad input gets this API's error format.
 
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::Uri;
@@ -8,30 +8,32 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
 use super::values::Decimal;
-use crate::failure::{Failure, Result};
+use crate::error::{ApiError, Result};
 use crate::gateway::Command;
 
+/// The parameters in a route's path.
 pub struct Path<T>(pub T);
 
-/// A JSON object.
+/// A body that is a JSON object.
 pub struct Body<T>(pub T);
 
-/// Any JSON, as it was written.
+/// A body that is any JSON, kept exactly as it was written.
 pub struct RawBody(pub Box<RawValue>);
 
-/// A query string: the parameters of the route itself, and the options that all its kind share. Any
-/// other is refused, since a misspelt `once` or `fresh` would silently give up a promise.
+/// A query string: the route's own parameters `T`, and the options `O` that all reads or all writes share. Any other
+/// parameter is refused, since a misspelt `once` or `fresh` would silently give up a guarantee.
 pub struct Query<T, O>(pub T, pub O);
 
+/// The query parameters that become options at the end of a command.
 pub trait Options: DeserializeOwned {
     const NAMES: &[&str];
     fn add_to(self, command: Command) -> Command;
 }
 
-/// For a route with no parameters of its own.
+/// The parameters of a route that has none of its own.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Plain {}
+pub struct NoParameters {}
 
 #[derive(Deserialize)]
 pub struct ReadOptions {
@@ -68,7 +70,7 @@ impl Options for WriteOptions {
 }
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
-    type Rejection = Failure;
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
         Ok(Path(extract::Path::from_request_parts(parts, state).await?.0))
@@ -76,20 +78,20 @@ impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T>
 }
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
-    type Rejection = Failure;
+    type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let RawBody(json) = RawBody::from_request(request, state).await?;
-        // Serde would take an array for the fields in their order.
+        // Serde would also accept an array, and take its elements for the fields in order.
         if !json.get().starts_with('{') {
-            return Err(Failure::malformed("the body must be a JSON object"));
+            return Err(ApiError::malformed("the body must be a JSON object"));
         }
         Ok(Body(axum::Json::from_bytes(json.get().as_bytes())?.0))
     }
 }
 
 impl<S: Send + Sync> FromRequest<S> for RawBody {
-    type Rejection = Failure;
+    type Rejection = ApiError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         Ok(RawBody(axum::Json::from_request(request, state).await?.0))
@@ -97,7 +99,7 @@ impl<S: Send + Sync> FromRequest<S> for RawBody {
 }
 
 impl<T: DeserializeOwned, O: Options, S: Sync> FromRequestParts<S> for Query<T, O> {
-    type Rejection = Failure;
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let is_option = |pair: &&str| pair.split('=').next().is_some_and(|name| O::NAMES.contains(&name));
@@ -108,6 +110,6 @@ impl<T: DeserializeOwned, O: Options, S: Sync> FromRequestParts<S> for Query<T, 
 
 fn parse<T: DeserializeOwned>(pairs: &[&str]) -> Result<T> {
     let uri = Uri::try_from(format!("/?{}", pairs.join("&")));
-    let uri = uri.map_err(|error| Failure::malformed(error.to_string()))?;
+    let uri = uri.map_err(|error| ApiError::malformed(error.to_string()))?;
     Ok(extract::Query::try_from_uri(&uri)?.0)
 }

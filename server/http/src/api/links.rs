@@ -1,27 +1,27 @@
-//! `LINK.*`: reads of a list, and writes of one link.
+//! The routes for the `LINK.*` commands: reads of a list, and writes of one link.
 
 use axum::Json;
 use axum::response::Response;
 use serde::Deserialize;
 
 use super::Follower;
-use super::input::{Body, Options, Path, Plain, Query, ReadOptions, WriteOptions};
-use super::output::{Count, List, Written};
-use super::values::{self, Decimal, Name, given};
-use crate::failure::{Failure, Result};
+use super::input::{Body, NoParameters, Options, Path, Query, ReadOptions, WriteOptions};
+use super::output::{Count, List, WriteResult};
+use super::values::{self, Decimal, Name, not_null};
+use crate::error::{ApiError, Result};
 use crate::gateway::Command;
 
 const MAX_IDS: usize = 1000;
 
-type OfList = Path<(Decimal, Name)>;
-type OfLink = Path<(Decimal, Name, Decimal)>;
+type ListPath = Path<(Decimal, Name)>;
+type LinkPath = Path<(Decimal, Name, Decimal)>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Range {
     #[serde(default)]
     offset: u64,
-    #[serde(default = "usual_limit")]
+    #[serde(default = "default_limit")]
     limit: u64,
 }
 
@@ -30,7 +30,7 @@ pub struct Range {
 pub struct TimeRange {
     high: Decimal,
     low: Decimal,
-    #[serde(default = "usual_limit")]
+    #[serde(default = "default_limit")]
     limit: u64,
 }
 
@@ -39,18 +39,18 @@ pub struct TimeRange {
 pub struct Page {
     time: Decimal,
     id2: Decimal,
-    #[serde(default = "usual_limit")]
+    #[serde(default = "default_limit")]
     limit: u64,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewLink {
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     time: Option<Decimal>,
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     data: Option<String>,
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     data_base64: Option<String>,
 }
 
@@ -61,21 +61,21 @@ pub struct NewType {
     kind: Name,
 }
 
-pub fn usual_limit() -> u64 {
+pub fn default_limit() -> u64 {
     100
 }
 
 pub async fn count(
     follower: Follower,
-    list: OfList,
-    Query(_, options): Query<Plain, ReadOptions>,
+    list: ListPath,
+    Query(_, options): Query<NoParameters, ReadOptions>,
 ) -> Result<Json<Count>> {
-    Count::of(follower.send(options.add_to(on_list("LINK.COUNT", list))).await?).map(Json)
+    Count::from_reply(follower.send(options.add_to(on_list("LINK.COUNT", list))).await?).map(Json)
 }
 
 pub async fn range(
     follower: Follower,
-    list: OfList,
+    list: ListPath,
     Query(Range { offset, limit }, options): Query<Range, ReadOptions>,
 ) -> Result<Response> {
     read(follower, on_list("LINK.RANGE", list).number(offset).number(limit), options).await
@@ -83,7 +83,7 @@ pub async fn range(
 
 pub async fn time_range(
     follower: Follower,
-    list: OfList,
+    list: ListPath,
     Query(TimeRange { high, low, limit }, options): Query<TimeRange, ReadOptions>,
 ) -> Result<Response> {
     read(follower, on_list("LINK.TIMERANGE", list).word(high).word(low).number(limit), options).await
@@ -91,60 +91,61 @@ pub async fn time_range(
 
 pub async fn page(
     follower: Follower,
-    list: OfList,
+    list: ListPath,
     Query(Page { time, id2, limit }, options): Query<Page, ReadOptions>,
 ) -> Result<Response> {
     read(follower, on_list("LINK.PAGE", list).word(time).word(id2).number(limit), options).await
 }
 
-pub async fn pick(
+pub async fn get_by_ids(
     follower: Follower,
     Path((id1, kind, ids)): Path<(Decimal, Name, String)>,
-    Query(_, options): Query<Plain, ReadOptions>,
+    Query(_, options): Query<NoParameters, ReadOptions>,
 ) -> Result<Response> {
     // One more than the limit is enough for the follower to refuse.
     let mut ids = ids.split(',').take(MAX_IDS + 1).map(|id| Decimal::try_from(id.to_owned()));
     let command = ids.try_fold(on_list("LINK.GET", Path((id1, kind))), |command, id| Ok(command.word(id?)));
-    read(follower, command.map_err(|reason: &str| Failure::malformed(reason))?, options).await
+    read(follower, command.map_err(|reason: &str| ApiError::malformed(reason))?, options).await
 }
 
 pub async fn add(
     follower: Follower,
-    link: OfLink,
-    Query(_, options): Query<Plain, WriteOptions>,
+    link: LinkPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
     Body(body): Body<NewLink>,
 ) -> Result<Response> {
     let data = values::bytes(body.data, body.data_base64)?;
     let command = on_link("LINK.ADD", link).option("TIME", body.time).option("DATA", data);
-    Ok(Written::of(follower.send(options.add_to(command)).await?)?.created_or_replaced())
+    Ok(WriteResult::from_reply(follower.send(options.add_to(command)).await?)?.created_or_replaced())
 }
 
 pub async fn delete(
     follower: Follower,
-    link: OfLink,
-    Query(_, options): Query<Plain, WriteOptions>,
+    link: LinkPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
 ) -> Result<Response> {
-    Ok(Written::of(follower.send(options.add_to(on_link("LINK.DEL", link))).await?)?.found_or_not("link"))
+    Ok(WriteResult::from_reply(follower.send(options.add_to(on_link("LINK.DEL", link))).await?)?
+        .found_or_not("link"))
 }
 
 pub async fn retype(
     follower: Follower,
-    link: OfLink,
-    Query(_, options): Query<Plain, WriteOptions>,
+    link: LinkPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
     Body(body): Body<NewType>,
 ) -> Result<Response> {
     let command = on_link("LINK.RETYPE", link).word(body.kind);
-    Ok(Written::of(follower.send(options.add_to(command)).await?)?.found_or_not("link"))
+    Ok(WriteResult::from_reply(follower.send(options.add_to(command)).await?)?.found_or_not("link"))
 }
 
-fn on_list(name: &str, Path((id1, kind)): OfList) -> Command {
+fn on_list(name: &str, Path((id1, kind)): ListPath) -> Command {
     Command::new(name).word(id1).word(kind)
 }
 
-fn on_link(name: &str, Path((id1, kind, id2)): OfLink) -> Command {
+fn on_link(name: &str, Path((id1, kind, id2)): LinkPath) -> Command {
     on_list(name, Path((id1, kind))).word(id2)
 }
 
 async fn read(follower: Follower, command: Command, options: ReadOptions) -> Result<Response> {
-    follower.read(options.add_to(command), List::of).await
+    follower.read(options.add_to(command), List::from_reply).await
 }

@@ -1,4 +1,5 @@
-//! The graph's operations. Each route makes one command of the Redis protocol; `openapi.yaml` describes them.
+//! The JSON API for the graph. Each route sends one command of the Redis protocol. `openapi.yaml` describes the
+//! routes.
 
 mod batch;
 mod cluster;
@@ -20,7 +21,7 @@ use crate::gateway::{Follower, Gateway};
 pub use input::Path;
 pub use values::Decimal;
 
-/// An object's mebibyte can take six in JSON's escapes.
+/// An object's data is at most 1 MiB, which can grow to 6 MiB with JSON's escapes.
 const MAX_BODY: usize = 7 << 20;
 
 static OPENAPI: LazyLock<Value> = LazyLock::new(|| {
@@ -43,7 +44,7 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/lists/{id1}/{type}/count", get(links::count))
         .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))
         .route("/v1/lists/{id1}/{type}/page", get(links::page))
-        .route("/v1/lists/{id1}/{type}/to/{ids}", get(links::pick))
+        .route("/v1/lists/{id1}/{type}/to/{ids}", get(links::get_by_ids))
         .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
         .route("/v1/read", post(batch::read))

@@ -1,4 +1,4 @@
-//! `OBJ.*`.
+//! The routes for the `OBJ.*` commands.
 
 use axum::Json;
 use axum::http::{StatusCode, header};
@@ -7,35 +7,35 @@ use serde::Deserialize;
 use serde_json::json;
 
 use super::Follower;
-use super::input::{Body, Options, Path, Plain, Query, RawBody, ReadOptions, WriteOptions};
-use super::output::{Both, Object, Written};
-use super::values::{self, Decimal, Name, given};
-use crate::failure::{Failure, Result};
+use super::input::{Body, NoParameters, Options, Path, Query, RawBody, ReadOptions, WriteOptions};
+use super::output::{Merged, Object, WriteResult};
+use super::values::{self, Decimal, Name, not_null};
+use crate::error::{ApiError, Result};
 use crate::gateway::Command;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Whole {
+pub struct NewObject {
     #[serde(rename = "type")]
     kind: Name,
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     data: Option<String>,
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     data_base64: Option<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct DataAlone {
-    #[serde(default, deserialize_with = "given")]
+pub struct NewData {
+    #[serde(default, deserialize_with = "not_null")]
     data: Option<String>,
-    #[serde(default, deserialize_with = "given")]
+    #[serde(default, deserialize_with = "not_null")]
     data_base64: Option<String>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Place {
+pub struct Placement {
     home: Option<Name>,
     near: Option<Decimal>,
 }
@@ -51,23 +51,24 @@ type Conditional = Query<Condition, WriteOptions>;
 pub async fn get(
     follower: Follower,
     Path(id): Path<Decimal>,
-    Query(_, options): Query<Plain, ReadOptions>,
+    Query(_, options): Query<NoParameters, ReadOptions>,
 ) -> Result<Response> {
     let command = options.add_to(Command::new("OBJ.GET").word(&id));
-    let convert = |reply| Object::of(id, reply)?.ok_or_else(|| Failure::not_found("there is no such object"));
+    let convert =
+        |reply| Object::from_reply(id, reply)?.ok_or_else(|| ApiError::not_found("there is no such object"));
     follower.read(command, convert).await
 }
 
 pub async fn add(
     follower: Follower,
-    Query(place, options): Query<Place, WriteOptions>,
-    Body(body): Body<Whole>,
+    Query(placement, options): Query<Placement, WriteOptions>,
+    Body(body): Body<NewObject>,
 ) -> Result<Response> {
     let command = Command::new("OBJ.ADD").word(body.kind).word(required(body.data, body.data_base64)?);
-    let command = command.option("HOME", place.home).option("NEAR", place.near);
-    let written = Written::of(follower.send(options.add_to(command)).await?)?;
+    let command = command.option("HOME", placement.home).option("NEAR", placement.near);
+    let written = WriteResult::from_reply(follower.send(options.add_to(command)).await?)?;
     let location = [(header::LOCATION, format!("/v1/objects/{}", written.result))];
-    let body = Both { first: json!({ "id": Decimal::from(written.result) }), second: written };
+    let body = Merged { first: json!({ "id": Decimal::from(written.result) }), second: written };
     Ok((StatusCode::CREATED, location, Json(body)).into_response())
 }
 
@@ -75,7 +76,7 @@ pub async fn put(
     follower: Follower,
     Path(id): Path<Decimal>,
     query: Conditional,
-    Body(body): Body<Whole>,
+    Body(body): Body<NewObject>,
 ) -> Result<Response> {
     let command = Command::new("OBJ.PUT").word(id).word(body.kind);
     let command = command.word(required(body.data, body.data_base64)?);
@@ -86,7 +87,7 @@ pub async fn update(
     follower: Follower,
     Path(id): Path<Decimal>,
     query: Conditional,
-    Body(body): Body<DataAlone>,
+    Body(body): Body<NewData>,
 ) -> Result<Response> {
     let command = Command::new("OBJ.UPDATE").word(id).word(required(body.data, body.data_base64)?);
     Ok(write(follower, command, query).await?.found_or_not("object"))
@@ -107,11 +108,13 @@ pub async fn delete(follower: Follower, Path(id): Path<Decimal>, query: Conditio
     Ok(write(follower, Command::new("OBJ.DEL").word(id), query).await?.found_or_not("object"))
 }
 
-async fn write(follower: Follower, command: Command, query: Conditional) -> Result<Written> {
+async fn write(follower: Follower, command: Command, query: Conditional) -> Result<WriteResult> {
     let Query(condition, options) = query;
-    Written::of(follower.send(options.add_to(command.option("IFVERSION", condition.if_version))).await?)
+    WriteResult::from_reply(
+        follower.send(options.add_to(command.option("IFVERSION", condition.if_version))).await?,
+    )
 }
 
 fn required(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
-    values::bytes(text, base64)?.ok_or_else(|| Failure::malformed("give data or data_base64"))
+    values::bytes(text, base64)?.ok_or_else(|| ApiError::malformed("give data or data_base64"))
 }

@@ -1,4 +1,4 @@
-//! Replies, as JSON.
+//! The JSON forms of the follower's replies.
 
 use axum::Json;
 use axum::http::StatusCode;
@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 
 use super::values::{Data, Decimal};
-use crate::failure::{Failure, Result};
+use crate::error::{ApiError, Result};
 use crate::gateway::Reply;
 
 #[derive(Serialize)]
@@ -41,16 +41,17 @@ struct Link {
 }
 
 #[derive(Serialize)]
-pub struct Written {
+pub struct WriteResult {
+    /// The first field of a write's reply: a new id, or 1 or 0, depending on the command.
     #[serde(skip)]
     pub result: u64,
     version: Decimal,
     token: String,
 }
 
-/// Two objects' fields as one.
+/// Serializes the fields of two values as one JSON object.
 #[derive(Serialize)]
-pub struct Both<A, B> {
+pub struct Merged<A, B> {
     #[serde(flatten)]
     pub first: A,
     #[serde(flatten)]
@@ -58,7 +59,7 @@ pub struct Both<A, B> {
 }
 
 impl Object {
-    pub fn of(id: Decimal, reply: Reply) -> Result<Option<Object>> {
+    pub fn from_reply(id: Decimal, reply: Reply) -> Result<Option<Object>> {
         let Some(reply) = reply.or_nil() else { return Ok(None) };
         let [version, kind, data] = reply.fields()?;
         Ok(Some(Object {
@@ -71,43 +72,48 @@ impl Object {
 }
 
 impl Count {
-    pub fn of(reply: Reply) -> Result<Count> {
+    pub fn from_reply(reply: Reply) -> Result<Count> {
         let [version, count] = reply.fields()?;
         Ok(Count { version: version.number()?.into(), count: count.number()? })
     }
 }
 
 impl List {
-    pub fn of(reply: Reply) -> Result<List> {
+    pub fn from_reply(reply: Reply) -> Result<List> {
         let [version, count, links] = reply.fields()?;
-        Ok(List { version: version.number()?.into(), count: count.number()?, links: links.each(Link::of)? })
+        Ok(List {
+            version: version.number()?.into(),
+            count: count.number()?,
+            links: links.each(Link::from_reply)?,
+        })
     }
 }
 
 impl Link {
-    fn of(reply: Reply) -> Result<Link> {
+    fn from_reply(reply: Reply) -> Result<Link> {
         let [id2, time, data] = reply.fields()?;
         Ok(Link { id2: id2.number()?.into(), time: time.number()?.into(), data: data.bytes()?.into() })
     }
 }
 
-impl Written {
-    pub fn of(reply: Reply) -> Result<Written> {
+impl WriteResult {
+    pub fn from_reply(reply: Reply) -> Result<WriteResult> {
         let [result, version, token] = reply.fields()?;
-        Ok(Written { result: result.number()?, version: version.number()?.into(), token: token.text()? })
+        Ok(WriteResult { result: result.number()?, version: version.number()?.into(), token: token.text()? })
     }
 
-    /// For a write whose result says whether it made something new.
+    /// Responds to a write whose result says whether it created something.
     pub fn created_or_replaced(self) -> Response {
         (if self.result == 1 { StatusCode::CREATED } else { StatusCode::OK }, Json(self)).into_response()
     }
 
-    /// For one whose result says whether it found `what`. If not, the token still covers the absence.
+    /// Responds to a write whose result says whether it found `what`. A 404 includes the token, which covers the
+    /// absence.
     pub fn found_or_not(self, what: &str) -> Response {
         if self.result == 1 {
             return Json(self).into_response();
         }
-        let failure = Failure::not_found(format!("there is no such {what}"));
-        (StatusCode::NOT_FOUND, Json(Both { first: failure, second: self })).into_response()
+        let error = ApiError::not_found(format!("there is no such {what}"));
+        (StatusCode::NOT_FOUND, Json(Merged { first: error, second: self })).into_response()
     }
 }

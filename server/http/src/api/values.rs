@@ -1,24 +1,26 @@
-//! The values that JSON has no good type for. They are checked only so far as keeps one from passing for
-//! a keyword; what they may be is the follower's to say.
+//! The values for which JSON has no good type.
+//!
+//! They are validated here only enough that a value cannot be mistaken for one of a command's keywords. The follower
+//! does the rest of the validation.
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use liana_model::name;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::failure::{Failure, Result};
+use crate::error::{ApiError, Result};
 
 /// An id, a time or a version. It is a string, since JavaScript would round a number.
 #[derive(Clone, Deserialize, Serialize)]
 #[serde(try_from = "String")]
 pub struct Decimal(String);
 
-/// Of a type or a region.
+/// The name of a type or a region.
 #[derive(Deserialize, Serialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
 
-/// How bytes are sent: as text if they are UTF-8, which is the usual case and the readable one.
+/// Bytes in a response: text if they are UTF-8, which is usual and readable, and otherwise base64.
 #[derive(Serialize)]
 pub enum Data {
     #[serde(rename = "data")]
@@ -32,7 +34,7 @@ impl TryFrom<String> for Decimal {
 
     fn try_from(text: String) -> Result<Decimal, Self::Error> {
         let valid = (1..=19).contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit());
-        valid.then_some(Decimal(text)).ok_or("expected a string of 1 to 19 digits")
+        if valid { Ok(Decimal(text)) } else { Err("expected a string of 1 to 19 digits") }
     }
 }
 
@@ -59,7 +61,7 @@ impl TryFrom<String> for Name {
 
     fn try_from(text: String) -> Result<Name, String> {
         let valid = name::parse(text.as_bytes()).is_some();
-        valid.then_some(Name(text)).ok_or_else(|| format!("expected {}", name::RULE))
+        if valid { Ok(Name(text)) } else { Err(format!("expected {}", name::RULE)) }
     }
 }
 
@@ -76,27 +78,27 @@ impl From<Vec<u8>> for Data {
     }
 }
 
-/// The bytes that a body gives, in either form.
+/// Decodes a body's `data` or `data_base64` field.
 pub fn bytes(text: Option<String>, base64: Option<String>) -> Result<Option<Vec<u8>>> {
     match (text, base64) {
-        (Some(_), Some(_)) => Err(Failure::malformed("give data or data_base64, not both")),
+        (Some(_), Some(_)) => Err(ApiError::malformed("give data or data_base64, not both")),
         (text, None) => Ok(text.map(String::into_bytes)),
         (None, Some(base64)) => BASE64_STANDARD
             .decode(base64)
             .map(Some)
-            .map_err(|error| Failure::malformed(format!("data_base64 is not base64: {error}"))),
+            .map_err(|error| ApiError::malformed(format!("data_base64 is not base64: {error}"))),
     }
 }
 
-/// For a field that may be left out, but may not be null.
-pub fn given<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
+/// Deserializes a field that may be left out, but may not be null.
+pub fn not_null<'de, T: Deserialize<'de>, D: Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
     T::deserialize(field).map(Some)
 }
 
-/// JSON does not tell `10` from `10.0`.
-pub fn whole<'de, D: Deserializer<'de>>(field: D) -> Result<u64, D::Error> {
+/// Deserializes a whole number. JSON does not distinguish `10` from `10.0`, so both are accepted.
+pub fn whole_number<'de, D: Deserializer<'de>>(field: D) -> Result<u64, D::Error> {
     let number = serde_json::Number::deserialize(field)?;
     let float = number.as_f64().filter(|float| *float >= 0.0 && float.fract() == 0.0);
-    let whole = number.as_u64().or(float.map(|float| float as u64));
-    whole.ok_or_else(|| serde::de::Error::custom("expected a whole number, 0 or more"))
+    let integer = number.as_u64().or(float.map(|float| float as u64));
+    integer.ok_or_else(|| serde::de::Error::custom("expected a whole number, 0 or more"))
 }

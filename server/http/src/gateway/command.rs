@@ -1,17 +1,15 @@
-//! A command of the Redis protocol, built a word at a time.
+//! A command for the follower, built by chaining.
 
 use std::io;
 
+use liana_protocol::resp::CommandBuilder;
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 
 use super::reply::Reply;
-use crate::room::Claim;
+use crate::memory::Reservation;
 
 #[derive(Default)]
-pub struct Command {
-    words: usize,
-    bytes: Vec<u8>,
-}
+pub struct Command(CommandBuilder);
 
 impl Command {
     pub fn new(name: &str) -> Command {
@@ -19,11 +17,7 @@ impl Command {
     }
 
     pub fn word(mut self, word: impl AsRef<[u8]>) -> Command {
-        let word = word.as_ref();
-        self.words += 1;
-        self.bytes.extend_from_slice(format!("${}\r\n", word.len()).as_bytes());
-        self.bytes.extend_from_slice(word);
-        self.bytes.extend_from_slice(b"\r\n");
+        self.0.data(word);
         self
     }
 
@@ -39,12 +33,13 @@ impl Command {
         }
     }
 
+    /// Sends the command and reads its reply, which is charged to `reservation` if there is one.
     pub async fn exchange(
         self,
         connection: &mut (impl AsyncBufRead + AsyncWrite + Unpin + Send),
-        claim: Option<&mut Claim>,
+        reservation: Option<&mut Reservation>,
     ) -> io::Result<Reply> {
-        connection.write_all(&[format!("*{}\r\n", self.words).as_bytes(), &self.bytes].concat()).await?;
-        Reply::read(connection, claim).await
+        connection.write_all(&self.0.encode()).await?;
+        Reply::read(connection, reservation).await
     }
 }

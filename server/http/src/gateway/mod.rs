@@ -1,8 +1,9 @@
-//! Carries commands to the follower, over connections that it serves like any other client's.
+//! Carries commands to the follower, over RESP connections that the follower serves like any other client's.
 //!
-//! Promise 8 applies to an HTTP client's TCP connection, and the follower keeps that promise for each of its own connections.
-//! So each HTTP connection has one connection to the follower, which opens with its first command and lasts as long as
-//! it does. If the follower closes that, the HTTP connection must close too.
+//! Promise 8 says that a connection is a session: it sees its own writes, and never goes back in time. The promise
+//! also covers an HTTP client's TCP connection, but the follower can keep it only for its own connections. Each HTTP
+//! connection therefore has one connection to the follower, which opens with the first command and lasts as long as the
+//! HTTP connection. If the follower closes its connection, the HTTP connection must close too.
 
 mod command;
 mod reply;
@@ -18,125 +19,128 @@ use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::sync::{Mutex, Semaphore};
 
-use crate::failure::{Failure, Result};
-use crate::room::{Claim, Room, no_room_for_answer};
+use crate::error::{ApiError, Result};
+use crate::memory::{MemoryBudget, Reservation, response_too_large_for_budget};
 
 pub use command::Command;
 pub use reply::Reply;
 
 /// With this many requests unanswered, further ones are shed.
-const MAX_BUSY: usize = 1024;
+const MAX_IN_FLIGHT: usize = 1024;
 
 /// Opens a connection to the follower of this process.
 pub type FollowerConnector = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
 
+/// What all HTTP connections share in order to reach the follower.
 pub struct Gateway {
     connect: FollowerConnector,
-    busy: Semaphore,
-    /// Large answers become JSON one at a time, since each is in memory twice meanwhile.
+    in_flight: Semaphore,
+    /// Large replies are converted to JSON one at a time, because each is in memory twice during its conversion.
     converting: Arc<Semaphore>,
 }
 
-/// One HTTP connection's own link to the follower. The server must put the same one in the extensions of all its requests.
+/// One HTTP connection's own connection to the follower. The server must put a clone of the same session in the
+/// extensions of every request on that HTTP connection.
 #[derive(Clone, Default)]
-pub struct FollowerSession(Arc<Mutex<Session>>);
+pub struct FollowerSession(Arc<Mutex<SessionState>>);
 
 #[derive(Default)]
-enum Session {
+enum SessionState {
     #[default]
     Unopened,
     Open(BufReader<UnixStream>),
     Broken,
 }
 
-/// The follower, as one request's connection reaches it.
+/// The extractor through which a route sends commands on its request's session.
 pub struct Follower {
     gateway: Arc<Gateway>,
-    caller: FollowerSession,
-    room: Room,
+    session: FollowerSession,
+    budget: MemoryBudget,
 }
 
 impl Gateway {
     pub fn new(connect: FollowerConnector) -> Gateway {
-        Gateway { connect, busy: Semaphore::new(MAX_BUSY), converting: Arc::new(Semaphore::new(1)) }
+        Gateway { connect, in_flight: Semaphore::new(MAX_IN_FLIGHT), converting: Arc::new(Semaphore::new(1)) }
     }
 
-    /// Sends a command on a new connection, for the node's own questions.
+    /// Sends a command on a new connection. This is for the console's own queries, which belong to no session.
     pub async fn send(&self, command: Command) -> Result<Reply> {
         self.send_for(&FollowerSession::default(), command, None).await
     }
 
     async fn send_for(
         &self,
-        caller: &FollowerSession,
+        session: &FollowerSession,
         command: Command,
-        claim: Option<&mut Claim>,
+        reservation: Option<&mut Reservation>,
     ) -> Result<Reply> {
-        let _place = self.busy.try_acquire().map_err(|_| {
-            Failure::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
+        let _permit = self.in_flight.try_acquire().map_err(|_| {
+            ApiError::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
         })?;
-        let mut session = caller.0.lock().await;
-        // A request that is abandoned leaves the session broken, so that no other gets its reply.
-        let connection = match std::mem::replace(&mut *session, Session::Broken) {
-            Session::Unopened => (self.connect)().map(BufReader::new),
-            Session::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
+        let mut state = session.0.lock().await;
+        // If this request is cancelled half-way, the state stays `Broken`, so that no later request receives its
+        // reply.
+        let connection = match std::mem::replace(&mut *state, SessionState::Broken) {
+            SessionState::Unopened => (self.connect)().map(BufReader::new),
+            SessionState::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
             _ => Err(io::Error::other("it has closed this connection; try again on a new one")),
         };
         let mut connection = connection.map_err(|error| {
-            Failure::new("UNAVAILABLE", format!("this follower cannot take the request: {error}"))
+            ApiError::new("UNAVAILABLE", format!("this follower cannot take the request: {error}"))
         })?;
-        let reply = command.exchange(&mut connection, claim).await.map_err(|_| {
-            Failure::new("UNKNOWN", "the follower did not answer; send a write again with the same once key")
+        let reply = command.exchange(&mut connection, reservation).await.map_err(|_| {
+            ApiError::new("UNKNOWN", "the follower did not answer; send a write again with the same once key")
         })?;
-        *session = Session::Open(connection);
-        reply.or_failure()
+        *state = SessionState::Open(connection);
+        reply.or_error()
     }
 }
 
 impl FollowerSession {
-    /// If so, its HTTP connection should be closed: no further command can be sent for it.
+    /// Whether the session can send no more commands. The server should then close the HTTP connection.
     pub async fn is_broken(&self) -> bool {
-        matches!(*self.0.lock().await, Session::Broken)
+        matches!(*self.0.lock().await, SessionState::Broken)
     }
 }
 
 impl Follower {
-    /// For a command whose reply is small.
+    /// Sends a command whose reply is always small.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.gateway.send_for(&self.caller, command, None).await
+        self.gateway.send_for(&self.session, command, None).await
     }
 
-    /// For a read whose reply may be large. The reply takes room as it arrives, and a large one is turned into JSON on
-    /// another thread, so that other requests are served meanwhile.
+    /// Sends a read whose reply may be large. The reply is charged to the memory budget as it arrives. A large reply
+    /// is converted to JSON on another thread, so that other requests are served meanwhile.
     pub async fn read<T: Serialize>(
         &self,
         command: Command,
         convert: impl FnOnce(Reply) -> Result<T> + Send + 'static,
     ) -> Result<Response> {
-        let mut claim = self.room.claim_for_answer();
-        let reply = self.gateway.send_for(&self.caller, command, Some(&mut claim)).await?;
-        if claim.is_refused() {
-            return Err(no_room_for_answer());
+        let mut reservation = self.budget.reserve_for_response();
+        let reply = self.gateway.send_for(&self.session, command, Some(&mut reservation)).await?;
+        if reservation.is_refused() {
+            return Err(response_too_large_for_budget());
         }
-        if claim.is_empty() {
-            return claim.into_json(&convert(reply)?);
+        if reservation.is_empty() {
+            return reservation.into_json(&convert(reply)?);
         }
-        let turn = self.gateway.converting.clone().acquire_owned().await;
+        let permit = self.gateway.converting.clone().acquire_owned().await;
         let converted = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            claim.into_json(&convert(reply)?)
+            let _permit = permit;
+            reservation.into_json(&convert(reply)?)
         });
-        converted.await.unwrap_or_else(|_| Err(Failure::new("UNAVAILABLE", "this follower is stopping")))
+        converted.await.unwrap_or_else(|_| Err(ApiError::new("UNAVAILABLE", "this follower is stopping")))
     }
 }
 
 impl FromRequestParts<Arc<Gateway>> for Follower {
-    type Rejection = Failure;
+    type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Follower> {
-        let caller = parts.extensions.get().cloned().expect("the server gives each request its caller");
-        let room = parts.extensions.get().cloned().expect("every request is rationed");
-        Ok(Follower { gateway: gateway.clone(), caller, room })
+        let session = parts.extensions.get().cloned().expect("the server gives each request its session");
+        let budget = parts.extensions.get().cloned().expect("every request passes through limit_memory");
+        Ok(Follower { gateway: gateway.clone(), session, budget })
     }
 }
 

@@ -1,53 +1,48 @@
-//! A follower's reply, in RESP2.
+//! Reads a follower's reply from a socket within a memory budget, and takes the reply apart.
 
 use std::io;
 
+use liana_protocol::resp::{Header, Value};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
-use crate::failure::{Failure, Result};
-use crate::room::Claim;
+use crate::error::{ApiError, Result};
+use crate::memory::Reservation;
 
-/// All are well above what a follower sends.
+/// These limits are all well above what a follower sends.
 const MAX_LINE: u64 = 4096;
 const MAX_BULK: usize = 16 << 20;
 const MAX_DEPTH: usize = 8;
 
-#[derive(Debug, PartialEq, Eq)]
-pub enum Reply {
-    Nil,
-    Number(u64),
-    Bytes(Vec<u8>),
-    Array(Vec<Reply>),
-    Error(String),
-}
+/// A reply, or a part of one. Its accessors fail with `INTERNAL` if it has another type than they expect.
+pub struct Reply(Value);
 
 impl Reply {
-    /// If the claim is refused, the rest of the reply is read and dropped, and what is returned is incomplete.
+    /// If the budget refuses the reservation, the rest of the reply is read and dropped, and the result is incomplete.
     pub async fn read(
         input: &mut (impl AsyncBufRead + Unpin + Send),
-        claim: Option<&mut Claim>,
+        reservation: Option<&mut Reservation>,
     ) -> io::Result<Reply> {
-        read(input, &mut Meter { bytes: 0, claim }, MAX_DEPTH).await
+        read(input, &mut Meter { bytes: 0, reservation }, MAX_DEPTH).await.map(Reply)
     }
 
-    pub fn or_failure(self) -> Result<Reply> {
-        if let Reply::Error(line) = &self { Err(Failure::of_reply(line)) } else { Ok(self) }
+    pub fn or_error(self) -> Result<Reply> {
+        if let Value::Error(line) = &self.0 { Err(ApiError::from_reply(line)) } else { Ok(self) }
     }
 
     pub fn or_nil(self) -> Option<Reply> {
-        (self != Reply::Nil).then_some(self)
+        if self.0 == Value::Nil { None } else { Some(self) }
     }
 
     pub fn number(self) -> Result<u64> {
-        if let Reply::Number(number) = self { Ok(number) } else { Err(misshapen()) }
+        if let Value::Integer(number) = self.0 { Ok(number) } else { Err(unexpected_reply()) }
     }
 
     pub fn bytes(self) -> Result<Vec<u8>> {
-        if let Reply::Bytes(bytes) = self { Ok(bytes) } else { Err(misshapen()) }
+        if let Value::Bulk(bytes) = self.0 { Ok(bytes) } else { Err(unexpected_reply()) }
     }
 
     pub fn text(self) -> Result<String> {
-        String::from_utf8(self.bytes()?).map_err(|_| misshapen())
+        String::from_utf8(self.bytes()?).map_err(|_| unexpected_reply())
     }
 
     pub fn text_or_nil(self) -> Result<Option<String>> {
@@ -55,12 +50,13 @@ impl Reply {
     }
 
     pub fn items(self) -> Result<Vec<Reply>> {
-        if let Reply::Array(items) = self { Ok(items) } else { Err(misshapen()) }
+        let Value::Array(items) = self.0 else { return Err(unexpected_reply()) };
+        Ok(items.into_iter().map(Reply).collect())
     }
 
-    /// An array of exactly that many.
+    /// The elements of an array that must have exactly `N`.
     pub fn fields<const N: usize>(self) -> Result<[Reply; N]> {
-        self.items()?.try_into().map_err(|_| misshapen())
+        self.items()?.try_into().map_err(|_| unexpected_reply())
     }
 
     pub fn each<T>(self, convert: impl FnMut(Reply) -> Result<T>) -> Result<Vec<T>> {
@@ -68,20 +64,20 @@ impl Reply {
     }
 }
 
-fn misshapen() -> Failure {
-    Failure::new("INTERNAL", "the follower's reply has an unexpected shape")
+fn unexpected_reply() -> ApiError {
+    ApiError::new("INTERNAL", "the follower's reply has an unexpected shape")
 }
 
 /// Counts the memory that a reply has taken so far.
 struct Meter<'a> {
     bytes: usize,
-    claim: Option<&'a mut Claim>,
+    reservation: Option<&'a mut Reservation>,
 }
 
 impl Meter<'_> {
-    fn admits(&mut self, more: usize) -> bool {
+    fn reserve(&mut self, more: usize) -> bool {
         self.bytes += more;
-        self.claim.as_mut().is_none_or(|claim| claim.covers(self.bytes))
+        self.reservation.as_mut().is_none_or(|reservation| reservation.grow_to(self.bytes))
     }
 }
 
@@ -89,37 +85,37 @@ async fn read(
     input: &mut (impl AsyncBufRead + Unpin + Send),
     meter: &mut Meter<'_>,
     depth: usize,
-) -> io::Result<Reply> {
-    let garbled = || io::Error::other("the answer is not in the Redis protocol");
-    let mut line = String::new();
-    input.take(MAX_LINE).read_line(&mut line).await?;
-    let (marker, rest) = line.strip_suffix("\r\n").and_then(|l| l.split_at_checked(1)).ok_or_else(garbled)?;
-    Ok(match (marker, rest.parse::<u64>()) {
-        ("+", _) => Reply::Bytes(rest.into()),
-        ("-", _) => Reply::Error(rest.into()),
-        (":", Ok(number)) => Reply::Number(number),
-        ("$", _) if rest == "-1" => Reply::Nil,
-        ("$", Ok(length)) if length as usize <= MAX_BULK => {
-            if !meter.admits(length as usize) {
-                tokio::io::copy_buf(&mut input.take(length + 2), &mut tokio::io::sink()).await?;
-                return Ok(Reply::Nil);
+) -> io::Result<Value> {
+    let mut line = Vec::new();
+    input.take(MAX_LINE).read_until(b'\n', &mut line).await?;
+    Ok(match Header::parse(&line) {
+        Some(Header::Status(text)) => Value::Bulk(text.into()),
+        Some(Header::Error(text)) => Value::Error(text.into()),
+        Some(Header::Integer(number)) => Value::Integer(number),
+        Some(Header::Nil) => Value::Nil,
+        Some(Header::Bulk(length)) if length <= MAX_BULK => {
+            let with_line_break = length + 2;
+            if !meter.reserve(length) {
+                tokio::io::copy_buf(&mut input.take(with_line_break as u64), &mut tokio::io::sink()).await?;
+                return Ok(Value::Nil);
             }
-            let mut bytes = vec![0; length as usize + 2];
+            let mut bytes = vec![0; with_line_break];
             input.read_exact(&mut bytes).await?;
-            bytes.truncate(length as usize);
-            Reply::Bytes(bytes)
+            bytes.truncate(length);
+            Value::Bulk(bytes)
         }
-        ("*", Ok(length)) if depth > 0 => {
+        Some(Header::Array(length)) if depth > 0 => {
             let mut items = Vec::new();
             for _ in 0..length {
                 let item = Box::pin(read(input, meter, depth - 1)).await?;
-                match meter.admits(size_of::<Reply>()) {
-                    true => items.push(item),
-                    false => items = Vec::new(),
+                if meter.reserve(size_of::<Value>()) {
+                    items.push(item);
+                } else {
+                    items = Vec::new();
                 }
             }
-            Reply::Array(items)
+            Value::Array(items)
         }
-        _ => return Err(garbled()),
+        _ => return Err(io::Error::other("the reply is not in the Redis protocol")),
     })
 }

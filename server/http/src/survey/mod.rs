@@ -1,7 +1,9 @@
-//! Asks every node how it is doing. It goes over HTTP and not over the nodes' links, since nobody dials a
-//! follower, and since a node whose links are down is the one that most needs to be heard.
+//! Collects a health report from every node.
+//!
+//! The survey uses HTTP instead of the connections between nodes for two reasons: no node can open such a connection
+//! to a follower, and the report of a node whose connections are down is the one that matters most.
 
-mod peers;
+mod node_client;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,14 +15,14 @@ use liana_model::cluster::Role;
 use liana_security::Credentials;
 use tokio::io::BufReader;
 
-use crate::failure::Result;
+use crate::error::Result;
 use crate::gateway::{Command, Reply};
 
-pub use peers::Peers;
+pub use node_client::NodeClient;
 
-/// Where a process serves the reports of the nodes that it holds.
+/// The path at which a process serves the health reports of its nodes.
 pub const REPORT_PATH: &str = "/v1/report";
-const AT_ONCE: usize = 512;
+const MAX_CONCURRENT_REQUESTS: usize = 512;
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Reads the reply to `TOPOLOGY`.
@@ -35,28 +37,29 @@ pub(crate) fn members(topology: Reply) -> Result<Vec<Member>> {
 }
 
 /// Asks the follower that serves clients at this address to name the cluster's nodes.
-pub async fn discover(address: &str, pass: &Credentials) -> anyhow::Result<Vec<Member>> {
-    let topology = call(address, pass, &["TOPOLOGY"]).await;
-    Ok(members(topology.with_context(|| format!("cannot ask a follower at {address}"))?)?)
+pub async fn discover(address: &str, credentials: &Credentials) -> anyhow::Result<Vec<Member>> {
+    let topology = call(address, credentials, &["TOPOLOGY"]).await;
+    Ok(members(topology.with_context(|| format!("cannot reach a follower at {address}"))?)?)
 }
 
 /// Sends one command to a follower, on a connection of its own, and returns whether it succeeded.
-pub async fn probe(address: &str, pass: &Credentials, words: &[&str]) -> anyhow::Result<()> {
-    call(address, pass, words).await.map(drop)
+pub async fn probe(address: &str, credentials: &Credentials, words: &[&str]) -> anyhow::Result<()> {
+    call(address, credentials, words).await.map(drop)
 }
 
-async fn call(address: &str, pass: &Credentials, words: &[&str]) -> anyhow::Result<Reply> {
+async fn call(address: &str, credentials: &Credentials, words: &[&str]) -> anyhow::Result<Reply> {
     let exchange = async {
-        let mut follower = BufReader::new(pass.connect(address).await?);
+        let mut follower = BufReader::new(credentials.connect(address).await?);
         let command = words.iter().fold(Command::default(), Command::word);
-        Ok(command.exchange(&mut follower, None).await?.or_failure()?)
+        Ok(command.exchange(&mut follower, None).await?.or_error()?)
     };
     tokio::time::timeout(COMMAND_TIMEOUT, exchange).await.context("no answer")?
 }
 
-pub async fn status(members: Vec<Member>, peers: &Peers) -> Status {
+/// Fetches every member's report, and combines the reports into the cluster's status.
+pub async fn status(members: Vec<Member>, node_client: &NodeClient) -> Status {
     let ask = |member: Member| async move {
-        let reports = peers.get::<Vec<Report>>(&member.http, REPORT_PATH).await;
+        let reports = node_client.get::<Vec<Report>>(&member.http, REPORT_PATH).await;
         let report = reports.and_then(|reports| {
             reports.into_iter().find(|report| report.node == member.name).ok_or_else(|| "starting".into())
         });
@@ -67,8 +70,9 @@ pub async fn status(members: Vec<Member>, peers: &Peers) -> Status {
 
 /// Asks many nodes at once, and returns their answers in the order of `nodes`.
 pub async fn ask_each<N, F: Future>(nodes: Vec<N>, ask: impl Fn(N) -> F) -> Vec<F::Output> {
-    let numbered = |(place, node)| ask(node).map(move |answer| (place, answer));
-    // Unordered, or one silent node would hold up all those behind it.
-    let answers = stream::iter(nodes.into_iter().enumerate()).map(numbered).buffer_unordered(AT_ONCE);
+    let numbered = |(index, node)| ask(node).map(move |answer| (index, answer));
+    // With an ordered buffer, one node that does not answer would hold up all the nodes after it.
+    let answers =
+        stream::iter(nodes.into_iter().enumerate()).map(numbered).buffer_unordered(MAX_CONCURRENT_REQUESTS);
     answers.collect::<BTreeMap<_, _>>().await.into_values().collect()
 }

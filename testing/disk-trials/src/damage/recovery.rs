@@ -98,7 +98,7 @@ pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
     // The command changes nothing while a leader is too busy with a repair to list its copies.
     let order = || {
         let output = cluster.ask("recover --all --empty --accept-loss --json")?;
-        Ok(Some(output).filter(|output| !output.stderr.contains("--ignore-silent")))
+        Ok(Some(output).filter(|output| !output.stderr.contains("--ignore-unreachable")))
     };
     let output = cluster.trial.wait_for(order)?;
     let output =

@@ -7,10 +7,11 @@ use liana_model::history::HistoryId;
 use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
 use serde::Serialize;
 
-use super::copy::{Copy, Witness};
-use super::ranking::{note_what_each_lacks, put_best_first};
-use crate::nodes::{Silent, Survey, Surveyed};
+use super::copy::{ShardCopy, Witness};
+use super::ranking::{find_missing_writes, put_best_first};
+use crate::nodes::{Survey, SurveyedNode, UnreachableNode};
 
+/// Everything that the listing shows and that a plan is based on.
 #[derive(Debug, Serialize)]
 pub struct Assessment {
     /// No node that answered has any history.
@@ -18,11 +19,11 @@ pub struct Assessment {
     pub catalog_shard: ShardId,
     pub lost: Vec<LostShard>,
     /// The shards that have no primary, and are not known to be lost.
-    pub leaderless: Vec<ShardId>,
-    /// The copies that nodes keep aside, of shards that are not lost.
-    pub set_aside: Vec<Copy>,
+    pub without_primary: Vec<ShardId>,
+    /// The quarantined copies of shards that are not lost.
+    pub quarantined: Vec<ShardCopy>,
     pub damaged_folders: Vec<DamagedFolder>,
-    pub silent: Vec<Silent>,
+    pub unreachable: Vec<UnreachableNode>,
 }
 
 #[derive(Debug, Serialize)]
@@ -31,16 +32,18 @@ pub struct LostShard {
     pub loss: Loss,
     #[serde(skip)]
     pub has_one_replica: bool,
+    /// The latest point in the shard's history that any node has seen.
     pub furthest_seen: Option<Witness>,
     /// The copies that hold any of the shard's history. The first is the one recommended.
-    pub copies: Vec<Copy>,
-    /// The voters' working copies that hold nothing.
-    pub empty_voters: Vec<Copy>,
-    /// An order that would start above everything that is known of the shard, from the copy numbered 0.
+    pub copies: Vec<ShardCopy>,
+    /// The voters' active copies that are empty.
+    pub empty_voters: Vec<ShardCopy>,
+    /// The template for a recovery order. It starts above every history, term and version that is known for the shard.
     #[serde(skip)]
-    floor: Recovery,
+    template: Recovery,
 }
 
+/// A folder in which a node keeps the originals of damaged files.
 #[derive(Debug, Serialize)]
 pub struct DamagedFolder {
     pub node: String,
@@ -52,9 +55,9 @@ impl Assessment {
         let lost = status.shards.iter().filter_map(|it| LostShard::new(it, survey));
         let lost: Vec<_> = lost.collect();
         let is_lost = |shard| lost.iter().any(|it| it.shard == shard);
-        let mut set_aside: Vec<_> = copies(survey, |it| is_set_aside(it.state) && !is_lost(it.shard));
-        set_aside.sort_by_key(|copy| copy.report.shard);
-        let damaged_folders = survey.answered.iter().flat_map(|Surveyed { member, inventory }| {
+        let mut quarantined: Vec<_> = copies(survey, |it| is_quarantined(it.state) && !is_lost(it.shard));
+        quarantined.sort_by_key(|copy| copy.report.shard);
+        let damaged_folders = survey.answered.iter().flat_map(|SurveyedNode { member, inventory }| {
             let folder = |path: &String| DamagedFolder { node: member.name.clone(), path: path.clone() };
             inventory.damaged_folders.iter().map(folder)
         });
@@ -62,69 +65,71 @@ impl Assessment {
             awaits_bootstrap: status.awaits_bootstrap,
             catalog_shard: status.shards.last().map_or(0, |catalog| catalog.shard),
             lost,
-            leaderless: status
+            without_primary: status
                 .shards
                 .iter()
                 .filter(|it| it.state == ShardState::NoPrimary)
                 .map(|it| it.shard)
                 .collect(),
-            set_aside,
+            quarantined,
             damaged_folders: damaged_folders.collect(),
-            silent: survey.silent.clone(),
+            unreachable: survey.unreachable.clone(),
         }
     }
 
-    /// These may hold better copies than any that was found.
-    pub fn silent_leaders(&self) -> Vec<&str> {
-        self.silent.iter().filter(|it| it.role == Role::Leader).map(|it| it.node.as_str()).collect()
+    /// The leaders that did not answer. They may hold better copies than any that was found.
+    pub fn unreachable_leaders(&self) -> Vec<&str> {
+        self.unreachable.iter().filter(|it| it.role == Role::Leader).map(|it| it.node.as_str()).collect()
     }
 }
 
 impl LostShard {
     /// Returns `None` if the shard is not lost.
     fn new(status: &ShardStatus, survey: &Survey) -> Option<LostShard> {
-        let (shard, loss) = (status.shard, status.loss?);
+        let shard = status.shard;
+        let loss = status.loss?;
         let all = copies(survey, |copy| copy.shard == shard);
         let witnesses = witnesses(shard, &all, survey);
-        let floor = order_above(shard, &all, &witnesses);
-        let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(Copy::is_empty);
-        empty_voters.retain(|copy| copy.is_voter && !is_set_aside(copy.report.state));
-        note_what_each_lacks(&mut copies, &witnesses, loss);
+        let template = recovery_template(shard, &all, &witnesses);
+        let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(ShardCopy::is_empty);
+        empty_voters.retain(|copy| copy.is_voter && !is_quarantined(copy.report.state));
+        find_missing_writes(&mut copies, &witnesses, loss);
         put_best_first(&mut copies, loss);
         let seen = witnesses.into_iter().filter(|witness| witness.position.version > 0);
         let furthest_seen = seen.max_by_key(|it| (it.position.history, it.position.entry.index));
         let has_one_replica = status.replicas == 1;
-        Some(LostShard { shard, loss, has_one_replica, furthest_seen, copies, empty_voters, floor })
+        Some(LostShard { shard, loss, has_one_replica, furthest_seen, copies, empty_voters, template })
     }
 
+    /// The order that recovers the shard from this copy.
     pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
-        Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.floor }
+        Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.template }
     }
 }
 
-fn is_set_aside(state: CopyState) -> bool {
+fn is_quarantined(state: CopyState) -> bool {
     matches!(state, CopyState::Damaged | CopyState::Superseded)
 }
 
-fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Copy> {
+fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<ShardCopy> {
     let mut found = Vec::new();
-    for Surveyed { member, inventory } in &survey.answered {
-        found.extend(inventory.copies.iter().filter(|report| is_wanted(report)).map(|report| Copy {
+    for SurveyedNode { member, inventory } in &survey.answered {
+        found.extend(inventory.copies.iter().filter(|report| is_wanted(report)).map(|report| ShardCopy {
             node: member.name.clone(),
             is_voter: inventory.votes_in.contains(&report.shard),
             report: report.clone(),
-            lacks: None,
+            missing_writes: None,
         }));
     }
     found
 }
 
-fn witnesses(shard: ShardId, copies: &[Copy], survey: &Survey) -> Vec<Witness> {
+fn witnesses(shard: ShardId, copies: &[ShardCopy], survey: &Survey) -> Vec<Witness> {
     let of_followers = survey.answered.iter().filter_map(|node| {
         let seen = node.inventory.seen.iter().find(|seen| seen.shard == shard)?;
         Some(Witness { node: node.member.name.clone(), position: seen.position, wall_us: seen.wall_us })
     });
-    let of_copies = copies.iter().map(|Copy { node, report, .. }| Witness {
+    let of_copies = copies.iter().map(|ShardCopy { node, report, .. }| Witness {
         node: node.clone(),
         position: report.position,
         wall_us: report.wall_us,
@@ -132,7 +137,7 @@ fn witnesses(shard: ShardId, copies: &[Copy], survey: &Survey) -> Vec<Witness> {
     of_followers.chain(of_copies).collect()
 }
 
-fn order_above(shard: ShardId, copies: &[Copy], witnesses: &[Witness]) -> Recovery {
+fn recovery_template(shard: ShardId, copies: &[ShardCopy], witnesses: &[Witness]) -> Recovery {
     let positions = || witnesses.iter().map(|witness| witness.position);
     let terms = copies.iter().map(|copy| copy.report.term).chain(positions().map(|it| it.entry.term));
     Recovery {

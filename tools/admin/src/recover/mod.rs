@@ -1,9 +1,17 @@
-//! `liana recover`: shows what survives of each lost shard, and starts a new history from one copy when told.
+//! `liana recover`: lists what survives of each lost shard and, when the operator says so, starts a new history from one
+//! copy.
 //!
-//! - `assessment` puts the nodes' inventories together, and `ranking` finds what each copy would lose, and the best one.
-//! - `plan` turns the operator's flags into steps, or refuses them.
-//! - `text` lays all that out for a terminal. None of these does any I/O.
-//! - `progress` waits until the recovered shards serve.
+//! A shard is *lost* when its voters may lack writes that were acknowledged. It then refuses to serve, because only an
+//! operator can choose between giving up those writes and waiting for a disk to come back. The command has four steps,
+//! of which the first three do no I/O:
+//!
+//! 1. `assessment` combines the nodes' inventories into a list of each lost shard's copies.
+//! 2. `ranking` works out which writes each copy lacks, and recommends the best copy.
+//! 3. `plan` turns the operator's flags into orders for the nodes, or refuses them. `text` formats the result.
+//! 4. With `--accept-loss`, the command sends the orders, and `progress` waits until the shards serve again.
+//!
+//! The new history starts above every history, term and version that any node has seen. Every other replica, and every
+//! follower, can therefore tell that its own data is obsolete.
 
 mod assessment;
 mod copy;
@@ -27,9 +35,10 @@ use self::assessment::Assessment;
 use self::plan::{Request, Step};
 use crate::nodes::{Nodes, Survey};
 
+/// The arguments of `liana recover`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any follower's address for clients. It names the other nodes, which are then asked over HTTP
+    /// The client address of any follower. The follower lists the other nodes, which are then queried over HTTP
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
     connect: String,
     /// Print one JSON object instead of text
@@ -37,11 +46,11 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     request: Request,
-    /// Carry out the order, and give up for good whatever it loses. Without this, nothing is changed
-    #[arg(long, requires = "order", help_heading = "Orders")]
+    /// Go ahead, and permanently give up the writes that the chosen copies lack. Without this, nothing is changed
+    #[arg(long, requires = "action", help_heading = "Actions")]
     accept_loss: bool,
-    /// Return once the order is on the disk, without waiting until the shards serve
-    #[arg(long, requires = "accept_loss", help_heading = "Orders")]
+    /// Return once the recovery is recorded on disk, without waiting until the shards serve
+    #[arg(long, requires = "accept_loss", help_heading = "Actions")]
     no_wait: bool,
 }
 
@@ -55,6 +64,7 @@ struct Output<'a> {
     done: bool,
 }
 
+/// Lists the lost shards, or plans and carries out the recovery that the flags ask for.
 pub fn run(args: Args) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(args.run())
 }
@@ -62,21 +72,27 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     async fn run(&self) -> Result<()> {
         let nodes = Nodes::discover(&self.connect, Credentials::from_environment()?).await?;
-        let (status, survey) = (nodes.status().await, nodes.survey().await?);
+        let status = nodes.status().await;
+        let survey = nodes.survey().await?;
         let assessment = Assessment::new(&status, &survey);
         let Some(steps) = self.request.plan(&assessment)? else {
-            self.say(&text::listing(&assessment, &self.command()));
+            self.print_text(&text::listing(&assessment, &self.command()));
             return self.print_json(&assessment, &[], false);
         };
-        self.say(&text::steps(&steps, &assessment, self.accept_loss));
+        self.print_text(&text::steps(&steps, &assessment, self.accept_loss));
         let result = self.carry_out(&nodes, &survey, &steps).await;
         self.print_json(&assessment, &steps, result.is_ok())?;
         result?;
         if !steps.is_empty() {
-            self.say(&text::epilogue(&steps, &assessment, &self.connect, !self.no_wait));
+            self.print_text(&text::summary(&steps, &assessment, &self.connect, !self.no_wait));
         }
-        let left = self.request.left_lost(&assessment, &steps);
-        ensure!(left.is_empty(), "no copy of {} survives; {}", name_shards(&left), plan::NO_COPY_ADVICE);
+        let still_lost = self.request.left_lost(&assessment, &steps);
+        ensure!(
+            still_lost.is_empty(),
+            "no copy of {} survives; {}",
+            name_shards(&still_lost),
+            plan::NO_COPY_ADVICE
+        );
         Ok(())
     }
 
@@ -86,7 +102,7 @@ impl Args {
         for step in steps {
             by_node.entry(&step.copy.node).or_default().push(step);
         }
-        let order_in_turn = async |(name, steps): (&String, Vec<&Step>)| {
+        let send_orders = async |(name, steps): (&String, Vec<&Step>)| {
             let node = survey.answered.iter().find(|node| node.member.name == *name);
             let node = node.expect("every copy comes from a node that answered");
             for step in steps {
@@ -94,7 +110,7 @@ impl Args {
             }
             Ok(())
         };
-        ask_each(by_node.into_iter().collect(), order_in_turn).await.into_iter().collect::<Result<()>>()?;
+        ask_each(by_node.into_iter().collect(), send_orders).await.into_iter().collect::<Result<()>>()?;
         if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
     }
 
@@ -102,7 +118,7 @@ impl Args {
         format!("liana recover --connect {}", self.connect)
     }
 
-    fn say(&self, text: &str) {
+    fn print_text(&self, text: &str) {
         if !self.json {
             println!("{text}");
         }

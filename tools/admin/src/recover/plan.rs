@@ -8,35 +8,35 @@ use liana_model::recovery::{CopyNumber, CopyState};
 use serde::Serialize;
 
 use super::assessment::{Assessment, LostShard};
-use super::copy::Copy;
+use super::copy::ShardCopy;
 
 pub const NO_COPY_ADVICE: &str =
-    "put a disk back, restore a backup into a new cluster, or add --empty to start from nothing";
+    "put a disk back, restore a backup into a new cluster, or add --empty to start with no data";
 
 #[derive(Default, clap::Args)]
-#[command(next_help_heading = "Orders")]
-#[command(group = clap::ArgGroup::new("order").args(["all", "shard", "discard"]).multiple(true))]
+#[command(next_help_heading = "Actions")]
+#[command(group = clap::ArgGroup::new("action").args(["all", "shard", "discard"]).multiple(true))]
 pub struct Request {
     /// Recover every lost shard from its recommended copy
     #[arg(long, conflicts_with_all = ["shard", "discard"])]
     pub all: bool,
-    /// Recover this shard alone
+    /// Recover only this shard
     #[arg(long, value_name = "N")]
     pub shard: Option<ShardId>,
-    /// Use the copy on this node, and not the recommended one
+    /// Use the copy on this node instead of the recommended copy
     #[arg(long, value_name = "NODE", requires = "shard")]
     pub from: Option<String>,
-    /// Which of that node's copies, if it has several
+    /// The number of the copy to use, if that node has several
     #[arg(long, value_name = "N", requires = "from")]
     pub copy: Option<CopyNumber>,
     /// Start a shard with no data if no copy of it survives
-    #[arg(long, requires = "order", conflicts_with_all = ["from", "discard"])]
+    #[arg(long, requires = "action", conflicts_with_all = ["from", "discard"])]
     pub empty: bool,
-    /// Choose copies even though some leaders, which may hold better ones, do not answer
-    #[arg(long, requires = "order", conflicts_with = "discard")]
-    pub ignore_silent: bool,
-    /// Delete the copies that a recovery has superseded: all of them, or those that the other flags name. With --from,
-    /// also the damaged copies that the node has kept
+    /// Go ahead although some leaders do not answer. They may hold better copies
+    #[arg(long, requires = "action", conflicts_with = "discard")]
+    pub ignore_unreachable: bool,
+    /// Delete the copies that a recovery has superseded, or only those that match --shard, --from and --copy. With
+    /// --from, also delete the damaged copies that the node has quarantined
     #[arg(long)]
     pub discard: bool,
 }
@@ -44,7 +44,7 @@ pub struct Request {
 /// One order for the node that holds `copy`.
 #[derive(Debug, Serialize)]
 pub struct Step {
-    pub copy: Copy,
+    pub copy: ShardCopy,
     pub action: Action,
 }
 
@@ -59,7 +59,7 @@ impl Step {
 }
 
 impl Request {
-    /// Returns `None` if the operator gave no order.
+    /// Returns `None` if the flags ask for no action.
     pub fn plan(&self, assessment: &Assessment) -> Result<Option<Vec<Step>>> {
         if self.discard {
             self.discards(assessment).map(Some)
@@ -72,7 +72,10 @@ impl Request {
 
     /// The shards that the operator asked to recover, and for which there is no step.
     pub fn left_lost(&self, assessment: &Assessment, steps: &[Step]) -> Vec<ShardId> {
-        let wanted = assessment.lost.iter().map(|lost| lost.shard).filter(|_| self.all);
+        if !self.all {
+            return Vec::new();
+        }
+        let wanted = assessment.lost.iter().map(|lost| lost.shard);
         wanted.filter(|&shard| steps.iter().all(|step| step.shard() != shard)).collect()
     }
 
@@ -83,15 +86,15 @@ impl Request {
             ensure!(shard <= assessment.catalog_shard, "there is no shard {shard}");
             ensure!(!wanted.is_empty(), "shard {shard} is not lost, so it needs no recovery");
         }
-        let silent = assessment.silent_leaders();
+        let unreachable = assessment.unreachable_leaders();
         ensure!(
-            silent.is_empty() || wanted.is_empty() || self.from.is_some() || self.ignore_silent,
-            "{} did not answer, and may hold better copies. Bring back what you can, or add --ignore-silent",
-            silent.join(", ")
+            unreachable.is_empty() || wanted.is_empty() || self.from.is_some() || self.ignore_unreachable,
+            "{} did not answer, and may hold better copies. Start the nodes that you can, or add --ignore-unreachable",
+            unreachable.join(", ")
         );
         let mut steps = Vec::new();
         for lost in &wanted {
-            if let Some(copy) = self.source(lost)? {
+            if let Some(copy) = self.choose_copy(lost)? {
                 let action = Action::Recover(lost.recovery_from(&copy.report));
                 steps.push(Step { copy: copy.clone(), action });
             }
@@ -105,10 +108,10 @@ impl Request {
         Ok(steps)
     }
 
-    fn source<'a>(&self, lost: &'a LostShard) -> Result<Option<&'a Copy>> {
+    fn choose_copy<'a>(&self, lost: &'a LostShard) -> Result<Option<&'a ShardCopy>> {
         let shard = lost.shard;
         if let Some(node) = &self.from {
-            return match lost.copies.iter().filter(|copy| self.names(copy)).collect::<Vec<_>>()[..] {
+            return match lost.copies.iter().filter(|copy| self.matches_flags(copy)).collect::<Vec<_>>()[..] {
                 [] => {
                     bail!(
                         "no such copy of shard {shard} was found on '{node}'; `liana recover` lists the copies"
@@ -135,22 +138,23 @@ impl Request {
             bail!("shard {} is lost, so any of its copies may be the last; recover it first", lost.shard);
         }
         // A node usually deletes a damaged copy by itself, so the operator must name the node that has kept one.
-        let is_discardable = |copy: &&Copy| copy.report.state == CopyState::Superseded || self.from.is_some();
-        let step = |copy: &Copy| {
+        let is_discardable =
+            |copy: &&ShardCopy| copy.report.state == CopyState::Superseded || self.from.is_some();
+        let step = |copy: &ShardCopy| {
             let action = Action::Discard { shard: copy.report.shard, copy: copy.report.number };
             Step { copy: copy.clone(), action }
         };
         Ok(assessment
-            .set_aside
+            .quarantined
             .iter()
             .filter(is_discardable)
-            .filter(|copy| self.names(copy))
+            .filter(|copy| self.matches_flags(copy))
             .map(step)
             .collect())
     }
 
     /// Whether the copy matches every one of `--shard`, `--from` and `--copy` that was given.
-    fn names(&self, copy: &Copy) -> bool {
+    fn matches_flags(&self, copy: &ShardCopy) -> bool {
         self.shard.is_none_or(|shard| shard == copy.report.shard)
             && self.from.as_ref().is_none_or(|node| *node == copy.node)
             && self.copy.is_none_or(|number| number == copy.report.number)

@@ -1,7 +1,8 @@
-//! Waits until the shards that were recovered serve again.
+//! Waits until the recovered shards serve again.
 //!
-//! The leaders' status decides whether they do. The operator's next command is likely to go to the same follower as this
-//! one, so that follower is given a moment to hear of it too. It may be cut off, though, and then it never will.
+//! The leaders' reports decide whether a shard serves. The operator's next command will probably go to the same
+//! follower as this command, so that follower also gets some time to learn of the recovery. The time is limited,
+//! because the follower may be partitioned from the leaders.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use liana_security::Credentials;
 
 use super::plan::Step;
 use crate::nodes::{Nodes, Survey};
-use crate::notes::Notes;
+use crate::poller::Poller;
 
 /// Twice the time in which a follower that can reach a shard is promised to be current.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,12 +23,13 @@ const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A recovered shard takes writes once a majority of its voters are rebuilt, which takes as long as copying it.
 pub async fn await_service(nodes: &Nodes, steps: &[Step], follower: &str) -> Result<()> {
     let mut waiting: Vec<_> = steps.iter().filter(|step| step.recovers()).map(Step::shard).collect();
-    let (mut notes, mut all_serve_since) = (Notes::default(), None);
+    let mut poller = Poller::default();
+    let mut all_serve_since = None;
     loop {
         let status = nodes.status().await;
         let still_waits = async |shard| {
             let is_done = serves(&status, shard) && takes_writes(follower, shard).await;
-            (!is_done).then_some(shard)
+            if is_done { None } else { Some(shard) }
         };
         waiting = ask_each(waiting, still_waits).await.into_iter().flatten().collect();
         if waiting.is_empty() {
@@ -38,19 +40,20 @@ pub async fn await_service(nodes: &Nodes, steps: &[Step], follower: &str) -> Res
         } else if all_serve_since.get_or_insert_with(Instant::now).elapsed() >= FOLLOWER_TIMEOUT {
             eprintln!(
                 "warning: the recovery has finished, but the follower at {follower} takes no writes for {}. It may be \
-                 cut off from the leaders; `liana status` says more",
+                 unable to reach the leaders; see `liana status`",
                 name_shards(&waiting)
             );
             return Ok(());
         }
         if status.shards.iter().any(|it| it.state == ShardState::Lost && waiting.contains(&it.shard)) {
-            check_sources(steps, &waiting, &nodes.survey().await?)?;
+            check_chosen_copies(steps, &waiting, &nodes.survey().await?)?;
         }
-        let note = || {
-            let (names, problems) = (name_shards(&waiting), status.problems.join("; "));
-            format!("Still waiting for {names}. The recovery goes on if you interrupt this. ({problems})")
+        let message = || {
+            let names = name_shards(&waiting);
+            let problems = status.problems.join("; ");
+            format!("Still waiting for {names}. The recovery continues if you interrupt this. ({problems})")
         };
-        notes.pause(note).await;
+        poller.wait(message).await;
     }
 }
 
@@ -58,15 +61,15 @@ fn serves(status: &Status, shard: ShardId) -> bool {
     status.shards.get(usize::from(shard)).is_some_and(|it| it.state > ShardState::AwaitingVoters)
 }
 
-/// Reserving no ids is a write that changes nothing.
+/// Probes the shard by reserving no ids, which is a write that changes nothing.
 async fn takes_writes(follower: &str, shard: ShardId) -> bool {
-    let Ok(pass) = Credentials::from_environment() else { return false };
-    probe(follower, pass, &["SHARD.RESERVE", &shard.to_string(), "0"]).await.is_ok()
+    let Ok(credentials) = Credentials::from_environment() else { return false };
+    probe(follower, credentials, &["SHARD.RESERVE", &shard.to_string(), "0"]).await.is_ok()
 }
 
-/// Fails if a chosen copy has stopped working, because more damage came to light or its node restarted. Its shard
-/// would never come back without another order.
-fn check_sources(steps: &[Step], waiting: &[ShardId], survey: &Survey) -> Result<()> {
+/// Fails if a chosen copy has stopped working, because its node found more damage or restarted. The shard would never
+/// serve again without another recovery.
+fn check_chosen_copies(steps: &[Step], waiting: &[ShardId], survey: &Survey) -> Result<()> {
     let has_failed = |step: &&Step| {
         let node = survey.answered.iter().find(|node| node.member.name == step.copy.node);
         node.into_iter().flat_map(|node| &node.inventory.copies).any(|copy| {

@@ -5,13 +5,13 @@ use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
 
 use super::assessment::Assessment;
-use super::copy::Span;
+use super::copy::TimeSpan;
 use super::plan::Request;
-use crate::nodes::{Silent, Survey, Surveyed};
+use crate::nodes::{Survey, SurveyedNode, UnreachableNode};
 
 const SECOND: u64 = 1_000_000;
 
-/// The primary with this nonce has the term of the same number. One entry is written each second.
+/// A position whose term is the same number as its primary's nonce, and whose last entry was written at `second`.
 fn at(nonce: u32, index: u64, second: u64) -> ShardPosition {
     let entry = LogPosition { term: nonce.into(), index };
     ShardPosition { history: HistoryId(5), nonce, entry, version: second * SECOND }
@@ -36,34 +36,34 @@ fn empty() -> CopyReport {
     CopyReport { state: CopyState::Rebuilding, ..copy(ShardPosition::default()) }
 }
 
-fn node(name: &str, role: Role, inventory: Inventory) -> Surveyed {
+fn node(name: &str, role: Role, inventory: Inventory) -> SurveyedNode {
     let member = Member { name: name.into(), role, region: String::new(), client: None, http: String::new() };
-    Surveyed { member, inventory }
+    SurveyedNode { member, inventory }
 }
 
-fn voter(name: &str, copy: CopyReport) -> Surveyed {
+fn voter(name: &str, copy: CopyReport) -> SurveyedNode {
     node(name, Role::Leader, Inventory { votes_in: vec![0], copies: vec![copy], ..Inventory::default() })
 }
 
-fn learner(name: &str, copy: CopyReport) -> Surveyed {
+fn learner(name: &str, copy: CopyReport) -> SurveyedNode {
     node(name, Role::Leader, Inventory { copies: vec![copy], ..Inventory::default() })
 }
 
-fn follower(position: ShardPosition) -> Surveyed {
+fn follower(position: ShardPosition) -> SurveyedNode {
     let seen = vec![SeenPosition { shard: 0, position, wall_us: position.version }];
     node("follower", Role::Follower, Inventory { seen, ..Inventory::default() })
 }
 
-fn assess(loss: Loss, answered: Vec<Surveyed>) -> Assessment {
+fn assess(loss: Loss, answered: Vec<SurveyedNode>) -> Assessment {
     let mut status = Status::new(&[]);
     status.shards.push(ShardStatus { loss: Some(loss), ..ShardStatus::default() });
-    Assessment::new(&status, &Survey { answered, silent: Vec::new() })
+    Assessment::new(&status, &Survey { answered, unreachable: Vec::new() })
 }
 
 /// Each copy's node and the seconds that it lacks, the recommended copy first.
 fn ranking(assessment: &Assessment) -> Vec<(&str, Option<(u64, u64)>)> {
-    let seconds = |span: Span| (span.from_us.unwrap() / SECOND, span.to_us / SECOND);
-    assessment.lost[0].copies.iter().map(|copy| (&*copy.node, copy.lacks.map(seconds))).collect()
+    let seconds = |span: TimeSpan| (span.from_us.unwrap() / SECOND, span.to_us / SECOND);
+    assessment.lost[0].copies.iter().map(|copy| (&*copy.node, copy.missing_writes.map(seconds))).collect()
 }
 
 fn all() -> Request {
@@ -82,7 +82,7 @@ fn the_furthest_copy_is_recommended_and_the_new_history_starts_above_what_a_foll
     assert_eq!(ranking(&assessment), [("far", Some((90, 95))), ("old", Some((40, 95)))]);
 
     let steps = all().plan(&assessment).unwrap().unwrap();
-    let Action::Recover(recovery) = steps[0].action else { panic!("it is no recovery") };
+    let Action::Recover(recovery) = steps[0].action else { panic!("the step is not a recovery") };
     assert_eq!((recovery.above_term, recovery.above_version), (2, 95 * SECOND));
 }
 
@@ -115,7 +115,10 @@ fn writes_that_only_a_follower_saw_are_dated_from_the_end_of_the_restored_disks_
 #[test]
 fn a_divergence_whose_witness_has_restarted_is_still_reported_as_a_loss() {
     let assessment = assess(Loss::Divergence, vec![voter("restored", copy(at(2, 42, 500)))]);
-    assert_eq!(assessment.lost[0].copies[0].lacks, Some(Span { from_us: None, to_us: 500 * SECOND }));
+    assert_eq!(
+        assessment.lost[0].copies[0].missing_writes,
+        Some(TimeSpan { from_us: None, to_us: 500 * SECOND })
+    );
 }
 
 #[test]
@@ -141,11 +144,15 @@ fn a_shard_is_started_empty_only_when_asked_and_only_if_no_copy_survives() {
 }
 
 #[test]
-fn no_copy_is_chosen_for_the_operator_while_a_leader_is_silent() {
+fn no_copy_is_chosen_for_the_operator_while_a_leader_is_unreachable() {
     let mut assessment = assess(Loss::Majority, vec![voter("old", copy(at(1, 9, 9)))]);
-    assessment.silent.push(Silent { node: "far".into(), role: Role::Leader, reason: "no answer".into() });
+    assessment.unreachable.push(UnreachableNode {
+        node: "far".into(),
+        role: Role::Leader,
+        reason: "no answer".into(),
+    });
     assert!(all().plan(&assessment).is_err());
-    assert!(Request { ignore_silent: true, ..all() }.plan(&assessment).is_ok());
+    assert!(Request { ignore_unreachable: true, ..all() }.plan(&assessment).is_ok());
     assert!(
         Request { shard: Some(0), from: Some("old".into()), ..Request::default() }.plan(&assessment).is_ok()
     );

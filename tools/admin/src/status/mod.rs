@@ -1,4 +1,4 @@
-//! `liana status`: the console's survey, for a terminal or a script.
+//! `liana status`: surveys every node, and prints the cluster's health for a terminal or a script.
 
 mod text;
 
@@ -8,33 +8,35 @@ use anyhow::{Result, ensure};
 use liana_health::Status;
 use liana_security::Credentials;
 
-use liana_http::survey::{self, Peers};
+use liana_http::survey::{self, NodeClient};
 
+/// The arguments of `liana status`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Any follower's address for clients. It names the other nodes, which are then asked over HTTP
+    /// The client address of any follower. The follower lists the other nodes, which are then queried over HTTP
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
     connect: String,
-    /// List every node, and not only those in trouble
+    /// List every node, instead of only the unhealthy ones
     #[arg(long)]
     nodes: bool,
-    /// Print all that is known, as JSON
+    /// Print the full status as JSON
     #[arg(long, conflicts_with = "nodes")]
     json: bool,
 }
 
-/// Fails unless all is well.
+/// Prints the status, and fails unless the cluster is healthy.
 pub fn run(args: Args) -> Result<()> {
-    let status = tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(ask(&args))?;
-    let text = if args.json { serde_json::to_string(&status)? } else { text::of(&status, args.nodes) };
-    // A reader that has seen enough, as `head` does, changes nothing about the cluster.
+    let status =
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch(&args))?;
+    let text = if args.json { serde_json::to_string(&status)? } else { text::render(&status, args.nodes) };
+    // The reader may close the pipe early, as `head` does. That must not change the exit status.
     _ = writeln!(io::stdout(), "{text}");
-    ensure!(status.problems.is_empty(), "the cluster is not well");
+    ensure!(status.problems.is_empty(), "the cluster is not healthy");
     Ok(())
 }
 
-async fn ask(args: &Args) -> Result<Status> {
-    let pass = Credentials::from_environment()?;
-    let members = survey::discover(&args.connect, pass).await?;
-    Ok(survey::status(members, &Peers::new(pass.clone())).await)
+async fn fetch(args: &Args) -> Result<Status> {
+    let credentials = Credentials::from_environment()?;
+    let members = survey::discover(&args.connect, credentials).await?;
+    Ok(survey::status(members, &NodeClient::new(credentials.clone())).await)
 }

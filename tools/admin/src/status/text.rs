@@ -1,50 +1,57 @@
-//! A status, laid out for a terminal.
+//! Formats a cluster's status for a terminal.
 
 use liana_health::{DamageReport, Figures, NodeStatus, ShardState, Status};
 
 use crate::table::table;
 
-/// Of the nodes in trouble, unless all are asked for.
-const MOST_NODES: usize = 20;
-const FIGURES: [&str; 8] =
+/// How many unhealthy nodes are listed without `--nodes`.
+const MAX_NODES: usize = 20;
+const METRIC_HEADINGS: [&str; 8] =
     ["READS/S", "HITS", "READ P99", "WRITES/S", "WRITE P99", "FAILED/S", "LAG", "CORES"];
 
-pub fn of(status: &Status, every_node: bool) -> String {
-    let verdict = match &status.problems[..] {
-        [] => "All is well.".into(),
-        problems => problems.iter().map(|problem| format!("! {problem}")).collect::<Vec<_>>().join("\n"),
+pub fn render(status: &Status, every_node: bool) -> String {
+    let mut sections = vec![regions(status)];
+    let shown: Vec<_> = if every_node {
+        status.nodes.iter().collect()
+    } else {
+        status.nodes.iter().filter(|node| node.problem.is_some()).take(MAX_NODES).collect()
     };
-    let shown = status.nodes.iter().filter(|node| every_node || node.problem.is_some());
-    let shown: Vec<_> = shown.take(if every_node { usize::MAX } else { MOST_NODES }).collect();
-    let nodes = (!shown.is_empty()).then(|| nodes(&shown));
-    [Some(regions(status)), nodes, damage(status), shards(status), Some(verdict)]
-        .into_iter()
-        .flatten()
-        .collect::<Vec<_>>()
-        .join("\n\n")
+    if !shown.is_empty() {
+        sections.push(nodes(&shown));
+    }
+    sections.extend(damage(status));
+    sections.extend(shards(status));
+    if status.problems.is_empty() {
+        sections.push("The cluster is healthy.".into());
+    } else {
+        sections.push(
+            status.problems.iter().map(|problem| format!("! {problem}")).collect::<Vec<_>>().join("\n"),
+        );
+    }
+    sections.join("\n\n")
 }
 
 fn regions(status: &Status) -> String {
     let rows = status.regions.iter().map(|region| {
         let nodes = status.nodes.iter().filter(|node| node.member.region == region.name);
-        let well = nodes.clone().filter(|node| node.problem.is_none()).count();
-        let leads =
+        let healthy = nodes.clone().filter(|node| node.problem.is_none()).count();
+        let primaries =
             status.shards.iter().filter(|shard| shard.primary_region.as_ref() == Some(&region.name)).count();
-        let start = [region.name.clone(), format!("{well}/{}", nodes.count()), leads.to_string()];
+        let start = [region.name.clone(), format!("{healthy}/{}", nodes.count()), primaries.to_string()];
         start.into_iter().chain(cells(Some(&region.figures))).collect()
     });
-    table(&[&["REGION", "NODES WELL", "LEADS"], &FIGURES[..]].concat(), rows)
+    table(&[&["REGION", "HEALTHY NODES", "PRIMARIES"], &METRIC_HEADINGS[..]].concat(), rows)
 }
 
 fn nodes(nodes: &[&NodeStatus]) -> String {
     let rows = nodes.iter().map(|node| {
-        let start = [node.member.name.clone(), node.problem.clone().unwrap_or_else(|| "well".into())];
+        let start = [node.member.name.clone(), node.problem.clone().unwrap_or_else(|| "healthy".into())];
         start.into_iter().chain(cells(node.figures.as_ref())).collect()
     });
-    table(&[&["NODE", "STATE"], &FIGURES[..]].concat(), rows)
+    table(&[&["NODE", "STATE"], &METRIC_HEADINGS[..]].concat(), rows)
 }
 
-/// The leaders that have met damage or keep copies aside, even if all is well again.
+/// Lists the leaders that have found damage or keep quarantined copies, even if the cluster is healthy again.
 fn damage(status: &Status) -> Option<String> {
     if status.damage == DamageReport::default() || status.awaits_bootstrap {
         return None;
@@ -55,7 +62,7 @@ fn damage(status: &Status) -> Option<String> {
         let counts = [found, repaired, rebuilding as u64, copies_set_aside as u64];
         [node.member.name.clone()].into_iter().chain(counts.map(|count| count.to_string())).collect()
     });
-    Some(table(&["NODE", "REPLICAS FOUND DAMAGED", "REPAIRED", "REBUILDING", "COPIES SET ASIDE"], rows))
+    Some(table(&["NODE", "REPLICAS FOUND DAMAGED", "REPAIRED", "REBUILDING", "QUARANTINED COPIES"], rows))
 }
 
 fn shards(status: &Status) -> Option<String> {
@@ -68,7 +75,8 @@ fn shards(status: &Status) -> Option<String> {
         .iter()
         .filter(|shard| shard.primary_region.is_some() && shard.primary_region != shard.home);
     Some(format!(
-        "{} shards with the catalog's: {} lost, {} without a leader, {} under-replicated, {} led away from home.",
+        "{} shards, including the catalog: {} lost, {} without a primary, {} under-replicated, \
+         {} with their primary outside the home region.",
         status.shards.len(),
         count(ShardState::Lost),
         count(ShardState::NoPrimary),
@@ -77,7 +85,7 @@ fn shards(status: &Status) -> Option<String> {
     ))
 }
 
-fn cells(figures: Option<&Figures>) -> [String; FIGURES.len()] {
+fn cells(figures: Option<&Figures>) -> [String; METRIC_HEADINGS.len()] {
     let time = |ms: f64| match ms {
         ..10.0 => format!("{ms:.1} ms"),
         ..1000.0 => format!("{ms:.0} ms"),

@@ -1,18 +1,18 @@
-//! What is lost, what survives, and what the operator can do about it.
+//! Lists what is lost, what survives, and what the operator can do about it.
 
 use crate::table::table;
 use liana_health::{explain_loss, name_shards};
 use liana_model::recovery::Loss;
 
-use super::phrases::{UNSEEN, losses, state, time, title};
+use super::phrases::{UNSEEN_WRITES_WARNING, losses, state, time, title};
 use crate::recover::assessment::{Assessment, LostShard};
-use crate::recover::copy::Copy;
+use crate::recover::copy::ShardCopy;
 use crate::recover::plan::NO_COPY_ADVICE;
 
-/// How many of a copy's unreadable parts fit in the listing. An order names them all.
-const PARTS_SHOWN: usize = 4;
+/// How many of a copy's unreadable parts the listing shows. A recovery's own output shows them all.
+const MAX_PARTS_LISTED: usize = 4;
 
-/// What `liana recover` prints when it is given no order. `command` starts each suggested command.
+/// What `liana recover` prints when no flag asks for an action. `command` starts each suggested command.
 pub fn listing(assessment: &Assessment, command: &str) -> String {
     let mut sections = Vec::new();
     if assessment.lost.is_empty() {
@@ -25,10 +25,10 @@ pub fn listing(assessment: &Assessment, command: &str) -> String {
     } else {
         sections.extend(assessment.lost.iter().map(|lost| lost_shard(lost, assessment)));
     }
-    sections.extend(leaderless(assessment));
-    sections.extend(set_aside(assessment, command));
+    sections.extend(without_primary(assessment));
+    sections.extend(quarantined(assessment, command));
     sections.extend(damaged_folders(assessment));
-    sections.extend(silent(assessment));
+    sections.extend(unreachable(assessment));
     sections.extend(next_steps(assessment, command));
     sections.join("\n\n")
 }
@@ -37,10 +37,12 @@ fn lost_shard(lost: &LostShard, assessment: &Assessment) -> String {
     let reason = explain_loss(lost.loss, lost.has_one_replica);
     let mut lines = vec![format!("Lost: {}, because {reason}.", title(lost.shard, assessment))];
     if let Some(seen) = &lost.furthest_seen {
-        let (node, index, time) = (&seen.node, seen.position.entry.index, time(seen.wall_us));
-        lines.push(format!("  Furthest seen: log index {index}, written {time}, by {node}."));
+        let index = seen.position.entry.index;
+        let time = time(seen.wall_us);
+        lines
+            .push(format!("  Latest known write: log index {index}, written {time}, seen by {}.", seen.node));
     }
-    // A voter that has set a damaged copy aside works on an empty one, and is in the table.
+    // A voter that has quarantined a damaged copy runs on an empty copy, but it appears in the table instead.
     let has_nothing = |voter: &&str| lost.copies.iter().all(|copy| copy.node != *voter);
     let empty: Vec<_> = lost.empty_voters.iter().map(|copy| copy.node.as_str()).filter(has_nothing).collect();
     if !empty.is_empty() {
@@ -51,45 +53,45 @@ fn lost_shard(lost: &LostShard, assessment: &Assessment) -> String {
 }
 
 fn copy_table(lost: &LostShard) -> String {
-    let rows = lost.copies.iter().enumerate().map(|(place, copy)| {
-        let mark = if place == 0 { "  *" } else { "" };
+    let rows = lost.copies.iter().enumerate().map(|(rank, copy)| {
+        let mark = if rank == 0 { "  *" } else { "" };
         let role = if copy.is_voter { "voter" } else { "learner" };
-        let (report, node) = (&copy.report, copy.node.clone());
-        let (number, index) = (report.number.to_string(), report.last_entry.index.to_string());
+        let report = &copy.report;
         vec![
             mark.into(),
-            node,
+            copy.node.clone(),
             role.into(),
-            number,
+            report.number.to_string(),
             state(report.state).into(),
-            index,
+            report.last_entry.index.to_string(),
             time(report.wall_us),
-            losses(copy, PARTS_SHOWN),
+            losses(copy, MAX_PARTS_LISTED),
         ]
     });
     table(&["", "NODE", "ROLE", "COPY", "STATE", "LOG INDEX", "APPLIED UNTIL", "CHOOSING IT LOSES"], rows)
 }
 
-pub(super) fn leaderless(assessment: &Assessment) -> Option<String> {
-    (!assessment.leaderless.is_empty()).then(|| {
-        format!(
-            "Without a primary, but not known to be lost: {}. Start the voters that are down.\n\
-             If a voter's disk is gone for good, start it with an empty folder, and run this command again.",
-            name_shards(&assessment.leaderless)
-        )
-    })
-}
-
-fn set_aside(assessment: &Assessment, command: &str) -> Option<String> {
-    if assessment.set_aside.is_empty() {
+pub(super) fn without_primary(assessment: &Assessment) -> Option<String> {
+    if assessment.without_primary.is_empty() {
         return None;
     }
-    let rows = assessment.set_aside.iter().map(|Copy { node, report, .. }| {
-        let (shard, number) = (format!("  {}", report.shard), report.number.to_string());
-        vec![shard, node.clone(), number, state(report.state).into(), time(report.wall_us)]
+    Some(format!(
+        "Without a primary, but not known to be lost: {}. Start the voters that are down.\n\
+             If a voter's disk is permanently lost, start it with an empty folder, and run this command again.",
+        name_shards(&assessment.without_primary)
+    ))
+}
+
+fn quarantined(assessment: &Assessment, command: &str) -> Option<String> {
+    if assessment.quarantined.is_empty() {
+        return None;
+    }
+    let rows = assessment.quarantined.iter().map(|ShardCopy { node, report, .. }| {
+        let shard = format!("  {}", report.shard);
+        vec![shard, node.clone(), report.number.to_string(), state(report.state).into(), time(report.wall_us)]
     });
     Some(format!(
-        "Copies set aside, of shards that are not lost:\n{}\n\
+        "Quarantined copies of shards that are not lost:\n{}\n\
          A node deletes a damaged copy once it has been rebuilt. To delete the superseded ones:\n  \
          {command} --discard --accept-loss",
         table(&["  SHARD", "NODE", "COPY", "STATE", "APPLIED UNTIL"], rows)
@@ -97,16 +99,22 @@ fn set_aside(assessment: &Assessment, command: &str) -> Option<String> {
 }
 
 fn damaged_folders(assessment: &Assessment) -> Option<String> {
+    if assessment.damaged_folders.is_empty() {
+        return None;
+    }
     let lines = assessment.damaged_folders.iter().map(|it| format!("\n  {}: {}", it.node, it.path));
-    let heading = "These folders keep the originals of damaged files. All that could be read in them is in the copies.\n\
+    let heading = "These folders keep the originals of damaged files. Everything readable in them is already in the copies.\n\
         Delete them by hand once every shard serves:";
-    (!assessment.damaged_folders.is_empty()).then(|| format!("{heading}{}", lines.collect::<String>()))
+    Some(format!("{heading}{}", lines.collect::<String>()))
 }
 
-fn silent(assessment: &Assessment) -> Option<String> {
-    let lines = assessment.silent.iter().map(|it| format!("\n  {}: {}", it.node, it.reason));
+fn unreachable(assessment: &Assessment) -> Option<String> {
+    if assessment.unreachable.is_empty() {
+        return None;
+    }
+    let lines = assessment.unreachable.iter().map(|it| format!("\n  {}: {}", it.node, it.reason));
     let heading = "These nodes did not answer, so what they hold or have seen is not counted:";
-    (!assessment.silent.is_empty()).then(|| format!("{heading}{}", lines.collect::<String>()))
+    Some(format!("{heading}{}", lines.collect::<String>()))
 }
 
 fn next_steps(assessment: &Assessment, command: &str) -> Option<String> {
@@ -121,13 +129,13 @@ fn next_steps(assessment: &Assessment, command: &str) -> Option<String> {
         );
     }
     if let Some((lost, copy)) = assessment.lost.iter().find_map(|lost| Some((lost, lost.copies.first()?))) {
-        let (shard, node, number) = (lost.shard, &copy.node, copy.report.number);
-        lines.push(UNSEEN.into());
+        lines.push(UNSEEN_WRITES_WARNING.into());
         lines.push(format!(
             "To recover every shard from its recommended copy (*):\n  {command} --all --accept-loss"
         ));
         lines.push(format!(
-            "To choose a copy:\n  {command} --shard {shard} --from {node} --copy {number} --accept-loss"
+            "To choose a copy:\n  {command} --shard {} --from {} --copy {} --accept-loss",
+            lost.shard, copy.node, copy.report.number
         ));
     }
     let gone: Vec<_> = assessment.lost.iter().filter(|it| it.copies.is_empty()).map(|it| it.shard).collect();
@@ -135,7 +143,7 @@ fn next_steps(assessment: &Assessment, command: &str) -> Option<String> {
         let which =
             if gone.len() == assessment.lost.len() { "--all".into() } else { format!("--shard {shard}") };
         lines.push(format!(
-            "No copy of {} survives. Restore a backup into a new cluster, or start from nothing:\n  \
+            "No copy of {} survives. Restore a backup into a new cluster, or start with no data:\n  \
              {command} {which} --empty --accept-loss",
             name_shards(&gone)
         ));

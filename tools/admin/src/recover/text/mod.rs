@@ -1,8 +1,8 @@
-//! An assessment and its steps, laid out for a terminal.
+//! Formats an assessment and a plan for a terminal.
 
 mod listing;
 mod phrases;
 mod steps;
 
 pub use self::listing::listing;
-pub use self::steps::{epilogue, steps};
+pub use self::steps::{steps, summary};

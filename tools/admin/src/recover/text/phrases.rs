@@ -1,4 +1,4 @@
-//! The words for a shard, a copy's state, and what a copy lacks.
+//! Describes a shard, a copy's state, and the data that a copy lacks.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -6,9 +6,9 @@ use liana_model::ShardId;
 use liana_model::recovery::{CopyState, Unreadable};
 
 use crate::recover::assessment::Assessment;
-use crate::recover::copy::{Copy, Span};
+use crate::recover::copy::{ShardCopy, TimeSpan};
 
-pub const UNSEEN: &str =
+pub const UNSEEN_WRITES_WARNING: &str =
     "Writes that no surviving node has seen leave no trace. If there were any, they are lost too.";
 
 pub fn title(shard: ShardId, assessment: &Assessment) -> String {
@@ -25,20 +25,20 @@ pub fn state(state: CopyState) -> &'static str {
     }
 }
 
-pub fn losses(copy: &Copy, most_parts: usize) -> String {
+pub fn losses(copy: &ShardCopy, max_parts: usize) -> String {
     let unreadable = &copy.report.unreadable;
-    let mut parts: Vec<_> = copy.lacks.map(span).into_iter().collect();
+    let mut parts: Vec<_> = copy.missing_writes.map(span).into_iter().collect();
     if parts.is_empty() && copy.report.state == CopyState::Rebuilding {
         parts.push(format!("any writes after {}", time(copy.report.wall_us)));
     }
-    parts.extend(unreadable.iter().take(most_parts).map(part));
-    if unreadable.len() > most_parts {
-        parts.push(format!("{} more parts", unreadable.len() - most_parts));
+    parts.extend(unreadable.iter().take(max_parts).map(part));
+    if unreadable.len() > max_parts {
+        parts.push(format!("{} more parts", unreadable.len() - max_parts));
     }
     if parts.is_empty() { "nothing that any node has seen".into() } else { parts.join("; ") }
 }
 
-fn span(Span { from_us, to_us }: Span) -> String {
+fn span(TimeSpan { from_us, to_us }: TimeSpan) -> String {
     let Some(from_us) = from_us else { return format!("writes from an unknown time until {}", time(to_us)) };
     let length = match Duration::from_micros(to_us - from_us) {
         short if short.as_secs() < 60 => format!("{:.1} s", short.as_secs_f64().max(0.1)),

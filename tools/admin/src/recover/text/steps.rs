@@ -1,22 +1,23 @@
-//! What an order does, and what is left to do afterwards.
+//! Describes what a plan will do, and what the operator must do afterwards.
 
 use liana_health::name_shards;
 
-use super::listing::leaderless;
-use super::phrases::{UNSEEN, losses, time, title};
+use super::listing::without_primary;
+use super::phrases::{UNSEEN_WRITES_WARNING, losses, time, title};
 use crate::recover::assessment::Assessment;
 use crate::recover::plan::Step;
 
 /// What the steps lose. `is_confirmed` says whether they are about to be carried out.
 pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> String {
     if steps.is_empty() {
-        return leaderless(assessment).unwrap_or("There is nothing to do.".into());
+        return without_primary(assessment).unwrap_or("There is nothing to do.".into());
     }
     let line = |step: &Step| {
-        let (copy, shard) = (&step.copy, title(step.shard(), assessment));
+        let copy = &step.copy;
+        let shard = title(step.shard(), assessment);
         let source = format!("copy {} on {}", copy.report.number, copy.node);
         if !step.recovers() {
-            format!("  Of {shard}, delete {source}, which has writes until {}.", time(copy.report.wall_us))
+            format!("  Delete {source} of {shard}, which has writes until {}.", time(copy.report.wall_us))
         } else if copy.is_empty() {
             format!("  Start {shard} empty, on {}. This loses everything that it held.", copy.node)
         } else {
@@ -28,18 +29,18 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
 }
 
 /// What the operator should know and do after the steps.
-pub fn epilogue(steps: &[Step], assessment: &Assessment, connect: &str, has_waited: bool) -> String {
+pub fn summary(steps: &[Step], assessment: &Assessment, connect: &str, has_waited: bool) -> String {
     let recovered: Vec<_> = steps.iter().filter(|step| step.recovers()).map(Step::shard).collect();
     if recovered.is_empty() {
         return format!("Copies deleted: {}.", steps.len());
     }
     let state = if has_waited { "Serving again" } else { "Recovery has begun" };
     let mut lines = vec![format!("\n{state}: {}.", name_shards(&recovered))];
-    lines.push(UNSEEN.into());
+    lines.push(UNSEEN_WRITES_WARNING.into());
     if recovered.contains(&assessment.catalog_shard) {
         lines.push(
-            "The catalog was recovered, so look at LINK.TYPES. Lists know their types by number: define any \
-             missing types\nagain in their first order, before any new type."
+            "The catalog was recovered, so check LINK.TYPES. Lists refer to their types by number, so define any \
+             missing types\nagain in their original order, before any new type."
                 .into(),
         );
     }

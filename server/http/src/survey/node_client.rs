@@ -1,4 +1,4 @@
-//! The only place where one node asks another over HTTP.
+//! An HTTP client for the JSON routes of other nodes.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
@@ -12,27 +12,33 @@ use liana_security::Credentials;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Enough to connect and ask across the world, and short enough for a live page.
-const PATIENCE: Duration = Duration::from_millis(1500);
-/// The largest is the inventory of a leader with thousands of replicas.
-const MAX_ANSWER: usize = 64 << 20;
+/// Long enough to connect and ask across the world, and short enough for a live console.
+const DEFAULT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The largest response is the inventory of a leader with thousands of replicas.
+const MAX_RESPONSE: usize = 64 << 20;
 
-pub struct Peers {
-    pass: Credentials,
-    /// At most one connection to each address. The other end closes it when it has been idle for long.
+/// Sends requests to nodes' HTTP addresses, and keeps the connections for reuse.
+///
+/// Errors are short phrases for an operator. They do not name the node, so that nodes with the same problem can be
+/// listed together.
+pub struct NodeClient {
+    credentials: Credentials,
+    /// At most one idle connection to each address. A node closes a connection that stays idle for long.
     idle: Mutex<HashMap<String, SendRequest<Body>>>,
 }
 
-impl Peers {
-    pub fn new(pass: Credentials) -> Peers {
-        Peers { pass, idle: Mutex::default() }
+impl NodeClient {
+    /// Creates a client that authenticates every request with `credentials`.
+    pub fn new(credentials: Credentials) -> NodeClient {
+        NodeClient { credentials, idle: Mutex::default() }
     }
 
-    /// The error is for an operator, and the same for every node that has the same trouble.
+    /// Fetches and decodes `path`, with a timeout that suits a live display.
     pub async fn get<T: DeserializeOwned>(&self, address: &str, path: &str) -> Result<T, String> {
-        self.get_within(PATIENCE, address, path).await
+        self.get_within(DEFAULT_TIMEOUT, address, path).await
     }
 
+    /// Fetches and decodes `path`, or fails after `timeout`.
     pub async fn get_within<T: DeserializeOwned>(
         &self,
         timeout: Duration,
@@ -42,7 +48,8 @@ impl Peers {
         self.send(timeout, address, Request::get(path), Body::empty()).await
     }
 
-    /// After an error, the node may have acted on the request or not.
+    /// Posts `body` as JSON, and decodes the response. After an error, the node may or may not have acted on the
+    /// request.
     pub async fn post_within<T: DeserializeOwned>(
         &self,
         timeout: Duration,
@@ -62,32 +69,32 @@ impl Peers {
         request: request::Builder,
         body: Body,
     ) -> Result<T, String> {
-        let request = request.header(header::HOST, address);
-        let request =
-            self.pass.bearer().into_iter().fold(request, |it, value| it.header(header::AUTHORIZATION, value));
+        let mut request = request.header(header::HOST, address);
+        if let Some(bearer) = self.credentials.bearer() {
+            request = request.header(header::AUTHORIZATION, bearer);
+        }
         let request = request.body(body).map_err(|_| "invalid HTTP address")?;
         match tokio::time::timeout(timeout, self.exchange(address, request)).await {
-            Ok(Some((StatusCode::OK, body))) => {
-                serde_json::from_slice(&body).map_err(|_| "answers in another version's form".into())
-            }
+            Ok(Some((StatusCode::OK, body))) => serde_json::from_slice(&body)
+                .map_err(|_| "answers in an unknown format; it may run another version".into()),
             Ok(Some((status, _))) => Err(format!("answers {status}")),
             Ok(None) | Err(_) => Err("no answer".into()),
         }
     }
 
     async fn exchange(&self, address: &str, request: Request<Body>) -> Option<(StatusCode, Bytes)> {
-        let spare = self.idle().remove(address).filter(SendRequest::is_ready);
-        let mut sender = match spare {
+        let pooled = self.idle().remove(address).filter(SendRequest::is_ready);
+        let mut sender = match pooled {
             Some(sender) => sender,
             None => {
-                let stream = TokioIo::new(self.pass.dial(address).await.ok()?);
+                let stream = TokioIo::new(self.credentials.dial(address).await.ok()?);
                 let (sender, connection) = http1::handshake(stream).await.ok()?;
                 tokio::spawn(connection);
                 sender
             }
         };
         let response = sender.send_request(request).await.ok()?;
-        let answer = (response.status(), to_bytes(Body::new(response.into_body()), MAX_ANSWER).await.ok()?);
+        let answer = (response.status(), to_bytes(Body::new(response.into_body()), MAX_RESPONSE).await.ok()?);
         self.idle().insert(address.into(), sender);
         Some(answer)
     }

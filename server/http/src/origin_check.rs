@@ -1,7 +1,7 @@
-//! Keeps other sites' pages out.
+//! Defends against cross-endpoint requests and DNS rebinding.
 //!
-//! A browser sends what any page tells it to, from inside the visitor's network. So no page may write,
-//! and none but the console may read.
+//! A browser sends whatever any web page tells it to, from inside the visitor's network, where a node may be listening
+//! without a password. Therefore no web page may write, and no page except the console may read.
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -13,21 +13,22 @@ use axum::middleware::Next;
 use axum::response::Response;
 use liana_protocol::resp::Access;
 
-use crate::failure::{Failure, Result};
+use crate::error::{ApiError, Result};
 
-/// Stored data is shown in the console, and must never run there.
-const POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
+/// The console displays stored data, which must never run there as a script.
+const CONTENT_SECURITY_POLICY: &str =
+    "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
 
-/// Where the routes are served.
+/// The address on which a node serves HTTP.
 pub struct Endpoint {
     /// The `host:port` that the cluster knows this node by.
     pub address: String,
-    /// It listens on loopback alone, and may count on that to keep strangers out.
+    /// Whether the node listens only on loopback, where it may rely on that instead of on passwords.
     pub loopback: bool,
 }
 
 /// The least role that may make the request.
-pub fn needed(request: &Request) -> Access {
+pub fn required_access(request: &Request) -> Access {
     match (request.method(), request.uri().path()) {
         (_, path) if path.starts_with("/v1/admin/") => Access::Admin,
         (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read") => Access::Read,
@@ -38,11 +39,15 @@ pub fn needed(request: &Request) -> Access {
     }
 }
 
-pub async fn admit(State(site): State<Arc<Endpoint>>, request: Request, next: Next) -> Result<Response> {
-    site.check(&request)?;
+pub async fn middleware(
+    State(endpoint): State<Arc<Endpoint>>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    endpoint.check(&request)?;
     let mut response = next.run(request).await;
     for (name, value) in [
-        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (header::CACHE_CONTROL, "no-store"),
     ] {
@@ -52,21 +57,25 @@ pub async fn admit(State(site): State<Arc<Endpoint>>, request: Request, next: Ne
 }
 
 impl Endpoint {
-    /// Other sites cannot read an answer, since none carries a CORS header.
+    /// Other sites cannot read a response, because no response has a CORS header.
     fn check(&self, request: &Request) -> Result<()> {
         let headers = request.headers();
         // Browsers name the page's origin on every request that is not a GET or a HEAD.
-        if needed(request) > Access::Read && headers.contains_key(header::ORIGIN) {
-            return Err(Failure::new("NOPERM", "a web page may not write; write from your server"));
+        if required_access(request) > Access::Read && headers.contains_key(header::ORIGIN) {
+            return Err(ApiError::new("NOPERM", "a web page may not write; write from your server"));
         }
-        // A site can point its own name at 127.0.0.1, and so pass for the console. It cannot hide the name.
-        if self.loopback && headers.get(header::HOST).is_some_and(|host| !self.is_called(host.as_bytes())) {
-            return Err(Failure::new("NOPERM", format!("ask for this node as {}", self.address)));
+        // In DNS rebinding, a site points its own name at 127.0.0.1, so that the browser treats the node as that site.
+        // The `Host` header still shows the site's name.
+        if self.loopback && headers.get(header::HOST).is_some_and(|host| !self.is_own_host(host.as_bytes())) {
+            return Err(ApiError::new(
+                "NOPERM",
+                format!("the Host header does not name this node; use {}", self.address),
+            ));
         }
         Ok(())
     }
 
-    fn is_called(&self, authority: &[u8]) -> bool {
+    fn is_own_host(&self, authority: &[u8]) -> bool {
         let host = |authority: &[u8]| Some(Authority::try_from(authority).ok()?.host().to_ascii_lowercase());
         host(authority).is_some_and(|name| {
             name == "localhost"
@@ -83,8 +92,8 @@ mod tests {
     fn is_admitted(method: &str, path: &str, headers: &[(&str, &str)]) -> bool {
         let request = Request::builder().method(method).uri(path);
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let site = Endpoint { address: "cache-7:7380".into(), loopback: true };
-        site.check(&request.body(Default::default()).unwrap()).is_ok()
+        let endpoint = Endpoint { address: "cache-7:7380".into(), loopback: true };
+        endpoint.check(&request.body(Default::default()).unwrap()).is_ok()
     }
 
     #[test]
@@ -97,7 +106,7 @@ mod tests {
     }
 
     #[test]
-    fn a_strangers_name_that_points_at_loopback_is_refused() {
+    fn a_foreign_host_name_that_points_at_loopback_is_refused() {
         for host in ["localhost:7380", "127.0.0.1:9000", "[::1]:7380", "Cache-7"] {
             assert!(is_admitted("GET", "/v1/objects/1", &[("host", host)]));
         }

@@ -4,24 +4,29 @@
 # region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
 # A region's followers together have as much cache as in `make bench`, so that misses are as common.
 #
-#   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm
-#                 The row `none` is a run of the usual length with no fault.
+# A render costs a load generator about half of what it costs the servers, and a generator cannot shed load. So in the
+# overload rows the servers have three eighths of the cores to themselves, with a search of their own for the highest rate.
+#
+#   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm
+#                 The overload is twice the highest rate, and the deep one three times. On request, `none` is a run of the
+#                 usual length with no fault, and `shared-overload` is twice the highest rate with no cores set apart.
 #   RUNS          3, but the calm row has one
-#   LENGTH        seconds in a run, but for the last three rows  30
+#   LENGTH        seconds in a run, but for cold, overload and calm  30
 #   MINUTES       the length of the calm row                     30
 #   RATE          the highest rate of the three regions, if it is known already
 #   REPLAY_RATE   the same for the replay's region
+#   PINNED_RATE   the same for the overload rows
 #   TRACE         a recording, as gzipped CSV                    benchmarks/data/stalls.csv.gz
 #   TRACE_FROM    the second of it at which the first run starts 220
 #   BAD_MACHINE   the machine in it that is starved too          follower-24
-#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for the last three rows
+#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for cold, overload and calm
 #   KEEP          a folder, to keep each run's report in
 #   PORT, DEV_FLAGS and PEAK_FLAGS are in measure/common.sh.
 . "$(dirname "$0")/lib/measure.sh"
 
 usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
 replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
-length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} results=() usual_threads=$threads
+length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} pinned_peak=${PINNED_RATE:-} results=() usual_threads=$threads
 figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
 # new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
@@ -81,8 +86,10 @@ run_once() {
         outcome=$(restart_cold)
         score=$(figure worst-region) outcome="$(figure on-time). $outcome"
         ;;
-    overload)
-        outcome=$(flood 15)
+    *overload)
+        local multiple=2
+        [ "$1" != deep-overload ] || multiple=3
+        outcome=$(flood 15 $multiple)
         score=$(figure flood "$peak" 15 | cut -d ' ' -f 1)
         ;;
     esac
@@ -107,12 +114,13 @@ calm_row() {
     results+=("calm: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
 }
 
-for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload calm}; do
+for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm}; do
     # The replay's one region has as many generator threads as the usual three have in all.
     threads=$usual_threads
     [ "$row" != replay ] || threads=$((3 * usual_threads))
     case $row in
-    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | overload) new_cluster "$usual_shape" usual_peak ;;
+    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | shared-overload) new_cluster "$usual_shape" usual_peak ;;
+    overload | deep-overload) server_cores=$(((3 * cores + 7) / 8)) new_cluster "$usual_shape" pinned_peak ;;
     leader-disk)
         [ -n "$usual_peak" ] || new_cluster "$usual_shape" usual_peak
         new_cluster "$usual_shape --disk-faults" usual_peak
@@ -122,6 +130,7 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
     *) echo "error: there is no row called $row" >&2 && exit 2 ;;
     esac
     run_row "$row"
+    case $row in overload | deep-overload) pin_script "${all_cpus[@]}" ;; esac
 done
 echo
 echo "The worst run of each row:"

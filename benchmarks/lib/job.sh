@@ -9,9 +9,15 @@ generators=(--connections $((threads < 2 ? 2 : 1)))
 [ -n "${STOCK_CLIENTS:-}" ] || generators+=(--route)
 load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
 
+# If $server_cores is set, the cluster keeps that many cores to itself, and all that the script starts later gets the others.
+all_cpus=($(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))' 2>/dev/null || true))
+pin_script() { (IFS=, && taskset --pid --cpu-list "$*" $$ >/dev/null); }
+
 start_cluster() {
+    [ -z "${server_cores:-}" ] || pin_script "${all_cpus[@]::server_cores}"
     start_server dev --dir "$scratch/dev" --port "$port" \
         --follower-memory "${follower_kib:-$cache_kib}KiB" --leader-memory "${leader_kib:-$cache_kib}KiB" ${DEV_FLAGS:-}
+    [ -z "${server_cores:-}" ] || pin_script "${all_cpus[@]:server_cores}"
 }
 
 start_and_load() {

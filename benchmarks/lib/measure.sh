@@ -27,12 +27,12 @@ offer() {
     "$liana" bench run "${load[@]}" --threads "$threads" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
 }
 
-# flood SECONDS offers twice the highest rate for that long, and then the usual share of it on the same connections.
+# flood SECONDS MULTIPLE offers that multiple of the highest rate, and then the usual share of it on the same connections.
 flood() {
-    local seconds=${1:-15}
+    local seconds=${1:-15} multiple=${2:-2}
     # The usual generators could not offer twice as much.
-    threads=$((2 * threads)) offer 200 $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
-    echo "Twice the highest rate for $seconds s: $(benchmarks/python/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
+    threads=$((2 * threads)) offer $((100 * multiple)) $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
+    echo "$multiple times the highest rate for $seconds s: $(benchmarks/python/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
 }
 
 # await_ready returns once every node's replicas, or its streams, are current.

@@ -6,12 +6,8 @@
 export DEV_FLAGS=${DEV_FLAGS:---regions local --survive nothing --threads 1} USERS=${USERS:-48000} GENERATORS=${GENERATORS:-3}
 . "$(dirname "$0")/../lib/measure.sh"
 
-cpus=($(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))'))
-pin() { (IFS=, && taskset --pid --cpu-list "$*" $$ >/dev/null); }
-pin "${cpus[@]::2}"
-start_cluster
-pin "${cpus[@]:2}"
-"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+server_cores=2
+start_and_load
 find_peak
 for _ in $(seq "${RUNS:-3}"); do flood; done
 for _ in $(seq "${RUNS:-3}"); do restart_cold; done

@@ -152,8 +152,14 @@ async fn a_shed_read_is_tried_again_unless_it_has_a_priority() -> Result<()> {
 
     let began = Instant::now();
     assert!(matches!(too_much().priority(50).await, Err(Error::Overloaded(_))));
+    assert!(matches!(too_much().session(&Session::new()).await, Err(Error::Overloaded(_))));
     assert!(began.elapsed() < patience);
     assert!(matches!(too_much().await, Err(Error::Overloaded(_))));
     assert!(began.elapsed() > patience);
+    assert!(matches!(
+        too_much().session(&Session::new()).without_priority().await,
+        Err(Error::Overloaded(_))
+    ));
+    assert!(began.elapsed() > 2 * patience);
     Ok(())
 }

@@ -20,6 +20,8 @@ const COUNTS: usize = 256;
 const HOT: u16 = 48;
 const BUSY: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
+/// Tokio's timers fire only on whole milliseconds.
+const SHORTEST_GATHER: Duration = Duration::from_millis(1);
 const LONGEST_GATHER: Duration = Duration::from_millis(8);
 
 /// How some followers divide the ids. Each is known by its place among the names given.
@@ -88,7 +90,7 @@ impl Routes {
         if batches_in_flight < BUSY {
             return Duration::ZERO;
         }
-        LONGEST_GATHER.min(GATHER_PER_FOLLOWER * self.names.len() as u32)
+        (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)
     }
 }
 

@@ -142,7 +142,7 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
             let reply = pool.send(Lane::Writes, id.into(), &command).await.map(|answer| answer.reply);
             let (result, version, token) = parse(reply.map_err(|failure| judge(failure, once, if_version))?)?;
             if let Some(session) = session {
-                *session = Session(token);
+                session.token = token;
             }
             Ok(Written { result: V::result(result), version })
         })

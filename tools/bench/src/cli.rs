@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, value_parser};
@@ -122,10 +123,11 @@ pub(crate) struct Setup {
     /// Connections for reads, from each thread to each follower of its region
     #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
-    /// Each thread sends one batch this often. Lengthen it where packets are dear; the wait counts as latency
-    #[arg(long, default_value_t = 500)]
-    pub turn_us: u16,
-    /// Do as Liana's own clients can: ask each id of its owner, give each page a priority, take tickets for misses, and hedge
+    /// Each thread sends at most one batch in this time. The wait counts as latency [default: 0 with --route, or else 500]
+    #[arg(long)]
+    turn_us: Option<u16>,
+    /// Do as the Rust client does by default: ask each id of its owner, give a page's reads one priority, take tickets for
+    /// misses, gather reads while many are in flight, and hedge
     #[arg(long)]
     pub route: bool,
     /// Take no tickets, so that hits wait behind misses
@@ -143,6 +145,14 @@ pub(crate) struct Setup {
     pub no_metrics: bool,
     #[command(flatten)]
     pub workload: WorkloadArguments,
+}
+
+impl Setup {
+    /// A routing client decides for itself when to send. The others get a fixed batch, as a pipelining app would make.
+    pub fn turn(&self) -> Duration {
+        let default = if self.route { 0 } else { 500 };
+        Duration::from_micros(self.turn_us.unwrap_or(default).into())
+    }
 }
 
 #[derive(Args)]

@@ -73,7 +73,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result<()> {
     let workload = &setup.workload.workload();
-    let (threads, turn) = (setup.threads, Duration::from_micros(setup.turn_us.into()));
+    let (threads, turn) = (setup.threads, setup.turn());
     let bench = Bench { target, graph: &Graph::new(workload.shape), workload, threads, turn };
     let seconds = |seconds: u16| Duration::from_secs(seconds.into());
     match action {

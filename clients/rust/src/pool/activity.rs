@@ -1,17 +1,23 @@
 //! Counts one follower's reads for the hedging monitor, and passes the monitor's advice back to those reads.
 
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use tokio::sync::Notify;
 
 use crate::hedging::Progress;
+
+/// A follower counts as shedding load for this long after it has refused a read.
+const SHEDDING_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Activity {
     sent: AtomicU64,
     replied: AtomicU64,
     overloaded: AtomicU64,
+    last_refusal: Mutex<Option<Instant>>,
     awaited: AtomicUsize,
     is_avoided: AtomicBool,
     pub hedge_due: Notify,
@@ -32,6 +38,12 @@ impl Activity {
 
     pub fn note_overloaded(&self) {
         self.overloaded.fetch_add(1, Relaxed);
+        *self.last_refusal.lock().expect("nothing panics while holding it") = Some(Instant::now());
+    }
+
+    pub fn is_shedding(&self) -> bool {
+        let last_refusal = self.last_refusal.lock().expect("nothing panics while holding it");
+        last_refusal.is_some_and(|at| at.elapsed() < SHEDDING_LASTS)
     }
 
     pub fn is_avoided(&self) -> bool {

@@ -5,6 +5,7 @@ mod dial;
 mod discovery;
 mod follower;
 mod hedge;
+mod priority;
 mod tickets;
 mod watch;
 
@@ -15,7 +16,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use redis::Cmd;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use self::dial::Dialer;
 use self::discovery::{Region, discover};
@@ -23,6 +24,7 @@ pub use self::follower::Lane;
 use self::follower::{ANSWER_WITHIN, Follower};
 pub use self::hedge::Answer;
 use self::hedge::Attempt;
+pub use self::priority::Priority;
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
@@ -40,15 +42,14 @@ const DISCOVER_EVERY: Duration = Duration::from_secs(5);
 pub struct Aim {
     pub id: Id,
     pub first: Option<usize>,
-    /// If it is shed, it is not tried again. Another follower would miss, and add to the load.
-    pub yields: bool,
+    pub priority: Priority,
     /// How many items it reads. A command with none is never hedged.
     pub items: usize,
 }
 
 impl From<Id> for Aim {
     fn from(id: Id) -> Aim {
-        Aim { id, first: None, yields: false, items: 0 }
+        Aim { id, first: None, priority: Priority::None, items: 0 }
     }
 }
 
@@ -123,7 +124,8 @@ impl Pool {
         let batch = self.batches.clone();
         let period = self.region().routes.gather_for(Arc::strong_count(&batch) - 1).as_micros();
         if let Some(began) = self.timetable.filter(|_| period > 0) {
-            sleep(Duration::from_micros((period - began.elapsed().as_micros() % period) as u64)).await;
+            let next_packet = (began.elapsed().as_micros() / period + 1) * period;
+            sleep_until(began + Duration::from_micros(next_packet as u64)).await;
         }
         batch
     }
@@ -158,8 +160,10 @@ impl Pool {
                 Err(error) => error,
             };
             in_doubt |= matches!(error, Error::Unknown { .. });
-            let has_yielded = aim.yields && matches!(error, Error::Overloaded(_));
-            if has_yielded || !error.is_transient() || Instant::now() >= deadline {
+            let others_have_room = || has_alternative && !region.has_others_shedding(chosen);
+            let accepts_refusal =
+                matches!(error, Error::Overloaded(_)) && !aim.priority.allows_retry(others_have_room);
+            if accepts_refusal || !error.is_transient() || Instant::now() >= deadline {
                 return Err(Failure { error, in_doubt });
             }
             if !has_alternative {
@@ -201,6 +205,13 @@ impl Pool {
 }
 
 impl Region {
+    fn has_others_shedding(&self, except: usize) -> bool {
+        self.followers
+            .iter()
+            .enumerate()
+            .any(|(at, follower)| at != except && follower.activity.is_shedding())
+    }
+
     fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
         let fitness = |at: usize| {
             let follower = &self.followers[at];

@@ -1,6 +1,6 @@
 //! A batch on its way: one `READ` for each follower that it concerns, all at once.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, try_join_all};
 use futures_util::{Stream, TryStreamExt, stream};
@@ -11,7 +11,7 @@ use super::item::{self, Question};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
 use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH};
-use crate::pool::{Aim, Answer, Lane, Pool};
+use crate::pool::{Aim, Answer, Lane, Pool, Priority};
 use crate::reply::{self, parse};
 use crate::session::Session;
 
@@ -39,7 +39,8 @@ struct Asker<'a> {
     session: Option<&'a Session>,
     max_age: Option<Duration>,
     fresh: bool,
-    priority: Option<u8>,
+    /// `None` stands for the default, which is the session's priority.
+    priority: Option<Priority>,
 }
 
 impl<'a, B> Read<'a, B> {
@@ -47,9 +48,9 @@ impl<'a, B> Read<'a, B> {
         Read { asker: Asker { pool, session: None, max_age: None, fresh: false, priority: None }, what }
     }
 
-    /// Sees every write that was made with the session.
+    /// Sees every write that was made with the session, and by default has the session's [priority](Read::priority).
     pub fn session(mut self, session: &'a Session) -> Self {
-        self.asker.session = Some(session).filter(|session| !session.as_str().is_empty());
+        self.asker.session = Some(session);
         self
     }
 
@@ -66,9 +67,19 @@ impl<'a, B> Read<'a, B> {
     }
 
     /// Under overload, the lowest priorities are refused first, and are not tried again. Give all of a page's reads
-    /// the same, below [`PRIORITIES`](crate::PRIORITIES), such as a hash of the viewer. Then pages are served whole.
+    /// the same, below [`PRIORITIES`](crate::PRIORITIES), so that pages are served whole.
+    ///
+    /// By default a read has the priority that its session drew. If that is refused, the read is tried at one more follower,
+    /// unless the others are refusing reads too. A read with no session has no priority.
     pub fn priority(mut self, priority: u8) -> Self {
-        self.asker.priority = Some(priority);
+        self.asker.priority = Some(Priority::Chosen(priority));
+        self
+    }
+
+    /// Prefers a late answer to a refusal, as a bulk job does, even with a session. The read is refused only in a long
+    /// overload, and is then tried again.
+    pub fn without_priority(mut self) -> Self {
+        self.asker.priority = Some(Priority::None);
         self
     }
 }
@@ -79,9 +90,11 @@ impl<'a> Read<'a, List> {
     }
 
     /// Every link, newest first, read a page at a time. A link that is not written meanwhile comes exactly
-    /// once, whatever happens to the others.
+    /// once, whatever happens to the others. A stream does not take its session's priority, since one refusal would waste
+    /// all the pages before it.
     pub fn stream(self) -> impl Stream<Item = Result<Link>> + Send + Unpin + 'a {
-        let Read { asker, what: List { id1, kind } } = self;
+        let Read { mut asker, what: List { id1, kind } } = self;
+        asker.priority.get_or_insert(Priority::None);
         let pages = stream::try_unfold(
             (Some(item::range(id1, &kind, 0, PAGE)), kind),
             move |(page, kind)| async move {
@@ -172,19 +185,28 @@ impl Asker<'_> {
         Ok(())
     }
 
+    fn priority(self) -> Priority {
+        match (self.priority, self.session) {
+            (Some(priority), _) => priority,
+            (None, Some(session)) => Priority::OfSession(session.priority(Instant::now())),
+            (None, None) => Priority::None,
+        }
+    }
+
     /// Gives the replies, and the number of the follower that they came from.
     async fn ask(self, part: &[Routed<'_>], first: usize) -> Result<(Vec<Value>, u16)> {
         let mut command = redis::cmd("READ");
         part.iter().for_each(|routed| routed.question.append_to(&mut command));
-        command.arg(self.session.map(|session| ("SESSION", session.as_str())));
+        let token = self.session.map(Session::as_str).filter(|token| !token.is_empty());
+        command.arg(token.map(|token| ("SESSION", token)));
         command.arg(self.max_age.map(|age| ("MAXAGE", age.as_millis().min(i64::MAX as u128) as u64)));
         command.arg(self.fresh.then_some("FRESH"));
-        command.arg(self.priority.map(|priority| ("PRIORITY", priority)));
+        let priority = self.priority();
+        command.arg(priority.number().map(|number| ("PRIORITY", number)));
         // A short `MAXAGE` is met in the same way as `FRESH`.
         let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
         let lane = if may_cross { Lane::Writes } else { Lane::Reads };
-        let yields = self.priority.is_some();
-        let aim = Aim { id: part[0].question.id, first: Some(first), yields, items: part.len() };
+        let aim = Aim { id: part[0].question.id, first: Some(first), priority, items: part.len() };
         let Answer { reply, follower } = self.pool.ask(lane, aim, &command).await?;
         let replies: Vec<Value> = parse(reply)?;
         if replies.len() != part.len() {

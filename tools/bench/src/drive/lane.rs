@@ -83,8 +83,10 @@ impl<'a> Lane<'a> {
 
     pub fn run(mut self, mut client: impl Client, mut schedule: Schedule) -> anyhow::Result<Tally> {
         thread::sleep(self.shared.origin.saturating_duration_since(Instant::now()));
+        let mut cpu_at_start = None;
         loop {
-            let (now, cpu) = (self.shared.now(), thread_cpu());
+            let now = self.shared.now();
+            self.measure_cpu(now, &mut cpu_at_start);
             client.receive(Duration::ZERO, &mut self)?;
             let offering_until = self.shared.now();
             while let Some(due) = schedule.due(offering_until, self.renders.len(), &mut self.rng) {
@@ -95,9 +97,10 @@ impl<'a> Lane<'a> {
             if now >= schedule.end && (finished || now >= schedule.end + DRAIN) {
                 break;
             }
-            thread::sleep((now + self.shared.turn).saturating_sub(self.shared.now()));
-            if self.window.contains(&now) {
-                self.tally.generator_cpu_seconds += (thread_cpu() - cpu).as_secs_f64();
+            if self.shared.turn.is_zero() {
+                client.await_work(schedule.until_next(self.shared.now()));
+            } else {
+                thread::sleep((now + self.shared.turn).saturating_sub(self.shared.now()));
             }
         }
         for flight in self.renders.iter().map(|(flight, _)| flight).collect::<Vec<_>>() {
@@ -106,6 +109,15 @@ impl<'a> Lane<'a> {
         self.tally.busiest_thread_cpu_seconds = self.tally.generator_cpu_seconds;
         self.tally.hedges = client.hedges();
         Ok(self.tally)
+    }
+
+    /// Reads the thread's CPU time only as the measured window opens and closes, since each reading is a system call.
+    fn measure_cpu(&mut self, now: Duration, at_start: &mut Option<Duration>) {
+        if self.window.contains(&now) {
+            at_start.get_or_insert_with(thread_cpu);
+        } else if let Some(at_start) = at_start.take() {
+            self.tally.generator_cpu_seconds = (thread_cpu() - at_start).as_secs_f64();
+        }
     }
 
     /// Starts a render and, now and then, a write.

@@ -30,7 +30,8 @@ pub struct Bench<'a, T> {
     pub workload: &'a Workload,
     /// Threads for each region.
     pub threads: usize,
-    /// Each thread's loop turns this often, and all that became due in a turn leaves in one batch.
+    /// Each thread's loop turns this often, and all that became due in a turn leaves in one batch. If this is zero, the
+    /// loop runs whenever a render is due or the client has work.
     pub turn: Duration,
 }
 

@@ -50,6 +50,15 @@ impl Schedule {
         Schedule { pace, next_seconds: 0.0, end }
     }
 
+    /// How long a thread may wait before it must start another render.
+    pub fn until_next(&self, now: Duration) -> Duration {
+        let next = Duration::from_secs_f64(self.next_seconds);
+        match self.pace {
+            Pace::Open(_) | Pace::Changing { .. } if next < self.end => next.saturating_sub(now),
+            _ => Duration::MAX,
+        }
+    }
+
     /// The time at which the next render was due, if that has come.
     pub fn due(&mut self, now: Duration, in_flight: usize, rng: &mut SmallRng) -> Option<Duration> {
         let rate = match self.pace {

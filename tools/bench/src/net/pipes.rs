@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use liana_security::{Credentials, Stream};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 const RECONNECT_AFTER: Duration = Duration::from_millis(250);
 /// A server answers everything within five seconds, so one that is silent for longer is gone.
@@ -238,9 +239,21 @@ impl<T> Pipes<T> {
         }
     }
 
+    /// Whether some connection has more input than the last [`Pipes::wait`] took.
+    pub fn has_backlog(&self) -> bool {
+        self.all.iter().any(|pipe| pipe.readable)
+    }
+
+    /// Waits until something arrives, and leaves it unread. Unlike mio's, this timeout is not rounded up to a millisecond.
+    pub fn await_event(&self, timeout: Duration) {
+        let Ok(timeout) = Timespec::try_from(timeout) else { return };
+        // An early return is harmless, and `wait` reports any lasting error.
+        _ = poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout));
+    }
+
     /// Waits until something arrives, at most for `timeout`, and reads it.
     pub fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        let timeout = if self.all.iter().any(|pipe| pipe.readable) { Duration::ZERO } else { timeout };
+        let timeout = if self.has_backlog() { Duration::ZERO } else { timeout };
         match self.poll.poll(&mut self.events, Some(timeout)) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error),
             _ => {}

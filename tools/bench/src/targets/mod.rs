@@ -55,6 +55,9 @@ pub trait Client {
     /// Hands over what has arrived, after waiting at most `timeout` for the first of it.
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()>;
 
+    /// Waits until the client has something to do, or until the next render is due. By default the caller polls.
+    fn await_work(&mut self, _until_next_render: Duration) {}
+
     fn hedges(&self) -> Hedges {
         Hedges::default()
     }

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -24,6 +25,8 @@ use crate::targets::{Client, Failure, Flight, Hedges, ReadReply, Replies, WriteS
 /// in a bulk load.
 const WRITE_CONNECTIONS: usize = 64;
 const WRITE_CONNECTIONS_EACH: (usize, usize) = (2, 8);
+/// While reads gather, replies are taken and writes are sent at least this often.
+const LONGEST_SLEEP: Duration = Duration::from_millis(1);
 /// In bytes, for a guess at how many replies have come.
 const SHORT_REPLY: usize = 256;
 
@@ -43,6 +46,7 @@ pub struct LianaClient<'a> {
     followers: usize,
     /// When the reads that have gathered are next sent.
     next_send: Instant,
+    is_gathering: bool,
     inbox: Inbox,
     reading: Reading,
     payloads: &'a Payloads,
@@ -76,13 +80,14 @@ impl<'a> LianaClient<'a> {
             readers: followers.len() * read_connections,
             followers: followers.len(),
             next_send: Instant::now(),
+            is_gathering: false,
             inbox: Inbox::new(takes_tickets),
             reading: Reading { routes, rounds: Rounds::default(), hedger, to_repeat: Vec::new() },
             payloads,
         })
     }
 
-    /// An app that routes also gives each page a priority by lot, so that overload costs whole pages.
+    /// The reads of a page share a random priority, as those of one `Session` do in the Rust client.
     fn priority(&self, lot: u64) -> Option<u64> {
         self.reading.routes.as_ref().map(|_| lot % u64::from(liana_client::PRIORITIES))
     }
@@ -246,7 +251,6 @@ impl Client for LianaClient<'_> {
 
     fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool {
         let owner = self.reading.routes.as_ref().map(|routes| routes.owner(write.witness().subject().0));
-        let priority = session.and_then(|session| self.priority(session.once));
         let fitness = |&pipe: &usize| {
             let follower = pipe % self.followers;
             (!self.is_avoided(follower), owner == Some(follower), Reverse(self.pipes.all[pipe].in_flight()))
@@ -254,7 +258,7 @@ impl Client for LianaClient<'_> {
         let writers = (self.readers..self.pipes.all.len()).filter(|&pipe| self.pipes.all[pipe].is_up());
         let Some(pipe) = writers.max_by_key(fitness) else { return false };
         let out = self.pipes.all[pipe].request(Part { flight, ..Part::default() });
-        protocol::encode_write(out, write, session, priority, self.payloads);
+        protocol::encode_write(out, write, session, None, self.payloads);
         true
     }
 
@@ -265,8 +269,22 @@ impl Client for LianaClient<'_> {
         }
         let Reading { routes, rounds, .. } = &self.reading;
         let period = routes.as_ref().map_or(Duration::ZERO, |routes| routes.gather_for(rounds.in_flight));
-        self.next_send = now.max(self.next_send + period);
+        self.is_gathering = !period.is_zero();
+        let next_send = self.next_send + period;
+        self.next_send = if next_send > now { next_send } else { now + period };
         self.pipes.send();
+    }
+
+    /// While reads gather, nothing that a reply or a new render leads to could be sent before the next packet is due.
+    fn await_work(&mut self, until_next_render: Duration) {
+        if self.pipes.has_backlog() {
+            return;
+        }
+        if self.is_gathering {
+            thread::sleep(self.next_send.saturating_duration_since(Instant::now()).min(LONGEST_SLEEP));
+        } else if !until_next_render.is_zero() {
+            self.pipes.await_event(until_next_render.min(TICK));
+        }
     }
 
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {

@@ -44,8 +44,8 @@ impl Config {
     }
 
     /// Sends each read at once. By default, while 64 batches or more are in flight, reads wait a moment so that those of
-    /// many users share a packet: up to 0.1 ms for each follower of the region, 8 ms at most, and then until Tokio's next
-    /// millisecond. That saves much of the followers' CPU, but slows a bulk job that keeps only that many in flight.
+    /// many users share a packet: up to 0.1 ms for each follower of the region, but from 1 ms to
+    /// 8 ms. That saves much of the followers' CPU, but slows a bulk job that keeps only that many in flight.
     pub fn without_gathering(self) -> Config {
         Config { gather_reads: false, ..self }
     }

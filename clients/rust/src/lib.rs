@@ -21,6 +21,9 @@
 //! Make one [`Client`] for a process, and clone it freely. It finds the followers of its region, and
 //! pipelines the commands of all its callers onto two connections to each. When a follower fails or is
 //! [slow](hedging), it goes on at another. Every write carries a `ONCE` key, so a retry never applies it twice.
+//!
+//! Give each of a page's reads the user's [`Session`], even an empty one. An overloaded cluster then refuses some pages whole, with
+//! [`Error::Overloaded`], and serves the others on time. [`Read::priority`] has the details.
 
 mod client;
 mod config;

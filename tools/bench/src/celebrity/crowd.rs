@@ -111,13 +111,7 @@ impl<'a> Crowd<'a> {
             1 => {
                 let like = self.post.like(rng.random(), unix_time().as_millis() as u64);
                 let session = Some(WriteSession { token: b"", once: rng.random() });
-                protocol::encode_write(
-                    pipe.request(request(Deed::Like)),
-                    like,
-                    session,
-                    None,
-                    &self.post.payloads,
-                )
+                protocol::encode_write(pipe.request(request(Deed::Like)), like, session, &self.post.payloads)
             }
             _ => {
                 let (read, liked) = self.post.question(rng.random());

@@ -258,7 +258,7 @@ impl Client for LianaClient<'_> {
         let writers = (self.readers..self.pipes.all.len()).filter(|&pipe| self.pipes.all[pipe].is_up());
         let Some(pipe) = writers.max_by_key(fitness) else { return false };
         let out = self.pipes.all[pipe].request(Part { flight, ..Part::default() });
-        protocol::encode_write(out, write, session, None, self.payloads);
+        protocol::encode_write(out, write, session, self.payloads);
         true
     }
 

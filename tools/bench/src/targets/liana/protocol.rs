@@ -59,13 +59,7 @@ pub fn encode_reads_maybe_fresh<'r>(
     }
 }
 
-pub fn encode_write(
-    out: &mut Vec<u8>,
-    write: Write,
-    session: Option<WriteSession>,
-    priority: Option<u64>,
-    payloads: &Payloads,
-) {
+pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSession>, payloads: &Payloads) {
     let words = match write {
         Write::DeleteObject(_) => 2,
         Write::UpdateObject { .. } => 3,
@@ -73,7 +67,7 @@ pub fn encode_write(
         Write::RetypeLink(..) => 5,
         Write::AddLink(..) => 8,
     };
-    let command = &mut Command::new(out, words + session.map_or(0, |_| 4) + priority.map_or(0, |_| 2));
+    let command = &mut Command::new(out, words + session.map_or(0, |_| 4));
     match write {
         Write::PutObject { id, stamp } => {
             let (stamp, body) = payloads.object(id, stamp);
@@ -95,9 +89,6 @@ pub fn encode_write(
     };
     if let Some(session) = session {
         command.word("SESSION").word(session.token).word("ONCE").number(session.once);
-    }
-    if let Some(priority) = priority {
-        command.word("PRIORITY").number(priority);
     }
 }
 

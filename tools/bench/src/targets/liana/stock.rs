@@ -164,7 +164,7 @@ impl Client for StockClient<'_> {
     fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool {
         let payloads = self.payloads;
         let out = self.queue(write.witness().subject(), Command::Write(flight));
-        protocol::encode_write(out, write, session, None, payloads);
+        protocol::encode_write(out, write, session, payloads);
         true
     }
 

@@ -6,7 +6,7 @@
 during a cut must always be answered, and we had written that it always was. Then an independent check saw some refused. The simulator could not have, since it
 demanded promise 7 only after one loss from a healthy cluster.
 
-It now has [a trial](../testing/sim/src/scenario/relapse.rs) that cuts a region or two off before they have got over a storm. Run alone, by a temporary edit of `run.rs`, 8 of its first 4,000 seeds failed; the counts "of" so many seeds below were found that way too. Those, a
+It now has [a trial](../testing/sim/src/scenario/partition_after_faults.rs) that cuts a region or two off before they have got over a storm. Run alone, by a temporary edit of `run.rs`, 8 of its first 4,000 seeds failed; the counts "of" so many seeds below were found that way too. Those, a
 recorder on real processes, and a review found five causes. None gave a wrong answer.
 
 ## A replica that lost power was behind its followers

@@ -42,7 +42,7 @@ and no lost write. Two that had reshaped were late, both through older rules for
 
 Chance is a weak test of these rules. Of six planted defects, seeds caught one (`early-arrival`) and a story another
 (`forgotten-arrival`). The other four each take out a guard against a race of milliseconds, so
-[stories](../testing/sim/tests/stories/regrouping.rs) now stretch those moments. None of the four was harmless.
+[stories](../testing/sim/tests/stories/membership_changes.rs) now stretch those moments. None of the four was harmless.
 
 | Defect | What the story does | Without the guard |
 |---|---|---|

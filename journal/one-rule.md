@@ -135,7 +135,7 @@ disks had just been wiped, and the joint group had no intact majority.
 
 The simulator demanded an answer from a region that was cut off even if its replica had just restarted and no follower had known it before. Nothing can then show
 that the disk is not an old one, so the answer is forbidden. In that one case the simulator and one story now demand `UNAVAILABLE`. The simulator works out who knew what
-from the messages on the wire ([reports.rs](../testing/sim/src/world/reports.rs)), and checks after every turn that no replica is willing to answer too soon.
+from the messages on the wire ([reported_watermarks.rs](../testing/sim/src/world/reported_watermarks.rs)), and checks after every turn that no replica is willing to answer too soon.
 `liana verify` had judged only partitions of a cluster that had been whole. It now judges those that follow other faults too, and demands the same refusal.
 
 The price of the rule is that a cluster which restarts whole, with one region still down, answers nothing until that region returns or an operator trusts the disks.

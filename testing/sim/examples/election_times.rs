@@ -4,7 +4,7 @@
 //! all of it, and most wait for an earlier one too.
 
 use liana_model::cluster::{Role, Survive};
-use liana_sim::world::{Pace, Plan, World};
+use liana_sim::world::{Latencies, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 const RUNS: u64 = 20;
@@ -38,17 +38,17 @@ fn main() {
 }
 
 fn measure(voters: usize, sync: Micros, seed: u64) -> Checked<Run> {
-    let mut cluster = Cluster::new(World::new(Plan::roomy(voters, Survive::Region), seed));
+    let mut cluster = Cluster::new(World::new(Setup::standard(voters, Survive::Region), seed));
     cluster.boot()?;
     for node in cluster.world.tier(Role::Leader) {
-        cluster.world.set_pace(node, Pace { sync, ..cluster.world.plan().pace });
+        cluster.world.set_latencies(node, Latencies { sync, ..cluster.world.setup().latencies });
         cluster.world.cut_power(node);
         cluster.world.start(node)?;
     }
     let mut run = Run::default();
     for step in 1..=WATCHED_FOR / STEP {
         cluster.run_for(STEP)?;
-        if cluster.world.leader_of(0).is_some() {
+        if cluster.world.primary_of(0).is_some() {
             run.elected_after.get_or_insert(step * STEP);
             run.with_primary += STEP;
         }

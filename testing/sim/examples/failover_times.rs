@@ -8,7 +8,7 @@ use liana_model::cluster::Survive;
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
 use liana_sim::clients::{Read, Reply};
-use liana_sim::world::{Plan, World};
+use liana_sim::world::{Setup, World};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 const RUNS: u64 = 30;
@@ -24,14 +24,14 @@ const FAULTS: [(&str, Fault); 8] = [
     ("its leader is killed", |cluster| strike(cluster, |world| world.kill(LEADER))),
     ("its leader is paused", |cluster| strike(cluster, |world| world.pause(LEADER))),
     ("its leader hears no other", |cluster| {
-        strike(cluster, |world| world.cut(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
+        strike(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
     }),
     ("the primary is killed", |cluster| strike(cluster, |world| world.kill(PRIMARY))),
     ("the primary is paused", |cluster| strike(cluster, |world| world.pause(PRIMARY))),
     ("a cut of 20 s heals", |cluster| heal_after(cluster, |world| world.isolate(&[LEADER, FOLLOWER]))),
     ("the same, but not for its leader", |cluster| {
         heal_after(cluster, |world| world.isolate(&[LEADER, FOLLOWER]))?;
-        strike(cluster, |world| world.cut(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
+        strike(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
     }),
     ("its region restarts after 20 s", |cluster| {
         heal_after(cluster, |world| [LEADER, FOLLOWER].into_iter().for_each(|node| world.kill(node)))
@@ -62,9 +62,9 @@ fn heal_after(cluster: &mut Cluster, fault: impl Fn(&mut World)) -> Checked {
 
 /// How long until a read shows something that another region wrote after the fault, and until a write is acknowledged.
 fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micros)> {
-    let mut plan = Plan { interest, ..Plan::roomy(3, Survive::Region) };
-    plan.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 100.0);
-    let mut cluster = Cluster::new(World::new(plan, seed));
+    let mut setup = Setup { interest, ..Setup::standard(3, Survive::Region) };
+    setup.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 100.0);
+    let mut cluster = Cluster::new(World::new(setup, seed));
     cluster.boot()?;
     // A sparing follower closes the far connections that it made while the cluster was starting. The simulator's does not.
     cluster.world.kill(FOLLOWER);
@@ -73,18 +73,21 @@ fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micr
     let [theirs, ours] = [0, 1].map(|place| cluster.ids_on(0).nth(place).expect("ids do not run out"));
     fault(&mut cluster)?;
 
-    let (began, mut receipts, mut times) = (cluster.world.now(), [Vec::new(), Vec::new()], [None; 2]);
+    let (began, mut command_ids, mut times) = (cluster.world.now(), [Vec::new(), Vec::new()], [None; 2]);
     for step in 0..1000 {
         if step % 5 == 0 {
             put(&mut cluster, MIDDLE_FOLLOWER, theirs, step);
             let reader = cluster.connect(FOLLOWER);
             let read = cluster.send_read(reader, Read::whole(Key::object(theirs)));
-            receipts[0].push(cluster.keep(read));
-            receipts[1].push(put(&mut cluster, FOLLOWER, ours, step));
+            command_ids[0].push(cluster.keep_reply(read));
+            command_ids[1].push(put(&mut cluster, FOLLOWER, ours, step));
         }
         cluster.run_for(10 * MS)?;
-        for (time, receipts) in times.iter_mut().zip(&receipts) {
-            if receipts.iter().any(|receipt| matches!(cluster.clients.kept[receipt], Some(Reply::Array(_)))) {
+        for (time, command_ids) in times.iter_mut().zip(&command_ids) {
+            if command_ids
+                .iter()
+                .any(|command_id| matches!(cluster.clients.kept_replies[command_id], Some(Reply::Array(_))))
+            {
                 time.get_or_insert(cluster.world.now() - began);
             }
         }
@@ -97,10 +100,10 @@ fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micr
 
 fn put(cluster: &mut Cluster, follower: NodeId, id: Id, step: u64) -> u64 {
     let edit = ObjectEdit::Put { kind: "post".into(), data: format!("{id} {step}").into(), keep_type: false };
-    let write = cluster.model.ledger.enter(Operation::Object { id, if_version: None, edit }, false);
+    let write = cluster.model.registry.register(Operation::Object { id, if_version: None, edit }, false);
     let client = cluster.connect(follower);
-    let receipt = cluster.send_write(client, write.expect("its data is new"), None);
-    cluster.keep(receipt)
+    let command_id = cluster.send_write(client, write.expect("its data is new"), None);
+    cluster.keep_reply(command_id)
 }
 
 fn summary(mut times: Vec<Micros>) -> String {

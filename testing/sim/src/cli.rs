@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use crate::scenario::{Tally, simulate, simulate_damage};
+use crate::scenario::{Totals, simulate, simulate_damage};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -30,22 +30,22 @@ pub struct Args {
 
 struct Progress {
     seeds: Range<u64>,
-    tally: Tally,
+    totals: Totals,
     failed: u64,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let threads = args.threads.or(std::thread::available_parallelism().ok()).filter(|_| !args.trace);
     let (progress, began) =
-        (Progress { seeds: args.seeds.clone(), tally: Tally::default(), failed: 0 }, Instant::now());
+        (Progress { seeds: args.seeds.clone(), totals: Totals::default(), failed: 0 }, Instant::now());
     let progress = Mutex::new(progress);
     std::thread::scope(|scope| {
         for _ in 0..threads.map_or(1, NonZero::get) {
             scope.spawn(|| work(&args, &progress));
         }
     });
-    let Progress { tally, failed, .. } = progress.into_inner().expect("no holder panics");
-    println!("{} seeds passed, in {:.1?}\n{tally}", tally.runs, began.elapsed());
+    let Progress { totals, failed, .. } = progress.into_inner().expect("no holder panics");
+    println!("{} seeds passed, in {:.1?}\n{totals}", totals.runs, began.elapsed());
     let flag = if args.damage { " --damage" } else { "" };
     ensure!(failed == 0, "{failed} seeds failed; replay one with: liana-sim{flag} --trace --seeds SEED");
     Ok(())
@@ -57,7 +57,7 @@ fn work(args: &Args, progress: &Mutex<Progress>) {
     let simulate = if args.damage { simulate_damage } else { simulate };
     while let Some(seed) = next() {
         match simulate(seed, args.trace) {
-            Ok(tally) => progress().tally.add(tally),
+            Ok(totals) => progress().totals.add(totals),
             Err(violation) => {
                 println!("seed {seed} broke {violation}");
                 progress().failed += 1;

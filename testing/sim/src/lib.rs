@@ -12,15 +12,15 @@ pub mod world;
 
 mod cli;
 mod cluster;
-mod dice;
 mod planted_defect;
+mod random;
 mod recovery;
 mod scenario;
 mod time;
 mod violation;
 
 pub use cli::{Args, run};
-pub use cluster::{Ailment, Cluster};
-pub use scenario::{Operator, Tally, newcomer, simulate, simulate_damage};
+pub use cluster::{Cluster, HealthProblem};
+pub use scenario::{Operator, Totals, add_node, simulate, simulate_damage};
 pub use time::{MS, Micros, SECOND};
 pub use violation::{Checked, Promise, Violation};

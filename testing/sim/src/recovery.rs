@@ -9,7 +9,7 @@ use liana_model::{Key, NodeId, ShardId};
 use liana_store::Store;
 
 use crate::cluster::Cluster;
-use crate::violation::{Checked, Promise, broken, demand};
+use crate::violation::{Checked, Promise, check, violated};
 
 impl Cluster {
     /// The shards that `liana status` names as lost, if it can reach these nodes.
@@ -19,7 +19,7 @@ impl Cluster {
     }
 
     /// Every copy of the shard that these nodes report, each after its node.
-    pub fn survey(&self, shard: ShardId, nodes: &[NodeId]) -> Checked<Vec<(NodeId, CopyReport)>> {
+    pub fn list_copies(&self, shard: ShardId, nodes: &[NodeId]) -> Checked<Vec<(NodeId, CopyReport)>> {
         let mut copies = Vec::new();
         for &node in nodes {
             copies.extend(self.world.copies(node, shard)?.into_iter().map(|copy| (node, copy)));
@@ -29,9 +29,14 @@ impl Cluster {
 
     /// Every copy that is safely on the node's disk, as the node would list it if it started now.
     pub fn copies_on_disk(&self, node: NodeId) -> Vec<CopyReport> {
-        let (disk, shape) = (Arc::new(self.world.back_up(node)), self.world.topology().clone());
-        let store =
-            Store::open(disk, shape, (node, liana_store::ShardSet::all()), 0, self.world.plan().leader.store);
+        let (disk, config) = (Arc::new(self.world.back_up(node)), self.world.topology().clone());
+        let store = Store::open(
+            disk,
+            config,
+            (node, liana_store::ShardSet::all()),
+            0,
+            self.world.setup().leader.store,
+        );
         store.and_then(|store| store.copies()).expect("no damage keeps a store from opening")
     }
 
@@ -43,7 +48,7 @@ impl Cluster {
         (node, copy): (NodeId, CopyNumber),
         reachable: &[NodeId],
     ) -> Checked {
-        let copies: Vec<_> = self.survey(shard, reachable)?.into_iter().map(|(_, copy)| copy).collect();
+        let copies: Vec<_> = self.list_copies(shard, reachable)?.into_iter().map(|(_, copy)| copy).collect();
         let seen = reachable.iter().filter_map(|&node| self.world.seen(node, shard));
         let positions: Vec<_> = copies.iter().map(|copy| copy.position).chain(seen).collect();
         let terms = copies.iter().map(|copy| copy.term).chain(positions.iter().map(|it| it.entry.term));
@@ -63,7 +68,7 @@ impl Cluster {
             match self.world.recover(node, order)? {
                 Ok(()) => break report,
                 Err(Declined::MoreDamage) if self.find_copy(node, shard, copy)? != report => {}
-                Err(declined) => broken!(Promise::NoSilentLoss, "{node} declines {order:?}: {declined}"),
+                Err(declined) => violated!(Promise::NoSilentLoss, "{node} declines {order:?}: {declined}"),
             }
         };
         self.check_counters(node, order)?;
@@ -71,17 +76,17 @@ impl Cluster {
         let (store, now) =
             (self.world.store(node).and_then(|it| it.of(shard)).expect("it has obeyed"), self.world.now());
         self.world.disk(node).ignoring_damage(|| {
-            self.witness.begin_history((&report, true_position), store, &mut self.model, now)
+            self.replica_checker.begin_history((&report, true_position), store, &mut self.model, now)
         })?;
-        self.clients.hang_up_all(&mut self.world);
-        self.clients.knowledge.forget(|key| self.model.shard_of(key) == shard);
+        self.clients.disconnect_all(&mut self.world);
+        self.clients.observations.forget(|key| self.model.shard_of(key) == shard);
         Ok(())
     }
 
     pub fn discard(&mut self, node: NodeId, copy: &CopyReport) -> Checked {
         let order = self.world.discard(node, copy.shard, copy.number)?;
         order.or_else(|declined| {
-            broken!(Promise::NoSilentLoss, "{node} does not discard {copy:?}: {declined}")
+            violated!(Promise::NoSilentLoss, "{node} does not discard {copy:?}: {declined}")
         })
     }
 
@@ -106,13 +111,13 @@ impl Cluster {
         let (ShardPosition { history, entry, version, .. }, last_id) =
             (replica.position(), replica.last_id());
         let (old_version, old_id) = self.model.counters(order.shard);
-        demand!(
+        check!(
             history > order.above_history && entry.term > order.above_term && version > order.above_version,
             Promise::NoSilentLoss,
             "{order:?} starts a history at {:?}",
             replica.position()
         );
-        demand!(
+        check!(
             self.world.skew() > 0 || (version > old_version && last_id >= old_id),
             Promise::NoSilentLoss,
             "version {old_version} and id {old_id} are followed by {version} and {last_id} after {order:?}"

@@ -44,18 +44,18 @@ impl fmt::Display for Violation {
 }
 
 /// Ends the run with a violation of the promise.
-macro_rules! broken {
+macro_rules! violated {
     ($promise:expr, $($detail:tt)+) => {
         return Err($crate::violation::Violation { promise: $promise, detail: format!($($detail)+) })
     };
 }
 
-macro_rules! demand {
+macro_rules! check {
     ($condition:expr, $promise:expr, $($detail:tt)+) => {
         if !$condition {
-            $crate::violation::broken!($promise, $($detail)+);
+            $crate::violation::violated!($promise, $($detail)+);
         }
     };
 }
 
-pub(crate) use {broken, demand};
+pub(crate) use {check, violated};

@@ -4,7 +4,7 @@ use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key, Millis, TypeId};
 
-use super::knowledge::User;
+use super::observations::User;
 use super::resp::Words;
 
 /// The link types, with the numbers that they get from being defined in the order of [`definitions`].
@@ -16,7 +16,7 @@ pub const TAG: LinkType = LinkType { id: 4, inverse: None };
 pub const PIN: LinkType = LinkType { id: 5, inverse: None };
 
 #[derive(Clone, Debug)]
-pub enum Question {
+pub enum ReadQuery {
     Object,
     Count,
     Range {
@@ -47,7 +47,7 @@ pub struct Options {
 /// Several items go as one `READ`.
 #[derive(Clone, Debug)]
 pub struct Read {
-    pub items: Vec<(Key, Question)>,
+    pub items: Vec<(Key, ReadQuery)>,
     pub options: Options,
 }
 
@@ -66,9 +66,9 @@ fn name(kind: TypeId) -> &'static str {
 impl Read {
     /// Asks for all of an item, with no options.
     pub fn whole(key: Key) -> Read {
-        let question =
-            if key.is_object() { Question::Object } else { Question::Range { offset: 0, limit: 10_000 } };
-        Read { items: vec![(key, question)], options: Options::default() }
+        let query =
+            if key.is_object() { ReadQuery::Object } else { ReadQuery::Range { offset: 0, limit: 10_000 } };
+        Read { items: vec![(key, query)], options: Options::default() }
     }
 
     pub(super) fn words(&self, token: Option<&str>) -> Words {
@@ -76,16 +76,16 @@ impl Read {
         if !alone {
             words.data("READ");
         }
-        for (key, question) in &self.items {
-            let (command, item, numbers) = match *question {
-                Question::Object => ("OBJ.GET", "OBJ", vec![]),
-                Question::Count => ("LINK.COUNT", "COUNT", vec![]),
-                Question::Range { offset, limit } => ("LINK.RANGE", "RANGE", vec![offset, limit]),
-                Question::TimeRange { high, low, limit } => {
+        for (key, query) in &self.items {
+            let (command, item, numbers) = match *query {
+                ReadQuery::Object => ("OBJ.GET", "OBJ", vec![]),
+                ReadQuery::Count => ("LINK.COUNT", "COUNT", vec![]),
+                ReadQuery::Range { offset, limit } => ("LINK.RANGE", "RANGE", vec![offset, limit]),
+                ReadQuery::TimeRange { high, low, limit } => {
                     ("LINK.TIMERANGE", "TIMERANGE", vec![high, low, limit])
                 }
-                Question::Page { time, id2, limit } => ("LINK.PAGE", "PAGE", vec![time, id2, limit]),
-                Question::Links(ref ids) => ("LINK.GET", "LINK", ids.clone()),
+                ReadQuery::Page { time, id2, limit } => ("LINK.PAGE", "PAGE", vec![time, id2, limit]),
+                ReadQuery::Links(ref ids) => ("LINK.GET", "LINK", ids.clone()),
             };
             words.data(if alone { command } else { item }).word(key.id);
             if !key.is_object() {

@@ -2,12 +2,12 @@
 
 use liana_model::{Key, NodeId, ShardId, Version};
 
-use super::command::{Options, Question, Read};
-use super::knowledge::{Floors, Knowledge};
+use super::command::{Options, Read, ReadQuery};
+use super::observations::{MinVersions, Observations};
 use super::resp::Reply;
 use crate::history::{Items, Link, Model, State, Value};
 use crate::time::{MS, Micros, SECOND};
-use crate::violation::{Checked, Promise, broken, demand};
+use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
 /// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
@@ -16,7 +16,7 @@ const VISIBLE_WITHIN: Micros = SECOND;
 pub struct SentRead {
     pub read: Read,
     /// For each item, the least version that it may show, and the promise that says so.
-    floors: Vec<(Version, Promise)>,
+    min_versions: Vec<(Version, Promise)>,
     knows_own_writes: bool,
     sent_at: Micros,
     /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when it was sent.
@@ -25,15 +25,15 @@ pub struct SentRead {
 
 /// What a connection has been told.
 #[derive(Default)]
-pub struct Memory {
+pub struct ConnectionVersions {
     /// By its writes without `SESSION`.
-    pub written: Floors,
+    pub written: MinVersions,
     /// By its reads without options.
-    pub seen: Floors,
+    pub seen: MinVersions,
 }
 
 /// The moment at which a read is sent.
-pub struct Moment {
+pub struct SendTime {
     pub now: Micros,
     pub converged: bool,
 }
@@ -41,37 +41,37 @@ pub struct Moment {
 impl SentRead {
     pub fn new(
         read: Read,
-        moment: &Moment,
-        memory: &Memory,
-        knowledge: &Knowledge,
+        send_time: &SendTime,
+        versions: &ConnectionVersions,
+        observations: &Observations,
         model: &Model,
     ) -> SentRead {
         let Options { session, fresh, .. } = read.options;
-        let floor = |&(key, _): &(Key, Question)| {
-            let settled = |state: &State| state.committed_at <= moment.now.saturating_sub(VISIBLE_WITHIN);
-            let floors = [
-                session.map(|user| (knowledge.sessions[user].floors.of(key), Promise::OwnWrites)),
-                fresh.then(|| (knowledge.fresh.of(key), Promise::Fresh)),
-                (read.options == Options::default()).then(|| (memory.seen.of(key), Promise::NoGoingBack)),
-                (moment.converged && !model.losses.excused.contains(&model.shard_of(key)))
+        let min_version = |&(key, _): &(Key, ReadQuery)| {
+            let settled = |state: &State| state.committed_at <= send_time.now.saturating_sub(VISIBLE_WITHIN);
+            let min_versions = [
+                session.map(|user| (observations.sessions[user].min_versions.of(key), Promise::OwnWrites)),
+                fresh.then(|| (observations.fresh.of(key), Promise::Fresh)),
+                (read.options == Options::default()).then(|| (versions.seen.of(key), Promise::NoGoingBack)),
+                (send_time.converged && !model.data_loss.excused.contains(&model.shard_of(key)))
                     .then(|| (model.items.last_where(key, settled).version, Promise::Convergence)),
             ];
-            floors.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
+            min_versions.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
         };
         SentRead {
-            floors: read.items.iter().map(floor).collect(),
+            min_versions: read.items.iter().map(min_version).collect(),
             read,
             knows_own_writes: false,
-            sent_at: moment.now,
+            sent_at: send_time.now,
             unproven: Vec::new(),
         }
     }
 
     /// The first call counts. It must come when the writes pipelined before it have had their replies, and no later one has.
-    pub fn note_own_writes(&mut self, memory: &Memory) {
+    pub fn note_own_writes(&mut self, versions: &ConnectionVersions) {
         if !std::mem::replace(&mut self.knows_own_writes, true) && self.read.options.session.is_none() {
-            for ((key, _), floor) in self.read.items.iter().zip(&mut self.floors) {
-                *floor = (memory.written.of(*key), Promise::OwnWrites).max(*floor);
+            for ((key, _), min_version) in self.read.items.iter().zip(&mut self.min_versions) {
+                *min_version = (versions.written.of(*key), Promise::OwnWrites).max(*min_version);
             }
         }
     }
@@ -82,18 +82,18 @@ impl SentRead {
         &self,
         reply: &Reply,
         skew: Micros,
-        memory: &mut Memory,
-        knowledge: &mut Knowledge,
+        versions: &mut ConnectionVersions,
+        observations: &mut Observations,
         model: &Model,
     ) -> Checked<bool> {
         let Read { items, options } = &self.read;
         let whole = items.len() == 1 || reply.code().is_some();
         let replies = if whole { std::slice::from_ref(reply) } else { reply.parts() };
-        demand!(whole || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
+        check!(whole || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
         let mut shown: Vec<(Key, Version)> = Vec::new();
-        for (((key, question), &floor), reply) in items.iter().zip(&self.floors).zip(replies) {
+        for (((key, query), &min_version), reply) in items.iter().zip(&self.min_versions).zip(replies) {
             if let Some(code) = reply.code() {
-                demand!(
+                check!(
                     matches!(code, "UNAVAILABLE" | "OVERLOADED"),
                     Promise::Answers,
                     "{key:?} got {reply:?}"
@@ -101,11 +101,13 @@ impl SentRead {
                 continue;
             }
             let by_age =
-                |age| knowledge.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
-            let floor = floor.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
-            let Some(version) = identify_despite_loss(*key, question, reply, floor, model)? else { continue };
+                |age| observations.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
+            let min_version = min_version.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
+            let Some(version) = identify_despite_loss(*key, query, reply, min_version, model)? else {
+                continue;
+            };
             let other = shown.iter().find(|&&(other, at)| other == *key && at != version);
-            demand!(
+            check!(
                 other.is_none(),
                 Promise::CountAndRange,
                 "one READ shows {other:?}, and version {version}"
@@ -113,9 +115,9 @@ impl SentRead {
             shown.push((*key, version));
         }
         if options.fresh {
-            knowledge.fresh.raise(&shown);
+            observations.fresh.raise(&shown);
         } else if *options == Options::default() {
-            memory.seen.raise(&shown);
+            versions.seen.raise(&shown);
         }
         Ok(shown.len() == items.len())
     }
@@ -125,13 +127,17 @@ impl SentRead {
     pub fn is_refused_only_where_ahead(&self, reply: &Reply, follower: NodeId, world: &World) -> bool {
         let is_whole = self.read.items.len() == 1 || reply.code().is_some();
         let region = world.region(world.topology().region_of(follower));
-        self.read.items.iter().zip(&self.floors).enumerate().all(|(place, ((key, _), &(floor, _)))| {
-            let shard = world.topology().shard_of(key.id);
-            let replicas = region.iter().filter_map(|&node| world.store(node)?.replica(shard));
-            let newest = replicas.map(|replica| replica.watermark().version).max();
-            let code = if is_whole { reply.code() } else { reply.parts()[place].code() };
-            code.is_none_or(|code| code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < floor))
-        })
+        self.read.items.iter().zip(&self.min_versions).enumerate().all(
+            |(place, ((key, _), &(min_version, _)))| {
+                let shard = world.topology().shard_of(key.id);
+                let replicas = region.iter().filter_map(|&node| world.store(node)?.replica(shard));
+                let newest = replicas.map(|replica| replica.watermark().version).max();
+                let code = if is_whole { reply.code() } else { reply.parts()[place].code() };
+                code.is_none_or(|code| {
+                    code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < min_version)
+                })
+            },
+        )
     }
 
     /// Demands a refusal of each item that only a restarted replica could have answered. Returns whether there are no
@@ -142,7 +148,7 @@ impl SentRead {
         for (place, (key, _)) in self.read.items.iter().enumerate() {
             let shard = world.topology().shard_of(key.id);
             match if is_whole { reply.code() } else { reply.parts()[place].code() } {
-                None => demand!(
+                None => check!(
                     world.has_heard_from_caught_up_replica(follower, shard),
                     Promise::CatchesUpFirst,
                     "{follower} answered {key:?}, though no replica that has caught up has spoken to it"
@@ -161,18 +167,18 @@ impl SentRead {
 /// Returns `None` for a reply that is not of the shard's present history, while a loss allows that.
 fn identify_despite_loss(
     key: Key,
-    question: &Question,
+    query: &ReadQuery,
     reply: &Reply,
-    floor: (Version, Promise),
+    min_version: (Version, Promise),
     model: &Model,
 ) -> Checked<Option<Version>> {
-    let (shard, losses) = (model.shard_of(key), &model.losses);
-    demand!(!losses.refusing.contains(&shard), Promise::NoSilentLoss, "{key:?} is lost, but got {reply:?}");
-    let shows = |items| identify(key, question, reply, (0, Promise::OneOrder), items, model).is_ok();
+    let (shard, data_loss) = (model.shard_of(key), &model.data_loss);
+    check!(!data_loss.refusing.contains(&shard), Promise::NoSilentLoss, "{key:?} is lost, but got {reply:?}");
+    let shows = |items| identify(key, query, reply, (0, Promise::OneOrder), items, model).is_ok();
     let is_former = || model.former.iter().any(|((of, _), items)| *of == shard && shows(items));
-    match identify(key, question, reply, floor, &model.items, model) {
-        Err(_) if losses.may_show_fork(shard) => Ok(None),
-        Err(_) if losses.recovering.contains(&shard) && is_former() => Ok(None),
+    match identify(key, query, reply, min_version, &model.items, model) {
+        Err(_) if data_loss.may_show_fork(shard) => Ok(None),
+        Err(_) if data_loss.recovering.contains(&shard) && is_former() => Ok(None),
         result => result.map(Some),
     }
 }
@@ -180,58 +186,58 @@ fn identify_despite_loss(
 /// Finds the state that the reply shows. Nil could be any absence, so it is taken for the first one allowed.
 fn identify(
     key: Key,
-    question: &Question,
+    query: &ReadQuery,
     reply: &Reply,
-    (floor, promise): (Version, Promise),
+    (min_version, promise): (Version, Promise),
     items: &Items,
     model: &Model,
 ) -> Checked<Version> {
     let mut states = items.states(key).iter();
     let state = match (reply, reply.parts()) {
         (Reply::Nil, _) => {
-            states.find(|state| state.version >= floor && matches!(state.value, Value::Nothing))
+            states.find(|state| state.version >= min_version && matches!(state.value, Value::Nothing))
         }
         (_, [Reply::Integer(version), ..]) => match states.rfind(|state| state.version == *version) {
-            None => broken!(Promise::OneOrder, "{key:?} never had the version in {reply:?}"),
-            found => found.filter(|state| state.version >= floor),
+            None => violated!(Promise::OneOrder, "{key:?} never had the version in {reply:?}"),
+            found => found.filter(|state| state.version >= min_version),
         },
-        _ => broken!(Promise::Answers, "{question:?} of {key:?} got {reply:?}"),
+        _ => violated!(Promise::Answers, "{query:?} of {key:?} got {reply:?}"),
     };
     let Some(state) = state else {
-        broken!(promise, "{key:?} must be at {floor} or later, but got {reply:?}")
+        violated!(promise, "{key:?} must be at {min_version} or later, but got {reply:?}")
     };
-    let truth = answer(question, state, model);
+    let truth = answer(query, state, model);
     let miscounted = !key.is_object() && truth.parts().get(1) != reply.parts().get(1);
     let promise = if miscounted { Promise::CountAndRange } else { Promise::OneOrder };
-    demand!(truth == *reply, promise, "{question:?} of {key:?} should get {truth:?}, but got {reply:?}");
+    check!(truth == *reply, promise, "{query:?} of {key:?} should get {truth:?}, but got {reply:?}");
     Ok(state.version)
 }
 
-fn answer(question: &Question, state: &State, model: &Model) -> Reply {
+fn answer(query: &ReadQuery, state: &State, model: &Model) -> Reply {
     let (version, links) = (Reply::Integer(state.version), state.links());
     let count = Reply::Integer(links.len() as u64);
     let those = |wanted: &dyn Fn(&Link) -> bool, offset: u64, limit: u64| {
         let show = |link: &Link| {
-            let data = Reply::Bulk(model.ledger.link_data(link.data).to_vec());
+            let data = Reply::Bulk(model.registry.link_data(link.data).to_vec());
             Reply::Array(vec![Reply::Integer(link.id2), Reply::Integer(link.time), data])
         };
         let links = links.iter().filter(|link| wanted(link)).skip(offset as usize).take(limit as usize);
         Reply::Array(links.map(show).collect())
     };
-    let links = match (question, &state.value) {
-        (Question::Object, Value::Object { kind, data }) => {
+    let links = match (query, &state.value) {
+        (ReadQuery::Object, Value::Object { kind, data }) => {
             return Reply::Array(vec![version, Reply::Bulk(kind.clone().into()), Reply::Bulk(data.to_vec())]);
         }
-        (Question::Object, _) => return Reply::Nil,
-        (Question::Count, _) => return Reply::Array(vec![version, count]),
-        (&Question::Range { offset, limit }, _) => those(&|_| true, offset, limit),
-        (&Question::TimeRange { high, low, limit }, _) => {
+        (ReadQuery::Object, _) => return Reply::Nil,
+        (ReadQuery::Count, _) => return Reply::Array(vec![version, count]),
+        (&ReadQuery::Range { offset, limit }, _) => those(&|_| true, offset, limit),
+        (&ReadQuery::TimeRange { high, low, limit }, _) => {
             those(&|link| (low..=high).contains(&link.time), 0, limit)
         }
-        (&Question::Page { time, id2, limit }, _) => {
+        (&ReadQuery::Page { time, id2, limit }, _) => {
             those(&|link| (link.time, link.id2) < (time, id2), 0, limit)
         }
-        (Question::Links(ids), _) => those(&|link| ids.contains(&link.id2), 0, u64::MAX),
+        (ReadQuery::Links(ids), _) => those(&|link| ids.contains(&link.id2), 0, u64::MAX),
     };
     Reply::Array(vec![version, count, links])
 }

@@ -3,23 +3,23 @@
 use super::resp::Reply;
 
 /// A reply, as the answers to its items.
-pub struct Unredeemed {
+pub struct PartialReply {
     items: Vec<Reply>,
     /// A lone item's answer is not in an array.
     is_lone: bool,
 }
 
-impl Unredeemed {
+impl PartialReply {
     /// `items` is how many the command named.
-    pub fn new(reply: Reply, items: usize) -> Unredeemed {
+    pub fn new(reply: Reply, items: usize) -> PartialReply {
         match reply {
-            Reply::Array(answers) if items > 1 => Unredeemed { items: answers, is_lone: false },
-            lone => Unredeemed { items: vec![lone], is_lone: true },
+            Reply::Array(answers) if items > 1 => PartialReply { items: answers, is_lone: false },
+            lone => PartialReply { items: vec![lone], is_lone: true },
         }
     }
 
     /// Returns whether it held the ticket.
-    pub fn redeem(&mut self, ticket: &Reply, answer: &Reply) -> bool {
+    pub fn fill_in(&mut self, ticket: &Reply, answer: &Reply) -> bool {
         self.items.iter_mut().find(|held| *held == ticket).map(|held| *held = answer.clone()).is_some()
     }
 

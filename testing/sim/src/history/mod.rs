@@ -4,18 +4,18 @@
 //! for ever. A naive model runs those entries, and keeps every state that each item has had. It shares no
 //! code with the store's state machine, but must number the writes as that does.
 
-mod inverse_writes;
+mod data_loss;
 mod items;
-mod ledger;
 mod links;
-mod losses;
 mod model;
+mod outbox;
 mod recovery;
-mod witness;
+mod registry;
+mod replica_checker;
 
+pub use data_loss::DataLoss;
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
-pub use ledger::{Effect, Ledger};
-pub use losses::Losses;
 pub use model::Model;
-pub use witness::Witness;
+pub use registry::{Effect, WriteRegistry};
+pub use replica_checker::ReplicaChecker;

@@ -9,18 +9,18 @@ use liana_model::history::HistoryId;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
-use super::inverse_writes::InverseWrites;
+use super::data_loss::DataLoss;
 use super::items::WriteId;
 use super::items::{Items, Value};
-use super::ledger::{Effect, Ledger};
-use super::losses::Losses;
+use super::outbox::Outbox;
+use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
 
 const FIRST_ID: Id = 1 << 50;
 
 #[derive(Clone, Default)]
-pub(super) struct Shard {
+pub(super) struct ShardCounters {
     pub version: Version,
     pub wall_us: u64,
     pub age: Millis,
@@ -31,14 +31,14 @@ pub(super) struct Shard {
 
 pub struct Model {
     pub items: Items,
-    pub ledger: Ledger,
-    pub losses: Losses,
+    pub registry: WriteRegistry,
+    pub data_loss: DataLoss,
     /// The items of each history that a recovery has replaced.
     pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
-    pub(super) shards: Vec<Shard>,
+    pub(super) shards: Vec<ShardCounters>,
     /// By the shard that owes them, and the shard that is owed.
-    pub(super) inverse_writes: BTreeMap<(ShardId, ShardId), InverseWrites>,
+    pub(super) outbox: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) now: Micros,
     types: BTreeSet<String>,
     effects: u64,
@@ -46,9 +46,9 @@ pub struct Model {
 
 impl Model {
     pub fn new(topology: Arc<Topology>) -> Model {
-        let (items, ledger, losses, former, inverse_writes, types) = Default::default();
-        let shards = vec![Shard::default(); topology.shards().len()];
-        Model { items, ledger, losses, former, topology, shards, inverse_writes, now: 0, types, effects: 0 }
+        let (items, registry, data_loss, former, outbox, types) = Default::default();
+        let shards = vec![ShardCounters::default(); topology.shards().len()];
+        Model { items, registry, data_loss, former, topology, shards, outbox, now: 0, types, effects: 0 }
     }
 
     pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
@@ -67,10 +67,10 @@ impl Model {
                     self.write(shard, operation)?
                 }
                 Command::InverseWrites { from, confirmed, first, writes } => {
-                    self.mirror((from, shard), (confirmed, first), writes)?
+                    self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
                 }
                 Command::TrimOutbox { to, through } => {
-                    self.inverse_writes.entry((shard, to)).or_default().settle(through)
+                    self.outbox.entry((shard, to)).or_default().trim(through)
                 }
                 _ => {}
             }
@@ -89,9 +89,9 @@ impl Model {
 
     /// The model stops following the shard's log, so it takes the shard's inverse writes as they come.
     pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
-        self.losses.forked.insert(shard, index);
+        self.data_loss.forked.insert(shard, index);
         for to in self.topology.shards() {
-            self.inverse_writes.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
+            self.outbox.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
         }
     }
 
@@ -102,10 +102,10 @@ impl Model {
 
     /// The model never forgets a `ONCE` key, so a store that forgets too soon parts ways with it.
     fn write(&mut self, shard: ShardId, operation: Operation) -> Checked {
-        let id = self.ledger.logged(&operation)?;
+        let id = self.registry.logged(&operation)?;
         let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
-        if self.ledger.writes[id].effect.is_some() {
-            far.into_iter().for_each(|far| self.owe_nothing(shard, far));
+        if self.registry.writes[id].effect.is_some() {
+            far.into_iter().for_each(|far| self.enqueue_empty_inverse(shard, far));
             return Ok(());
         }
         let effect = match operation {
@@ -130,7 +130,7 @@ impl Model {
 
     fn record(&mut self, id: WriteId, effect: Option<Effect>) {
         self.effects += 1;
-        let write = &mut self.ledger.writes[id];
+        let write = &mut self.registry.writes[id];
         write.conflicted |= effect.is_none();
         write.effect = effect.map(|effect| Effect { order: self.effects, ..effect });
     }

@@ -11,13 +11,13 @@ use liana_model::{Key, ShardId, Version};
 use liana_store::{OutboxBacklog, Reader, Replica, Store};
 
 use super::items::{Items, State, Value};
-use super::model::{Model, Shard};
-use super::witness::{Committed, Witness};
+use super::model::{Model, ShardCounters};
+use super::replica_checker::{CommittedEntry, ReplicaChecker};
 use crate::time::Micros;
-use crate::violation::{Checked, Promise, broken, demand};
+use crate::violation::{Checked, Promise, check, violated};
 
 /// What a chosen copy must hold, going by the true history.
-struct Expected<'a> {
+struct ExpectedCopy<'a> {
     report: &'a CopyReport,
     items: &'a Items,
     /// The shard's version after the last entry that the copy has applied, and the last that it is known to have.
@@ -27,9 +27,9 @@ struct Expected<'a> {
     has_unknown_entries: bool,
 }
 
-impl Witness {
+impl ReplicaChecker {
     /// Whether a copy at this position holds a part of a true history, and not of a fork.
-    pub fn is_true(&self, shard: ShardId, position: &ShardPosition) -> bool {
+    pub fn is_on_true_history(&self, shard: ShardId, position: &ShardPosition) -> bool {
         let log = match position.history == self.histories[usize::from(shard)] {
             true => Some(&self.logs[usize::from(shard)]),
             false => self.former.get(&(shard, position.history)),
@@ -49,17 +49,17 @@ impl Witness {
     ) -> Checked {
         let (shard, topology) = (report.shard, model.topology.clone());
         let replica = store.replica(shard).expect("a node that has obeyed has a replica");
-        let is_true = self.is_true(shard, &position);
+        let is_on_true_history = self.is_on_true_history(shard, &position);
 
         let ShardPosition { entry, version, nonce, .. } = replica.position();
-        let mut log = vec![Committed { at: now, ..Committed::default() }; entry.index as usize];
-        log.push(Committed { term: entry.term, version, nonce, at: now });
+        let mut log = vec![CommittedEntry { at: now, ..CommittedEntry::default() }; entry.index as usize];
+        log.push(CommittedEntry { term: entry.term, version, nonce, at: now });
         let ended = (shard, std::mem::replace(&mut self.histories[usize::from(shard)], replica.history()));
         self.former.insert(ended, std::mem::replace(&mut self.logs[usize::from(shard)], log));
         model.former.insert(ended, model.items.split_off(|key| topology.shard_of(key.id) == shard));
 
         let recovered = read_shard(&store.reader(), replica, model)?;
-        if is_true {
+        if is_on_true_history {
             self.expect(report, position, model).check(&recovered)?;
         }
         for (key, State { version, value, .. }) in recovered {
@@ -69,13 +69,18 @@ impl Witness {
         Ok(())
     }
 
-    fn expect<'a>(&self, report: &'a CopyReport, position: ShardPosition, model: &'a Model) -> Expected<'a> {
+    fn expect<'a>(
+        &self,
+        report: &'a CopyReport,
+        position: ShardPosition,
+        model: &'a Model,
+    ) -> ExpectedCopy<'a> {
         let (history, applied) = ((report.shard, position.history), position.entry);
         let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
         // If the copy has heard of no later term, the end of its log is from the primary of its last applied entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);
         let known = tail.take_while(|entry| report.term == applied.term && entry.term == applied.term);
-        Expected {
+        ExpectedCopy {
             report,
             items: &model.former[&history],
             applied: position.version,
@@ -85,12 +90,12 @@ impl Witness {
     }
 }
 
-impl Expected<'_> {
+impl ExpectedCopy<'_> {
     fn check(&self, recovered: &BTreeMap<Key, State>) -> Checked {
         let keys: BTreeSet<_> = self.items.keys().chain(recovered.keys().copied()).collect();
         for key in keys {
             let truth = self.items.last_where(key, |state| state.version <= self.version);
-            demand!(
+            check!(
                 self.allows(key, truth, recovered.get(&key)),
                 Promise::NoSilentLoss,
                 "{key:?} was {truth:?}, and is {:?} after a recovery from {:?}",
@@ -128,17 +133,17 @@ impl Model {
         let (shard, watermark) = (replica.shard(), replica.watermark());
         let (version, wall_us, age) = (watermark.version, watermark.wall_us, watermark.age);
         let (last_id, last_sequence) = (replica.last_id(), replica.last_sequence());
-        self.shards[usize::from(shard)] = Shard { version, wall_us, age, last_id, last_sequence };
-        let had_forked = self.losses.forked.contains_key(&shard);
+        self.shards[usize::from(shard)] = ShardCounters { version, wall_us, age, last_id, last_sequence };
+        let had_forked = self.data_loss.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
             let OutboxBacklog { settled, issued } = replica.outbox_backlog(other);
-            self.inverse_writes.entry((shard, other)).or_default().restart(settled, issued);
+            self.outbox.entry((shard, other)).or_default().restart(settled, issued);
             let cursor = replica.outbox_cursor(reader, other).expect("a recovered shard is readable");
-            let incoming = self.inverse_writes.entry((other, shard)).or_default();
-            incoming.waived = incoming.waived.max(if had_forked { incoming.last } else { incoming.done });
+            let incoming = self.outbox.entry((other, shard)).or_default();
+            incoming.excused = incoming.excused.max(if had_forked { incoming.last } else { incoming.done });
             (incoming.done, incoming.done_before_jump) = (cursor.received, cursor.received_before_jump);
         }
-        self.losses.begin_history(shard);
+        self.data_loss.begin_history(shard);
     }
 }
 
@@ -146,7 +151,7 @@ impl Model {
 fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTreeMap<Key, State>> {
     let mut states = BTreeMap::new();
     let Ok(counts) = replica.count_rows(reader) else {
-        broken!(Promise::NoSilentLoss, "shard {} is unreadable after its recovery", replica.shard())
+        violated!(Promise::NoSilentLoss, "shard {} is unreadable after its recovery", replica.shard())
     };
     for (key, rows) in counts.into_iter().filter(|(key, _)| *key != Key::CATALOG) {
         let item = || reader.items(std::iter::once((replica.prefix(), key))).expect("it was read").remove(0);
@@ -161,13 +166,13 @@ fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTre
                 .expect("it was read");
             let (head, list) = (List::decode(&head), List::decode(&all[0]));
             let long = if head.is_whole() { 0 } else { head.count };
-            demand!(
+            check!(
                 rows == [1, long, long] && list.held == head.count && list.links.0.starts_with(head.links.0),
                 Promise::CountAndRange,
                 "after a recovery, {key:?} counts {} links, but has {rows:?} heads, rows and times",
                 head.count
             );
-            let links = list.links.map(|it| model.ledger.link(it.position.time, it.position.id2, it.data));
+            let links = list.links.map(|it| model.registry.link(it.position.time, it.position.id2, it.data));
             (list.version, Value::List(links.collect::<Checked<_>>()?))
         };
         states.insert(key, State { version, committed_at: 0, value });

@@ -5,32 +5,39 @@ use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key};
 
-use crate::clients::{FRIEND, LIKED_BY, LIKES, Options, PIN, Question, Read, TAG, USERS};
-use crate::dice::Dice;
+use crate::clients::{FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, USERS};
 use crate::history::{Link, Model};
+use crate::random::Random;
 
 const KINDS: [LinkType; 5] = [LIKES, LIKED_BY, FRIEND, TAG, PIN];
 /// Times collide often, so that the order among equal times matters.
 const TIMES: u64 = 40;
 
-pub struct Commands {
-    pub dice: Dice,
-    ids: Id,
+pub struct CommandGenerator {
+    pub random: Random,
+    max_id: Id,
     long_list: (Id, LinkType),
     /// How long that list starts out.
     pub length: u64,
     /// The most bytes of data in a write.
     padding: u64,
-    drawn: u64,
+    data_count: u64,
 }
 
-impl Commands {
+impl CommandGenerator {
     /// A list leaves its head at 64 links or 4 KiB, is no longer fetched whole at 128, and outgrows a cache at 1,280.
-    pub fn new(mut dice: Dice) -> Commands {
-        let length = if dice.one_in(60) { 1300 } else { dice.pick(&[0, 8, 8, 62, 66, 135]) };
-        let padding = if length > 8 { 8 } else { dice.pick(&[8, 100, 2000]) };
-        let long_list = (1, if length > 70 { TAG } else { dice.pick(&KINDS) });
-        Commands { ids: dice.pick(&[2, 4, 8]), long_list, length, padding, drawn: 0, dice }
+    pub fn new(mut random: Random) -> CommandGenerator {
+        let length = if random.one_in(60) { 1300 } else { random.pick(&[0, 8, 8, 62, 66, 135]) };
+        let padding = if length > 8 { 8 } else { random.pick(&[8, 100, 2000]) };
+        let long_list = (1, if length > 70 { TAG } else { random.pick(&KINDS) });
+        CommandGenerator {
+            max_id: random.pick(&[2, 4, 8]),
+            long_list,
+            length,
+            padding,
+            data_count: 0,
+            random,
+        }
     }
 
     pub fn lengthen_list(&mut self, id2: Id) -> Operation {
@@ -47,7 +54,7 @@ impl Commands {
     }
 
     pub fn write(&mut self, model: &Model) -> Operation {
-        match self.dice.roll(..16) {
+        match self.random.in_range(..16) {
             0 => Operation::Add { kind: "user".into(), data: self.data() },
             1..=5 => {
                 let id = self.id();
@@ -72,49 +79,49 @@ impl Commands {
 
     /// `recent` are items that were just written, which a read is most likely to get wrong.
     pub fn read(&mut self, recent: &[Key], model: &Model) -> Read {
-        let (count, mut items) = (self.dice.pick(&[1, 1, 2, 4]), Vec::<(Key, Question)>::new());
+        let (count, mut items) = (self.random.pick(&[1, 1, 2, 4]), Vec::<(Key, ReadQuery)>::new());
         for _ in 0..count {
-            let key = match (self.dice.roll(..8), items.last()) {
+            let key = match (self.random.in_range(..8), items.last()) {
                 (0..=1, Some(last)) => last.0,
-                (0..=3, _) if !recent.is_empty() => self.dice.pick(recent),
+                (0..=3, _) if !recent.is_empty() => self.random.pick(recent),
                 (4, _) => Key::object(self.id()),
                 _ => {
                     let (id1, kind) = self.list();
                     Key::list(id1, kind.id)
                 }
             };
-            items.push((key, self.question(key, count == 1, model)));
+            items.push((key, self.query(key, count == 1, model)));
         }
         let options = Options {
-            session: self.dice.one_in(4).then(|| self.dice.roll(..USERS as u64) as usize),
-            max_age: self.dice.one_in(12).then(|| self.dice.pick(&[0, 50, 400, 2000])),
-            fresh: self.dice.one_in(12),
+            session: self.random.one_in(4).then(|| self.random.in_range(..USERS as u64) as usize),
+            max_age: self.random.one_in(12).then(|| self.random.pick(&[0, 50, 400, 2000])),
+            fresh: self.random.one_in(12),
         };
         Read { items, options }
     }
 
-    fn question(&mut self, key: Key, alone: bool, model: &Model) -> Question {
+    fn query(&mut self, key: Key, alone: bool, model: &Model) -> ReadQuery {
         if key.is_object() {
-            return Question::Object;
+            return ReadQuery::Object;
         }
         let (Link { time, id2, .. }, length) =
             (self.link_in(key, model), model.items.latest(key).links().len() as u64);
-        let limit = if self.dice.one_in(16) { 10_000 } else { self.dice.skewed(40) };
-        match self.dice.roll(..7) {
-            0 => Question::Count,
-            1..=2 => Question::Range { offset: 0, limit },
-            3 => Question::Range { offset: self.dice.roll(..length + 2), limit },
-            4 => Question::TimeRange { high: time, low: self.dice.roll(..=time + 1), limit },
-            5 => Question::Page { time, id2, limit },
-            _ if alone => Question::Links(vec![id2, self.link_in(key, model).id2, self.id()]),
-            _ => Question::Links(vec![id2]),
+        let limit = if self.random.one_in(16) { 10_000 } else { self.random.skewed(40) };
+        match self.random.in_range(..7) {
+            0 => ReadQuery::Count,
+            1..=2 => ReadQuery::Range { offset: 0, limit },
+            3 => ReadQuery::Range { offset: self.random.in_range(..length + 2), limit },
+            4 => ReadQuery::TimeRange { high: time, low: self.random.in_range(..=time + 1), limit },
+            5 => ReadQuery::Page { time, id2, limit },
+            _ if alone => ReadQuery::Links(vec![id2, self.link_in(key, model).id2, self.id()]),
+            _ => ReadQuery::Links(vec![id2]),
         }
     }
 
     fn edit_object(&mut self, id: Id, model: &Model) -> Operation {
         let present = model.items.latest(Key::object(id)).version;
-        let if_version = self.dice.one_in(3).then(|| self.dice.pick(&[0, present, present]));
-        let edit = match self.dice.roll(..6) {
+        let if_version = self.random.one_in(3).then(|| self.random.pick(&[0, present, present]));
+        let edit = match self.random.in_range(..6) {
             0 => ObjectEdit::Delete,
             1 => ObjectEdit::Update(self.data()),
             2 => ObjectEdit::Merge(self.data()),
@@ -124,11 +131,11 @@ impl Commands {
     }
 
     fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id) -> Operation {
-        let new = self.dice.pick(&KINDS);
+        let new = self.random.pick(&KINDS);
         let may_move = new != kind
             && new.inverse.is_some() == kind.inverse.is_some()
             && (id1 != id2 || kind.inverse != Some(new.id));
-        let edit = match self.dice.roll(..8) {
+        let edit = match self.random.in_range(..8) {
             0..=1 => LinkEdit::Delete,
             2..=3 if may_move => LinkEdit::Retype(new),
             _ => self.add_link(),
@@ -137,28 +144,36 @@ impl Commands {
     }
 
     fn add_link(&mut self) -> LinkEdit {
-        LinkEdit::Add { time: (!self.dice.one_in(8)).then(|| self.dice.roll(..TIMES)), data: self.data() }
+        LinkEdit::Add {
+            time: (!self.random.one_in(8)).then(|| self.random.in_range(..TIMES)),
+            data: self.data(),
+        }
     }
 
     fn id(&mut self) -> Id {
-        self.dice.roll(1..=self.ids)
+        self.random.in_range(1..=self.max_id)
     }
 
     fn list(&mut self) -> (Id, LinkType) {
-        if self.dice.one_in(3) { self.long_list } else { (self.id(), self.dice.pick(&KINDS)) }
+        if self.random.one_in(3) { self.long_list } else { (self.id(), self.random.pick(&KINDS)) }
     }
 
     /// One that is there, or one that may not be.
     fn link_in(&mut self, list: Key, model: &Model) -> Link {
         match model.items.latest(list).links() {
-            links @ [_, ..] if self.dice.one_in(2) => self.dice.pick(links),
-            _ => Link { time: self.dice.roll(..TIMES), id2: self.dice.roll(1..=2 * self.ids), data: 0 },
+            links @ [_, ..] if self.random.one_in(2) => self.random.pick(links),
+            _ => Link {
+                time: self.random.in_range(..TIMES),
+                id2: self.random.in_range(1..=2 * self.max_id),
+                data: 0,
+            },
         }
     }
 
     /// JSON with one member, whose name is new.
     fn data(&mut self) -> Bytes {
-        self.drawn += 1;
-        format!(r#"{{"{}":"{}"}}"#, self.drawn, "x".repeat(self.dice.skewed(self.padding) as usize)).into()
+        self.data_count += 1;
+        format!(r#"{{"{}":"{}"}}"#, self.data_count, "x".repeat(self.random.skewed(self.padding) as usize))
+            .into()
     }
 }

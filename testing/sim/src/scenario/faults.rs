@@ -2,18 +2,18 @@
 
 use liana_model::{NodeId, ShardId};
 
-use super::amnesia::Amnesia;
-use super::stage::Stage;
+use super::disk_rollbacks::DiskRollbacks;
+use super::state::Scenario;
 use crate::time::{MS, SECOND};
 use crate::violation::Checked;
-use crate::world::{Pace, Weather};
+use crate::world::{Latencies, NetworkConditions};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
     PowerCut,
     /// Of every machine at once.
-    Blackout,
+    TotalPowerCut,
     OldDisk,
     EmptyDisk,
     FullDisk,
@@ -21,130 +21,131 @@ pub enum Fault {
     SlowNode,
     Pause,
     /// Every machine pauses for minutes, which ages `ONCE` keys at no cost.
-    Freeze,
+    PauseAll,
     Partition,
-    OneWayCut,
+    OneWayPartition,
     BrokenConnections,
     Congestion,
-    Loss,
+    PacketLoss,
     ClockJump,
     /// A deposed leader wakes among voters that have forgotten its successor.
-    Zombie,
+    StalePrimary,
 }
 
-pub struct Strike {
+pub struct Injection {
     pub fault: Fault,
     pub victims: Vec<NodeId>,
     /// The far side of a cut.
     pub others: Vec<NodeId>,
 }
 
-impl Strike {
-    pub fn make(&mut self, amnesia: &mut Amnesia, stage: &mut Stage) -> Checked {
-        let (world, dice) = (&mut stage.cluster.world, &mut stage.dice);
-        let (usual, each) = (world.plan().pace, self.victims.iter().copied());
+impl Injection {
+    pub fn inject(&mut self, rollbacks: &mut DiskRollbacks, scenario: &mut Scenario) -> Checked {
+        let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
+        let (usual, each) = (world.setup().latencies, self.victims.iter().copied());
         match self.fault {
             Fault::Kill => each.for_each(|node| world.kill(node)),
-            Fault::PowerCut | Fault::Blackout => each.for_each(|node| world.cut_power(node)),
+            Fault::PowerCut | Fault::TotalPowerCut => each.for_each(|node| world.cut_power(node)),
             Fault::OldDisk | Fault::EmptyDisk => {
                 let empty = self.fault == Fault::EmptyDisk;
-                if each.filter(|&node| amnesia.strike(node, empty, &mut stage.cluster)).count() == 0 {
+                if each.filter(|&node| rollbacks.roll_back(node, empty, &mut scenario.cluster)).count() == 0 {
                     self.fault = Fault::PowerCut;
                 }
             }
             Fault::FullDisk => each.for_each(|node| world.fill_disk(node)),
             Fault::SlowDisk => each.for_each(|node| {
-                world.set_pace(
+                world.set_latencies(
                     node,
-                    Pace { sync: dice.skewed(2 * SECOND), read: dice.skewed(2 * SECOND), ..usual },
+                    Latencies { sync: random.skewed(2 * SECOND), read: random.skewed(2 * SECOND), ..usual },
                 )
             }),
             Fault::SlowNode => each.for_each(|node| {
-                world.set_pace(node, Pace { turn: 10 * MS + dice.skewed(400 * MS), ..usual })
+                world.set_latencies(node, Latencies { iteration: 10 * MS + random.skewed(400 * MS), ..usual })
             }),
             Fault::Pause => each.for_each(|node| world.pause(node)),
-            Fault::Freeze => freeze(stage)?,
-            Fault::OneWayCut => world.cut(&self.victims, &self.others),
+            Fault::PauseAll => pause_all(scenario)?,
+            Fault::OneWayPartition => world.block_packets(&self.victims, &self.others),
             Fault::Partition => {
-                world.cut(&self.victims, &self.others);
-                world.cut(&self.others, &self.victims);
+                world.block_packets(&self.victims, &self.others);
+                world.block_packets(&self.others, &self.victims);
             }
-            Fault::BrokenConnections => each.for_each(|node| world.sever_connections(node)),
-            Fault::Congestion => each.for_each(|node| world.congest(node, Some(dice.skewed(400) as usize))),
-            Fault::Loss => {
-                world.set_weather(Weather { jitter: dice.skewed(300 * MS), loss_percent: dice.skewed(30) })
-            }
+            Fault::BrokenConnections => each.for_each(|node| world.break_some_connections(node)),
+            Fault::Congestion => each.for_each(|node| world.congest(node, Some(random.skewed(400) as usize))),
+            Fault::PacketLoss => world.set_network_conditions(NetworkConditions {
+                jitter: random.skewed(300 * MS),
+                loss_percent: random.skewed(30),
+            }),
             Fault::ClockJump => {
-                let most = dice.pick(&[SECOND, 600 * SECOND]);
-                each.for_each(|node| world.set_clock(node, dice.roll(..2 * most) as i64 - most as i64));
+                let most = random.pick(&[SECOND, 600 * SECOND]);
+                each.for_each(|node| world.set_clock(node, random.in_range(..2 * most) as i64 - most as i64));
             }
-            Fault::Zombie => {
-                self.victims = raise_zombie(amnesia, stage)?;
-                self.others = stage.cluster.world.others(&self.victims);
+            Fault::StalePrimary => {
+                self.victims = isolate_stale_primary(rollbacks, scenario)?;
+                self.others = scenario.cluster.world.others(&self.victims);
             }
         }
-        stage.tally.count(self.fault);
+        scenario.totals.count(self.fault);
         Ok(())
     }
 
-    pub fn undo(self, stage: &mut Stage) -> Checked {
-        let (world, mut each) = (&mut stage.cluster.world, self.victims.iter().copied());
+    pub fn undo(self, scenario: &mut Scenario) -> Checked {
+        let (world, mut each) = (&mut scenario.cluster.world, self.victims.iter().copied());
         match self.fault {
-            Fault::Kill | Fault::PowerCut | Fault::Blackout | Fault::OldDisk | Fault::EmptyDisk => {
+            Fault::Kill | Fault::PowerCut | Fault::TotalPowerCut | Fault::OldDisk | Fault::EmptyDisk => {
                 each.try_for_each(|node| world.start(node))?
             }
             Fault::FullDisk => each.try_for_each(|node| world.free_disk(node))?,
             Fault::SlowDisk | Fault::SlowNode => {
-                each.for_each(|node| world.set_pace(node, world.plan().pace))
+                each.for_each(|node| world.set_latencies(node, world.setup().latencies))
             }
             Fault::Pause => each.for_each(|node| world.resume(node)),
-            Fault::OneWayCut => world.reconnect(&self.victims, &self.others),
-            Fault::Partition | Fault::Zombie => {
+            Fault::OneWayPartition => world.reconnect(&self.victims, &self.others),
+            Fault::Partition | Fault::StalePrimary => {
                 world.reconnect(&self.victims, &self.others);
                 world.reconnect(&self.others, &self.victims);
             }
             Fault::Congestion => each.for_each(|node| world.congest(node, None)),
-            Fault::Loss => world.set_weather(Weather::default()),
-            Fault::ClockJump if stage.dice.one_in(2) => each.for_each(|node| world.set_clock(node, 0)),
-            Fault::ClockJump | Fault::BrokenConnections | Fault::Freeze => {}
+            Fault::PacketLoss => world.set_network_conditions(NetworkConditions::default()),
+            Fault::ClockJump if scenario.random.one_in(2) => each.for_each(|node| world.set_clock(node, 0)),
+            Fault::ClockJump | Fault::BrokenConnections | Fault::PauseAll => {}
         }
         Ok(())
     }
 }
 
 /// Clients give up meanwhile, so that no retry lies in a socket for longer than its key is promised to last.
-fn freeze(stage: &mut Stage) -> Checked {
-    let (cluster, time) = (&mut stage.cluster, stage.dice.roll(60 * SECOND..290 * SECOND));
-    cluster.clients.hang_up_all(&mut cluster.world);
+fn pause_all(scenario: &mut Scenario) -> Checked {
+    let (cluster, time) = (&mut scenario.cluster, scenario.random.in_range(60 * SECOND..290 * SECOND));
+    cluster.clients.disconnect_all(&mut cluster.world);
     cluster.world.nodes().into_iter().for_each(|node| cluster.world.pause(node));
     cluster.run_for(time)?;
     cluster.world.nodes().into_iter().for_each(|node| cluster.world.resume(node));
-    stage.tally.frozen += time;
+    scenario.totals.paused_time += time;
     Ok(())
 }
 
 /// Returns the zombie, a bare majority of voters with it, and its region, which are cut off together.
-fn raise_zombie(amnesia: &mut Amnesia, stage: &mut Stage) -> Checked<Vec<NodeId>> {
-    let topology = stage.cluster.world.topology().clone();
-    let shard = stage.dice.roll(..u64::from(topology.spec().shards)) as ShardId;
-    let Some(zombie) = stage.cluster.world.leader_of(shard) else { return Ok(Vec::new()) };
-    stage.cluster.world.isolate(&[zombie]);
-    stage.cluster.world.pause(zombie);
-    let sleep = stage.dice.roll(SECOND..4 * SECOND);
-    stage.run_for(sleep)?;
+fn isolate_stale_primary(rollbacks: &mut DiskRollbacks, scenario: &mut Scenario) -> Checked<Vec<NodeId>> {
+    let topology = scenario.cluster.world.topology().clone();
+    let shard = scenario.random.in_range(..u64::from(topology.spec().shards)) as ShardId;
+    let Some(stale_primary) = scenario.cluster.world.primary_of(shard) else { return Ok(Vec::new()) };
+    scenario.cluster.world.isolate(&[stale_primary]);
+    scenario.cluster.world.pause(stale_primary);
+    let sleep = scenario.random.in_range(SECOND..4 * SECOND);
+    scenario.run_for(sleep)?;
 
-    let (mut voters, cluster) = (topology.group(shard).voters.clone(), &mut stage.cluster);
-    let mut side: Vec<_> = cluster.world.region(topology.region_of(zombie));
-    side.retain(|node| *node == zombie || !voters.contains(node));
-    voters.retain(|&voter| voter != zombie);
+    let (mut voters, cluster) = (topology.group(shard).voters.clone(), &mut scenario.cluster);
+    let mut side: Vec<_> = cluster.world.region(topology.region_of(stale_primary));
+    side.retain(|node| *node == stale_primary || !voters.contains(node));
+    voters.retain(|&voter| voter != stale_primary);
     for _ in 0..voters.len() / 2 {
-        let voter = voters.swap_remove(stage.dice.roll(..voters.len() as u64) as usize);
-        amnesia.strike(voter, stage.dice.one_in(3), cluster);
+        let voter = voters.swap_remove(scenario.random.in_range(..voters.len() as u64) as usize);
+        rollbacks.roll_back(voter, scenario.random.one_in(3), cluster);
         cluster.world.start(voter)?;
         side.push(voter);
     }
     cluster.world.isolate(&side);
     cluster.world.reconnect(&side, &side);
-    cluster.world.resume(zombie);
+    cluster.world.resume(stale_primary);
     Ok(side)
 }

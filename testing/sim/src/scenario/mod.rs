@@ -1,21 +1,21 @@
 //! What a seed stands for: a cluster's shape, its traffic, and the trials that it is put through.
 
-mod amnesia;
 mod commands;
 mod damage;
+mod disk_rollbacks;
+mod failover;
 mod faults;
-mod loss;
 mod operator;
-mod relapse;
-mod reshaping;
+mod partition_after_faults;
+mod random_faults;
+mod reconfiguration;
 mod run;
-mod shape;
-mod stage;
-mod storm;
-mod tally;
+mod setup;
+mod state;
+mod totals;
 mod traffic;
 
 pub use damage::simulate_damage;
-pub use operator::{Operator, newcomer};
+pub use operator::{Operator, add_node};
 pub use run::simulate;
-pub use tally::Tally;
+pub use totals::Totals;

@@ -8,93 +8,102 @@ use liana_follower::ClientId;
 use liana_model::cluster::{Edit, LogPosition, NodeSpec, Role, Topology};
 use liana_model::{NodeId, RegionId, ShardId};
 
-use crate::clients::{Receipt, Reply};
+use crate::clients::{CommandId, Reply};
 use crate::cluster::Cluster;
-use crate::dice::Dice;
+use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
 pub struct Operator {
     /// Edits to make first, and how many more to draw at random.
-    pub orders: Vec<Edit>,
-    pub whims: u64,
-    dice: Dice,
-    at_once: usize,
-    rests_until: Micros,
-    inquiry: Option<Inquiry>,
+    pub edits: Vec<Edit>,
+    pub random_edits: u64,
+    random: Random,
+    max_concurrent_moves: usize,
+    next_check_at: Micros,
+    arrival_check: Option<ArrivalCheck>,
     /// The nodes from this one on have not been started yet.
-    started: NodeId,
+    next_to_start: NodeId,
 }
 
 /// Which of a shape's moving shards have arrived.
-struct Inquiry {
+struct ArrivalCheck {
     client: ClientId,
-    shape: Arc<Topology>,
-    receipts: Vec<(ShardId, Receipt)>,
+    config: Arc<Topology>,
+    command_ids: Vec<(ShardId, CommandId)>,
 }
 
 impl Operator {
     pub fn new(seed: u64, cluster: &Cluster) -> Operator {
-        let mut dice = Dice::new(seed);
-        let (at_once, started) = (dice.pick(&[1, 2, 99]), cluster.world.topology().nodes().len() as NodeId);
-        Operator { orders: Vec::new(), whims: 0, dice, at_once, rests_until: 0, inquiry: None, started }
+        let mut random = Random::new(seed);
+        let (max_concurrent_moves, next_to_start) =
+            (random.pick(&[1, 2, 99]), cluster.world.topology().nodes().len() as NodeId);
+        Operator {
+            edits: Vec::new(),
+            random_edits: 0,
+            random,
+            max_concurrent_moves,
+            next_check_at: 0,
+            arrival_check: None,
+            next_to_start,
+        }
     }
 
-    pub fn is_done(&self, shape: &Topology) -> bool {
-        let obeyed = shape.edited(&self.orders).is_ok_and(|next| next.is_none());
-        obeyed
-            && self.whims == 0
-            && shape.moving().count() == 0
-            && shape.next_step(&BTreeMap::new(), 1).is_none()
+    pub fn is_done(&self, config: &Topology) -> bool {
+        let has_made_edits = config.edited(&self.edits).is_ok_and(|next| next.is_none());
+        has_made_edits
+            && self.random_edits == 0
+            && config.moving().count() == 0
+            && config.next_step(&BTreeMap::new(), 1).is_none()
     }
 
     pub fn act(&mut self, cluster: &mut Cluster) -> Checked {
-        while usize::from(self.started) < cluster.world.topology().nodes().len() {
-            cluster.world.start(self.started)?;
-            self.started += 1;
+        while usize::from(self.next_to_start) < cluster.world.topology().nodes().len() {
+            cluster.world.start(self.next_to_start)?;
+            self.next_to_start += 1;
         }
-        match self.inquiry.take() {
-            Some(inquiry) if !cluster.clients.is_open(inquiry.client, &cluster.world) => {}
-            Some(inquiry) => self.conclude(inquiry, cluster),
-            None if cluster.world.now() >= self.rests_until => self.inquire(cluster),
+        match self.arrival_check.take() {
+            Some(arrival_check) if !cluster.clients.is_open(arrival_check.client, &cluster.world) => {}
+            Some(arrival_check) => self.finish_arrival_check(arrival_check, cluster),
+            None if cluster.world.now() >= self.next_check_at => self.start_arrival_check(cluster),
             None => {}
         }
         Ok(())
     }
 
-    fn inquire(&mut self, cluster: &mut Cluster) {
-        self.rests_until = cluster.world.now() + 100 * MS + self.dice.skewed(SECOND);
-        let follower = self.dice.pick(&cluster.world.tier(Role::Follower));
-        let Some(shape) = cluster.world.shape_at(follower).cloned() else { return };
-        let (client, epoch) = (cluster.connect(follower), shape.epoch().to_string());
+    fn start_arrival_check(&mut self, cluster: &mut Cluster) {
+        self.next_check_at = cluster.world.now() + 100 * MS + self.random.skewed(SECOND);
+        let follower = self.random.pick(&cluster.world.tier(Role::Follower));
+        let Some(config) = cluster.world.config_at(follower).cloned() else { return };
+        let (client, epoch) = (cluster.connect(follower), config.epoch().to_string());
         let ask = |shard: ShardId| {
             let number = shard.to_string();
             let words = [b"SHARD.ARRIVED", number.as_bytes(), epoch.as_bytes()];
-            let receipt = cluster.clients.admin_command(client, &words, &mut cluster.world);
-            (shard, cluster.keep(receipt))
+            let command_id = cluster.clients.admin_command(client, &words, &mut cluster.world);
+            (shard, cluster.keep_reply(command_id))
         };
-        let receipts = shape.moving().map(ask).collect();
-        self.inquiry = Some(Inquiry { client, shape, receipts });
+        let command_ids = config.moving().map(ask).collect();
+        self.arrival_check = Some(ArrivalCheck { client, config, command_ids });
     }
 
-    fn conclude(&mut self, inquiry: Inquiry, cluster: &mut Cluster) {
+    fn finish_arrival_check(&mut self, arrival_check: ArrivalCheck, cluster: &mut Cluster) {
         let mut arrivals = BTreeMap::new();
-        for (shard, receipt) in &inquiry.receipts {
-            match cluster.clients.kept[receipt].as_ref().map(Reply::parts) {
-                None => return self.inquiry = Some(inquiry),
+        for (shard, command_id) in &arrival_check.command_ids {
+            match cluster.clients.kept_replies[command_id].as_ref().map(Reply::parts) {
+                None => return self.arrival_check = Some(arrival_check),
                 Some(&[Reply::Integer(index @ 1..), Reply::Integer(term), _]) => {
                     _ = arrivals.insert(*shard, LogPosition { term, index })
                 }
                 Some(_) => {}
             }
         }
-        let shape = &inquiry.shape;
-        let whim = (self.whims > 0 && self.dice.one_in(3)).then(|| self.whim(shape));
-        let edited = shape.edited(whim.as_ref().unwrap_or(&self.orders)).ok().flatten();
-        self.whims -= u64::from(whim.is_some() && edited.is_some());
-        if let Some(next) = edited.or_else(|| shape.next_step(&arrivals, self.at_once)) {
+        let config = &arrival_check.config;
+        let random_edit = (self.random_edits > 0 && self.random.one_in(3)).then(|| self.random_edit(config));
+        let edited = config.edited(random_edit.as_ref().unwrap_or(&self.edits)).ok().flatten();
+        self.random_edits -= u64::from(random_edit.is_some() && edited.is_some());
+        if let Some(next) = edited.or_else(|| config.next_step(&arrivals, self.max_concurrent_moves)) {
             cluster.clients.admin_command(
-                inquiry.client,
+                arrival_check.client,
                 &[b"CONFIG.SET", &next.encode()],
                 &mut cluster.world,
             );
@@ -102,24 +111,24 @@ impl Operator {
     }
 
     /// It need not be one that the shape allows.
-    fn whim(&mut self, shape: &Topology) -> Vec<Edit> {
-        let node = self.dice.roll(..shape.nodes().len() as u64) as NodeId;
-        let (region, leads) = (shape.region_of(node), shape.node(node).role == Role::Leader);
-        let shard = self.dice.roll(..shape.shards().len() as u64) as ShardId;
-        match self.dice.roll(..8) {
-            0 => vec![newcomer(shape, region, shape.node(node).role)],
-            1..=2 if leads => vec![newcomer(shape, region, Role::Leader), Edit::Remove(node)],
-            3 if leads => vec![Edit::Remove(node)],
-            4..=5 if shape.changes().drained.contains(&region) => vec![Edit::Undrain(region)],
+    fn random_edit(&mut self, config: &Topology) -> Vec<Edit> {
+        let node = self.random.in_range(..config.nodes().len() as u64) as NodeId;
+        let (region, is_leader) = (config.region_of(node), config.node(node).role == Role::Leader);
+        let shard = self.random.in_range(..config.shards().len() as u64) as ShardId;
+        match self.random.in_range(..8) {
+            0 => vec![add_node(config, region, config.node(node).role)],
+            1..=2 if is_leader => vec![add_node(config, region, Role::Leader), Edit::Remove(node)],
+            3 if is_leader => vec![Edit::Remove(node)],
+            4..=5 if config.changes().drained.contains(&region) => vec![Edit::Undrain(region)],
             4 => vec![Edit::Drain(region)],
-            5 => vec![newcomer(shape, region, Role::Leader)],
+            5 => vec![add_node(config, region, Role::Leader)],
             _ => vec![Edit::Home(shard, region)],
         }
     }
 }
 
-pub fn newcomer(shape: &Topology, region: RegionId, role: Role) -> Edit {
-    let name = format!("new-{}", shape.nodes().len());
+pub fn add_node(config: &Topology, region: RegionId, role: Role) -> Edit {
+    let name = format!("new-{}", config.nodes().len());
     let (service, http) = (format!("{name}:1"), format!("{name}:2"));
-    Edit::Add(NodeSpec::new(name, role, &shape.regions()[usize::from(region)], service, http))
+    Edit::Add(NodeSpec::new(name, role, &config.regions()[usize::from(region)], service, http))
 }

@@ -4,87 +4,90 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use liana_model::cluster::Role;
 
-use super::stage::Stage;
-use super::tally::Tally;
+use super::state::Scenario;
+use super::totals::Totals;
 use super::traffic::Traffic;
-use super::{loss, relapse, reshaping, shape, storm};
+use super::{failover, partition_after_faults, random_faults, reconfiguration, setup};
 use crate::clients::{Expectations, Read};
 use crate::cluster::Cluster;
-use crate::dice::Dice;
+use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
-use crate::violation::{Checked, Promise, Violation, broken, demand};
+use crate::violation::{Checked, Promise, Violation, check, violated};
 use crate::world::World;
 
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
 /// The same seed always gives the same run. With `trace`, all that happens in it is printed.
-pub fn simulate(seed: u64, trace: bool) -> Checked<Tally> {
-    run_scenario(seed, trace, Stage::play)
+pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
+    run_scenario(seed, trace, Scenario::run_trials)
 }
 
-/// Draws a cluster and its traffic from the seed, and gives them to `play`.
-pub(super) fn run_scenario(seed: u64, trace: bool, play: fn(&mut Stage) -> Checked) -> Checked<Tally> {
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(shape::draw(&mut dice), dice.roll(..));
+/// Draws a cluster and its traffic from the seed, and gives them to `run_trials`.
+pub(super) fn run_scenario(
+    seed: u64,
+    trace: bool,
+    run_trials: fn(&mut Scenario) -> Checked,
+) -> Checked<Totals> {
+    let mut random = Random::new(seed);
+    let mut world = World::new(setup::draw(&mut random), random.in_range(..));
     if trace {
-        println!("{:?}", world.plan());
+        println!("{:?}", world.setup());
         world.start_tracing();
     }
     let cluster = Cluster::new(world);
-    let mut stage = Stage {
-        traffic: Traffic::new(dice.fork(), &cluster),
+    let mut scenario = Scenario {
+        traffic: Traffic::new(random.fork(), &cluster),
         cluster,
-        dice,
-        tally: Tally::default(),
+        random,
+        totals: Totals::default(),
         operator: None,
-        decay: None,
+        minority_damage: None,
     };
-    let outcome = catch_unwind(AssertUnwindSafe(|| play(&mut stage))).unwrap_or_else(|panic| {
+    let outcome = catch_unwind(AssertUnwindSafe(|| run_trials(&mut scenario))).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        broken!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
+        violated!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
     });
-    let seconds = stage.cluster.world.now() as f64 / SECOND as f64;
-    outcome.map(|()| stage.tally.of(&stage.cluster)).map_err(|Violation { promise, detail }| Violation {
-        promise,
-        detail: format!("at {seconds} s, {detail}"),
+    let seconds = scenario.cluster.world.now() as f64 / SECOND as f64;
+    outcome.map(|()| scenario.totals.of(&scenario.cluster)).map_err(|Violation { promise, detail }| {
+        Violation { promise, detail: format!("at {seconds} s, {detail}") }
     })
 }
 
-impl Stage {
-    fn play(&mut self) -> Checked {
+impl Scenario {
+    fn run_trials(&mut self) -> Checked {
         self.cluster.boot()?;
         self.traffic.load(&mut self.cluster);
-        for _ in 0..self.dice.pick(&[1, 1, 1, 2]) {
-            self.be_calm()?;
-            match self.dice.roll(..8) {
-                0 => loss::suffer(self),
-                1 => loss::suffer_twice(self),
-                _ => storm::rage(self),
+        for _ in 0..self.random.pick(&[1, 1, 1, 2]) {
+            self.run_without_faults()?;
+            match self.random.in_range(..8) {
+                0 => failover::run(self),
+                1 => failover::run_twice(self),
+                _ => random_faults::run(self),
             }?;
-            self.recover()?;
+            self.heal_and_check()?;
         }
-        if self.dice.one_in(4) {
-            self.be_calm()?;
-            reshaping::reshape(self)?;
+        if self.random.one_in(4) {
+            self.run_without_faults()?;
+            reconfiguration::run(self)?;
         }
-        if self.dice.one_in(4) {
-            self.be_calm()?;
-            relapse::suffer(self)?;
-            self.recover()?;
+        if self.random.one_in(4) {
+            self.run_without_faults()?;
+            partition_after_faults::run(self)?;
+            self.heal_and_check()?;
         }
-        self.be_calm()?;
-        self.come_to_rest()
+        self.run_without_faults()?;
+        self.check_final_state()
     }
 
     /// With nothing wrong, nothing may fail.
-    pub(super) fn be_calm(&mut self) -> Checked {
+    pub(super) fn run_without_faults(&mut self) -> Checked {
         let (reads, writable) = (Some(Promise::Answers), self.cluster.world.topology().shards().collect());
         self.cluster.clients.expect(Expectations { reads, converged: true, writable, lost: Vec::new() });
-        let time = self.dice.roll(300 * MS..SECOND);
+        let time = self.random.in_range(300 * MS..SECOND);
         self.run_for(time)
     }
 
-    pub(super) fn recover(&mut self) -> Checked {
+    pub(super) fn heal_and_check(&mut self) -> Checked {
         self.cluster.world.heal()?;
         self.run_for(CONVERGE_WITHIN)?;
         self.check_convergence()
@@ -94,7 +97,7 @@ impl Stage {
         let reads = Some(Promise::Convergence);
         self.cluster.clients.expect(Expectations { reads, converged: true, ..Expectations::default() });
         self.read_everything()?;
-        self.cluster.await_well()
+        self.cluster.await_healthy()
     }
 
     /// At every follower.
@@ -108,20 +111,21 @@ impl Stage {
             }
         }
         cluster.run_until(6 * SECOND, |cluster| cluster.clients.is_idle())?;
-        cluster.clients.hang_up_all(&mut cluster.world);
+        cluster.clients.disconnect_all(&mut cluster.world);
         Ok(())
     }
 
-    pub(super) fn come_to_rest(&mut self) -> Checked {
+    pub(super) fn check_final_state(&mut self) -> Checked {
         let cluster = &mut self.cluster;
-        let agreed = cluster
-            .run_until(5 * SECOND, |cluster| cluster.clients.is_idle() && cluster.model.owes_nothing())?;
-        demand!(agreed, Promise::Inverses, "some link never reached its inverse list");
+        let agreed = cluster.run_until(5 * SECOND, |cluster| {
+            cluster.clients.is_idle() && cluster.model.outboxes_are_empty()
+        })?;
+        check!(agreed, Promise::Inverses, "some link never reached its inverse list");
         // A log may run to ten times its length for a peer that is catching up, and is cut only at a beat.
-        let longest = 10 * cluster.world.plan().leader.store.log_entries + 100;
+        let longest = 10 * cluster.world.setup().leader.store.log_entries + 100;
         for store in cluster.world.nodes().into_iter().filter_map(|node| cluster.world.store(node)) {
             let length = store.replicas().map(|replica| replica.log_span().count()).max().unwrap_or(0);
-            demand!(length <= longest, Promise::BoundedLogs, "a log holds {length} entries");
+            check!(length <= longest, Promise::BoundedLogs, "a log holds {length} entries");
         }
         cluster.audit()
     }

@@ -5,11 +5,11 @@ use liana_model::cluster::Role;
 use liana_model::command::Operation;
 use liana_model::{Key, NodeId, RegionId};
 
-use super::commands::Commands;
+use super::commands::CommandGenerator;
 use crate::clients::USERS;
 use crate::cluster::Cluster;
-use crate::dice::Dice;
 use crate::history::WriteId;
+use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
@@ -19,8 +19,8 @@ const SURGE_GAP: Micros = 10 * MS;
 const RETRY_WITHIN: Micros = 300 * SECOND;
 
 pub struct Traffic {
-    pub commands: Commands,
-    dice: Dice,
+    pub commands: CommandGenerator,
+    random: Random,
     /// The longest gap between bursts.
     gap: Micros,
     next_burst: Micros,
@@ -29,25 +29,26 @@ pub struct Traffic {
     /// Each with its follower. One that has broken is replaced when it is next wanted.
     connections: Vec<(NodeId, ClientId)>,
     /// The writes with a `ONCE` key: when, and in which region, each was first sent.
-    keyed: Vec<(WriteId, Micros, RegionId)>,
+    retryable: Vec<(WriteId, Micros, RegionId)>,
     /// While this is set, no write is sent again, now or later. A lost shard may have lost its `ONCE` keys too.
-    pub forgets_keys: bool,
+    pub retries_disabled: bool,
 }
 
 impl Traffic {
-    pub fn new(mut dice: Dice, cluster: &Cluster) -> Traffic {
+    pub fn new(mut random: Random, cluster: &Cluster) -> Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
-        let (commands, gap) = (Commands::new(dice.fork()), dice.pick(&[60 * MS, 200 * MS, 200 * MS]));
+        let (commands, gap) =
+            (CommandGenerator::new(random.fork()), random.pick(&[60 * MS, 200 * MS, 200 * MS]));
         Traffic {
             commands,
-            dice,
+            random,
             gap,
             next_burst: 0,
             surge: (0, 0),
             connections,
-            keyed: Vec::new(),
-            forgets_keys: false,
+            retryable: Vec::new(),
+            retries_disabled: false,
         }
     }
 
@@ -55,61 +56,61 @@ impl Traffic {
     pub fn load(&mut self, cluster: &mut Cluster) {
         let client = cluster.connect(self.connections[0].0);
         for id2 in 1..=self.commands.length {
-            let write = cluster.model.ledger.enter(self.commands.lengthen_list(id2), false);
+            let write = cluster.model.registry.register(self.commands.lengthen_list(id2), false);
             cluster.send_write(client, write.expect("its data is new"), None);
         }
     }
 
     pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
         let end = cluster.world.now() + time;
-        if self.forgets_keys {
-            self.keyed.clear();
+        if self.retries_disabled {
+            self.retryable.clear();
         }
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
             let gap = if cluster.world.now() < self.surge.0 { SURGE_GAP } else { self.gap };
-            self.next_burst = cluster.world.now() + self.dice.skewed(4 * gap);
+            self.next_burst = cluster.world.now() + self.random.skewed(4 * gap);
         }
         cluster.run_for(end - cluster.world.now())
     }
 
     /// Now and then, keeps many writes in flight for a moment.
     pub fn surge(&mut self, cluster: &Cluster) {
-        if self.dice.one_in(8) {
+        if self.random.one_in(8) {
             self.next_burst = cluster.world.now();
-            self.surge = (self.next_burst + self.dice.skewed(2 * SECOND), self.place());
+            self.surge = (self.next_burst + self.random.skewed(2 * SECOND), self.connection_index());
         }
     }
 
-    fn place(&mut self) -> usize {
-        self.dice.roll(..self.connections.len() as u64) as usize
+    fn connection_index(&mut self) -> usize {
+        self.random.in_range(..self.connections.len() as u64) as usize
     }
 
     /// Pipelines a few commands on one connection.
     fn burst(&mut self, cluster: &mut Cluster) {
-        let place = if cluster.world.now() < self.surge.0 && !self.dice.one_in(4) {
+        let connection_index = if cluster.world.now() < self.surge.0 && !self.random.one_in(4) {
             self.surge.1
         } else {
-            self.place()
+            self.connection_index()
         };
-        let (follower, client) = &mut self.connections[place];
+        let (follower, client) = &mut self.connections[connection_index];
         if !cluster.world.is_running(*follower) {
             return;
         }
-        if !cluster.clients.is_open(*client, &cluster.world) || self.dice.one_in(50) {
-            cluster.clients.hang_up(*client, &mut cluster.world);
+        if !cluster.clients.is_open(*client, &cluster.world) || self.random.one_in(50) {
+            cluster.clients.disconnect(*client, &mut cluster.world);
             *client = cluster.connect(*follower);
             if client.is_multiple_of(3) {
-                cluster.clients.take_tickets(*client, &mut cluster.world);
+                cluster.clients.enable_tickets(*client, &mut cluster.world);
             }
         }
         let (client, region) = (*client, cluster.world.topology().region_of(*follower));
         // Reads wait behind their connection's writes, so a third of the connections only read.
-        let writes = place >= self.connections.len() / CONNECTIONS_PER_FOLLOWER;
+        let writes = connection_index >= self.connections.len() / CONNECTIONS_PER_FOLLOWER;
         let mut last = None;
-        for _ in 0..self.dice.pick(&[1, 1, 2, 3, 6]) {
-            match self.dice.roll(..16) {
+        for _ in 0..self.random.pick(&[1, 1, 2, 3, 6]) {
+            match self.random.in_range(..16) {
                 0 if writes => self.retry(client, region, cluster),
                 1..=7 if writes => last = self.write(client, region, last, cluster),
                 _ => self.read(client, last.as_ref(), cluster),
@@ -121,7 +122,7 @@ impl Traffic {
         let recent = match last {
             Some(&Operation::Object { id, .. }) => vec![Key::object(id)],
             Some(&Operation::Link { id1, kind, .. }) => vec![Key::list(id1, kind.id)],
-            _ => cluster.clients.knowledge.latest.iter().map(|item| item.0).collect(),
+            _ => cluster.clients.observations.latest.iter().map(|item| item.0).collect(),
         };
         let read = self.commands.read(&recent, &cluster.model);
         cluster.send_read(client, read);
@@ -134,27 +135,31 @@ impl Traffic {
         last: Option<Operation>,
         cluster: &mut Cluster,
     ) -> Option<Operation> {
-        let operation = match last.filter(|_| self.dice.one_in(2)) {
+        let operation = match last.filter(|_| self.random.one_in(2)) {
             Some(last) => self.commands.write_like(&last, &cluster.model),
             None => self.commands.write(&cluster.model),
         };
-        let once = self.dice.one_in(3);
-        let write = cluster.model.ledger.enter(operation.clone(), once)?;
-        self.keyed.extend((once && !self.forgets_keys).then_some((write, cluster.world.now(), region)));
+        let once = self.random.one_in(3);
+        let write = cluster.model.registry.register(operation.clone(), once)?;
+        self.retryable.extend((once && !self.retries_disabled).then_some((
+            write,
+            cluster.world.now(),
+            region,
+        )));
         cluster.send_write(client, write, self.user());
         Some(operation)
     }
 
     /// Sends a write again, whether its first attempt was acknowledged, failed, or is still on its way.
     fn retry(&mut self, client: ClientId, region: RegionId, cluster: &mut Cluster) {
-        self.keyed.retain(|&(_, first, _)| cluster.world.now() - first < RETRY_WITHIN);
-        let here: Vec<_> = self.keyed.iter().rev().filter(|keyed| keyed.2 == region).collect();
-        if let Some(&&(write, ..)) = here.get(self.dice.skewed(here.len() as u64) as usize) {
+        self.retryable.retain(|&(_, first, _)| cluster.world.now() - first < RETRY_WITHIN);
+        let here: Vec<_> = self.retryable.iter().rev().filter(|retryable| retryable.2 == region).collect();
+        if let Some(&&(write, ..)) = here.get(self.random.skewed(here.len() as u64) as usize) {
             cluster.send_write(client, write, self.user());
         }
     }
 
     fn user(&mut self) -> Option<usize> {
-        self.dice.one_in(2).then(|| self.dice.roll(..USERS as u64) as usize)
+        self.random.one_in(2).then(|| self.random.in_range(..USERS as u64) as usize)
     }
 }

@@ -9,7 +9,7 @@ use liana_store::{OperatorResult, Store};
 
 use super::machine::Process;
 use super::state::World;
-use crate::violation::{Checked, Promise, broken};
+use crate::violation::{Checked, Promise, violated};
 
 impl World {
     /// The status as an operator who can reach these nodes would see it.
@@ -22,7 +22,7 @@ impl World {
     pub fn copies(&self, node: NodeId, shard: ShardId) -> Checked<Vec<CopyReport>> {
         match self.store(node).and_then(|stores| stores.of(shard)).map_or(Ok(Vec::new()), Store::copies) {
             Ok(copies) => Ok(copies.into_iter().filter(|copy| copy.shard == shard).collect()),
-            Err(error) => broken!(Promise::NoCrash, "node {node} cannot list its copies: {error}"),
+            Err(error) => violated!(Promise::NoCrash, "node {node} cannot list its copies: {error}"),
         }
     }
 
@@ -35,7 +35,7 @@ impl World {
 
     pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
         let now = self.clocks(node);
-        self.give_order(node, &format!("is given {order:?}"), |workers| {
+        self.run_operator_command(node, &format!("is given {order:?}"), |workers| {
             operator::recover(workers, order, now)
         })
     }
@@ -47,22 +47,22 @@ impl World {
         copy: CopyNumber,
     ) -> Checked<Result<(), Declined>> {
         let what = format!("is told to discard copy {copy} of shard {shard}");
-        self.give_order(node, &what, |workers| operator::discard(workers, shard, copy))
+        self.run_operator_command(node, &what, |workers| operator::discard(workers, shard, copy))
     }
 
-    fn give_order(
+    fn run_operator_command(
         &mut self,
         node: NodeId,
         what: &str,
         order: impl FnOnce(&mut [&mut Leader]) -> OperatorResult,
     ) -> Checked<Result<(), Declined>> {
-        let (machine, outside) = self.strike(node, what);
-        machine.wake(outside);
+        let (machine, environment) = self.log_fault(node, what);
+        machine.wake(environment);
         let Some(Process::Leader(process)) = &mut machine.process else {
             panic!("only a running leader takes orders")
         };
         order(&mut process.leaders_mut())
-            .or_else(|error| broken!(Promise::NoCrash, "node {node} {what}: {error}"))
+            .or_else(|error| violated!(Promise::NoCrash, "node {node} {what}: {error}"))
     }
 
     fn member(&self, node: NodeId) -> Member {

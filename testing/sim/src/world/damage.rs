@@ -42,7 +42,7 @@ impl World {
 
     /// The node learns of the damage only when it reads there, or scrubs.
     pub fn damage(&mut self, node: NodeId, block: BadBlock) {
-        let disk = self.strike(node, &format!("has {block:?}")).0.disk.clone();
+        let disk = self.log_fault(node, &format!("has {block:?}")).0.disk.clone();
         let hides = |damage: StoreDamage| {
             let (space, key) = damage.row();
             space == block.space && block.range.contains(&key) && disk.keys(space).contains(&key)
@@ -56,7 +56,7 @@ impl World {
     }
 
     pub fn scrub(&mut self, node: NodeId) {
-        self.strike(node, "finishes a scrub").0.disk.scrub();
+        self.log_fault(node, "finishes a scrub").0.disk.scrub();
     }
 
     /// The node loses power, and all that it has written since `old` was copied. Its engine will notice.
@@ -73,7 +73,7 @@ impl World {
     }
 
     fn report_damage(&mut self, node: NodeId, damage: StoreDamage, mut batch: Batch) {
-        let disk = &self.strike(node, &format!("will find its store {damage:?}, with {batch:?}")).0.disk;
+        let disk = &self.log_fault(node, &format!("will find its store {damage:?}, with {batch:?}")).0.disk;
         // The engine writes its report to a new file, so no bad block can hide the report.
         let (space, key) = damage.row();
         batch.cleared.push((space, BadBlock::between(space, &key, &key).range));

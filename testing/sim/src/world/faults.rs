@@ -7,9 +7,9 @@ use liana_model::history::HistoryId;
 use liana_store::StartMode;
 use liana_store::engine::MemoryEngine;
 
+use super::environment::{Environment, NetworkConditions};
 use super::machine::{Machine, Process};
-use super::outside::{Outside, Weather};
-use super::plan::Pace;
+use super::setup::Latencies;
 use super::state::World;
 use crate::violation::Checked;
 
@@ -18,11 +18,13 @@ impl World {
 
     /// Does nothing to a node that is running.
     pub fn start(&mut self, node: NodeId) -> Checked {
-        match self.is_running(node) || self.machine(node).scrapped {
+        match self.is_running(node) || self.machine(node).is_destroyed {
             true => Ok(()),
-            false => {
-                self.machines[usize::from(node)].start(StartMode::Recovering, &self.plan, &mut self.outside)
-            }
+            false => self.machines[usize::from(node)].start(
+                StartMode::Recovering,
+                &self.setup,
+                &mut self.environment,
+            ),
         }
     }
 
@@ -38,47 +40,47 @@ impl World {
     }
 
     pub fn kill(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "is killed");
-        machine.kill(outside);
+        let (machine, environment) = self.log_fault(node, "is killed");
+        machine.kill(environment);
     }
 
     pub fn cut_power(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "loses power");
-        machine.cut_power(outside);
+        let (machine, environment) = self.log_fault(node, "loses power");
+        machine.cut_power(environment);
     }
 
-    pub fn scrap(&mut self, node: NodeId) {
+    pub fn destroy(&mut self, node: NodeId) {
         self.swap_disk(node, MemoryEngine::default());
-        self.strike(node, "is gone for good").0.scrapped = true;
+        self.log_fault(node, "is gone for good").0.is_destroyed = true;
     }
 
     /// What SIGTERM does first.
-    pub fn warn(&mut self, node: NodeId) {
-        if let Some(Process::Leader(process)) = &mut self.strike(node, "is about to stop").0.process {
+    pub fn begin_shutdown(&mut self, node: NodeId) {
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, "is about to stop").0.process {
             process.leaders_mut().into_iter().for_each(|leader| leader.begin_stopping());
         }
     }
 
     pub fn pause(&mut self, node: NodeId) {
-        self.strike(node, "is paused").0.paused = true;
+        self.log_fault(node, "is paused").0.paused = true;
     }
 
     pub fn resume(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "resumes");
+        let (machine, environment) = self.log_fault(node, "resumes");
         machine.paused = false;
-        machine.wake(outside);
+        machine.wake(environment);
     }
 
-    pub fn set_pace(&mut self, node: NodeId, pace: Pace) {
-        self.trace(node, format_args!("goes at {pace:?}"));
-        self.machines[usize::from(node)].pace = pace;
+    pub fn set_latencies(&mut self, node: NodeId, latencies: Latencies) {
+        self.trace(node, format_args!("goes at {latencies:?}"));
+        self.machines[usize::from(node)].latencies = latencies;
     }
 
     /// Puts the node's wall clock this many microseconds ahead of the true time.
     pub fn set_clock(&mut self, node: NodeId, skew: i64) {
         self.trace(node, format_args!("has a clock {skew} us ahead"));
         self.machines[usize::from(node)].skew = skew;
-        self.skews = (self.skews.0.min(skew), self.skews.1.max(skew));
+        self.skew_range = (self.skew_range.0.min(skew), self.skew_range.1.max(skew));
     }
 
     /// A copy of what is safely on the node's disk.
@@ -89,11 +91,11 @@ impl World {
     /// The node loses power, and will start with this disk.
     pub fn swap_disk(&mut self, node: NodeId, disk: MemoryEngine) {
         self.cut_power(node);
-        self.strike(node, "is given another disk").0.disk = Arc::new(disk);
+        self.log_fault(node, "is given another disk").0.disk = Arc::new(disk);
     }
 
     pub fn fill_disk(&mut self, node: NodeId) {
-        self.strike(node, "has a full disk").0.disk.set_full(true);
+        self.log_fault(node, "has a full disk").0.disk.set_full(true);
     }
 
     /// A node that had turned read-only starts afresh, as the real one does when it finds room.
@@ -108,40 +110,40 @@ impl World {
     }
 
     /// Holds whatever the senders send to the receivers.
-    pub fn cut(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
+    pub fn block_packets(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
         for &from in senders {
             self.trace(from, format_args!("cannot reach {receivers:?}"));
-            receivers.iter().for_each(|&to| self.outside.cut(from, to));
+            receivers.iter().for_each(|&to| self.environment.block_packets(from, to));
         }
     }
 
     pub fn reconnect(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
         for &from in senders {
             self.trace(from, format_args!("can reach {receivers:?}"));
-            receivers.iter().for_each(|&to| self.outside.reconnect(from, to));
+            receivers.iter().for_each(|&to| self.environment.reconnect(from, to));
         }
     }
 
     pub fn reconnect_all(&mut self) {
-        self.outside.reconnect_where(|_, _| true);
+        self.environment.reconnect_where(|_, _| true);
     }
 
     /// From now on every proposal is heard twice, though no real link would do that.
     pub fn duplicate_proposals(&mut self) {
-        self.outside.duplicating = true;
+        self.environment.duplicates_proposals = true;
     }
 
     /// The node hears its shards' logs, but neither shapes nor the catalog's log. On real links a shape lags by a round
     /// trip or so, and this stretches that moment.
-    pub fn withhold_shapes(&mut self, node: NodeId) {
-        self.strike(node, "hears of no shapes").1.withheld.insert(node, Vec::new());
+    pub fn withhold_configs(&mut self, node: NodeId) {
+        self.log_fault(node, "hears of no shapes").1.withheld_configs.insert(node, Vec::new());
     }
 
     /// They come in the order in which they were sent.
-    pub fn release_shapes(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "hears of shapes again");
-        machine.mesh.events.extend(outside.withheld.remove(&node).into_iter().flatten());
-        machine.wake(outside);
+    pub fn release_configs(&mut self, node: NodeId) {
+        let (machine, environment) = self.log_fault(node, "hears of shapes again");
+        machine.transport.events.extend(environment.withheld_configs.remove(&node).into_iter().flatten());
+        machine.wake(environment);
     }
 
     pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
@@ -150,30 +152,30 @@ impl World {
 
     pub fn isolate(&mut self, nodes: &[NodeId]) {
         let others = self.others(nodes);
-        self.cut(nodes, &others);
-        self.cut(&others, nodes);
+        self.block_packets(nodes, &others);
+        self.block_packets(&others, nodes);
     }
 
     /// Breaks about half of the node's connections.
-    pub fn sever_connections(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "has connections broken");
-        for (peer, connection) in machine.mesh.connections() {
-            if outside.dice.one_in(2) {
-                outside.sever(connection, node, peer);
+    pub fn break_some_connections(&mut self, node: NodeId) {
+        let (machine, environment) = self.log_fault(node, "has connections broken");
+        for (peer, connection) in machine.transport.connections() {
+            if environment.random.one_in(2) {
+                environment.break_connection(connection, node, peer);
             }
         }
     }
 
-    pub fn sever_every_connection(&mut self, node: NodeId) {
-        let (machine, outside) = self.strike(node, "has every connection broken");
-        for (peer, connection) in machine.mesh.connections() {
-            outside.sever(connection, node, peer);
+    pub fn break_all_connections(&mut self, node: NodeId) {
+        let (machine, environment) = self.log_fault(node, "has every connection broken");
+        for (peer, connection) in machine.transport.connections() {
+            environment.break_connection(connection, node, peer);
         }
     }
 
     /// The node takes a link for congested when it holds more than this, or the usual amount.
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
-        match &mut self.strike(node, &format!("is congested past {bytes:?} bytes")).0.process {
+        match &mut self.log_fault(node, &format!("is congested past {bytes:?} bytes")).0.process {
             Some(Process::Leader(process)) => {
                 process.dispatcher.mux.connections().set_congestion_limit(bytes);
                 process
@@ -188,9 +190,9 @@ impl World {
         }
     }
 
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.trace(0, format_args!("and every other node have {weather:?}"));
-        self.outside.weather = weather;
+    pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
+        self.trace(0, format_args!("and every other node have {conditions:?}"));
+        self.environment.conditions = conditions;
     }
 
     /// Ends every fault. Clocks stay wrong.
@@ -200,11 +202,11 @@ impl World {
 
     /// The same, but the nodes that are `away` are cut off from the others.
     pub fn heal_apart_from(&mut self, away: &[NodeId]) -> Checked {
-        self.set_weather(Weather::default());
-        self.outside.reconnect_where(|from, to| away.contains(&from) == away.contains(&to));
+        self.set_network_conditions(NetworkConditions::default());
+        self.environment.reconnect_where(|from, to| away.contains(&from) == away.contains(&to));
         self.isolate(away);
         for node in self.nodes() {
-            self.machines[usize::from(node)].pace = self.plan.pace;
+            self.machines[usize::from(node)].latencies = self.setup.latencies;
             self.congest(node, None);
             self.free_disk(node)?;
             self.start(node)?;
@@ -213,8 +215,8 @@ impl World {
         Ok(())
     }
 
-    pub(super) fn strike(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Outside) {
+    pub(super) fn log_fault(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Environment) {
         self.trace(node, format_args!("{what}"));
-        (&mut self.machines[usize::from(node)], &mut self.outside)
+        (&mut self.machines[usize::from(node)], &mut self.environment)
     }
 }

@@ -14,10 +14,10 @@ use liana_follower::{
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now};
 
-use super::mesh::Mesh;
-use super::outside::Outside;
-use super::plan::Plan;
-use crate::dice::Dice;
+use super::environment::Environment;
+use super::setup::Setup;
+use super::transport::Transport;
+use crate::random::Random;
 
 const LATE_ONE_IN: u64 = 4;
 const WITHDRAWN_ONE_IN: u64 = 2;
@@ -25,19 +25,19 @@ const WITHDRAWN_ONE_IN: u64 = 2;
 pub struct FollowerProcess {
     pub shared: Arc<Shared>,
     pub dispatcher: Dispatcher,
-    owners: Vec<Owner>,
+    threads: Vec<PartitionThread>,
     sessions: BTreeMap<ClientId, Session>,
     /// The hub's, and the other thread's.
     desks: [Desk; 2],
-    crossing: (Vec<Job>, Vec<Answer>),
+    in_transit: (Vec<Job>, Vec<Answer>),
     /// Decides what is late.
-    dice: Dice,
+    random: Random,
     pub input: Vec<(ClientId, Vec<u8>)>,
     pub output: Vec<(ClientId, Vec<u8>)>,
 }
 
 /// A partition, with the queues into it and out of it.
-struct Owner {
+struct PartitionThread {
     partition: Partition,
     inputs: Vec<Input>,
     jobs: Vec<Job>,
@@ -49,96 +49,104 @@ struct Owner {
 }
 
 impl FollowerProcess {
-    /// Each start divides the shards anew, at random, among at most `plan.workers` partitions.
-    pub fn new(topology: Arc<Topology>, me: NodeId, plan: &Plan, nonce: u64, now: Now) -> FollowerProcess {
-        let mut dice = Dice::new(nonce);
-        let table: Vec<_> = topology.shards().map(|_| dice.roll(..plan.workers) as u16).collect();
+    /// Each start divides the shards anew, at random, among at most `setup.workers` partitions.
+    pub fn new(topology: Arc<Topology>, me: NodeId, setup: &Setup, nonce: u64, now: Now) -> FollowerProcess {
+        let mut random = Random::new(nonce);
+        let table: Vec<_> = topology.shards().map(|_| random.in_range(..setup.workers) as u16).collect();
         let settings = Settings {
-            interest: plan.interest,
-            unsubscribe_policy: plan.unsubscribe_policy,
-            window_bytes: plan.follower_window_bytes,
-            page_bytes: plan.follower_page_bytes,
-            ..Settings::for_one_thread(plan.follower_cache_bytes)
+            interest: setup.interest,
+            unsubscribe_policy: setup.unsubscribe_policy,
+            window_bytes: setup.follower_window_bytes,
+            page_bytes: setup.follower_page_bytes,
+            ..Settings::for_one_thread(setup.follower_cache_bytes)
         };
         let shared = Shared::new(topology, me, Layout::from_table(&table), settings);
-        let nonces = std::iter::once(nonce).chain(std::iter::repeat_with(|| dice.roll(..)));
-        let start = |(number, nonce)| Owner::new(Partition::new(&shared, number, nonce, now));
-        let owners = (0..shared.partitions()).zip(nonces).map(start).collect();
-        let (sessions, mut desks, crossing, input, output): (_, [Desk; 2], _, _, _) = Default::default();
+        let nonces = std::iter::once(nonce).chain(std::iter::repeat_with(|| random.in_range(..)));
+        let start = |(number, nonce)| PartitionThread::new(Partition::new(&shared, number, nonce, now));
+        let threads = (0..shared.partitions()).zip(nonces).map(start).collect();
+        let (sessions, mut desks, in_transit, input, output): (_, [Desk; 2], _, _, _) = Default::default();
         desks.iter_mut().for_each(|desk| desk.added = nonce);
         let dispatcher = Dispatcher::new(&shared);
-        FollowerProcess { shared, dispatcher, owners, sessions, desks, crossing, dice, input, output }
+        FollowerProcess { shared, dispatcher, threads, sessions, desks, in_transit, random, input, output }
     }
 
     pub fn status(&self, now: Now) -> Status {
-        Status::sum(self.owners.iter().map(|owner| owner.partition.status(now)))
+        Status::sum(self.threads.iter().map(|thread| thread.partition.status(now)))
     }
 
-    pub fn hang_up(&mut self, client: ClientId) {
+    pub fn disconnect(&mut self, client: ClientId) {
         self.sessions.remove(&client);
         self.input.retain(|input| input.0 != client);
     }
 
     /// Returns whether there is more to do at once.
-    pub fn turn(&mut self, ticking: bool, now: Now, mesh: &mut Mesh, outside: &mut Outside) -> bool {
+    pub fn iterate(
+        &mut self,
+        ticking: bool,
+        now: Now,
+        transport: &mut Transport,
+        environment: &mut Environment,
+    ) -> bool {
         self.desks.iter_mut().for_each(|desk| desk.now = now);
-        mesh.receive(self.dispatcher.mux.topology(), outside);
+        transport.receive(self.dispatcher.mux.topology(), environment);
         if ticking {
-            mesh.tick(self.dispatcher.mux.connections(), outside);
+            transport.tick(self.dispatcher.mux.connections(), environment);
         }
-        mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         self.update_views(ticking, now);
-        let (jobs, answers) = std::mem::take(&mut self.crossing);
+        let (jobs, answers) = std::mem::take(&mut self.in_transit);
         answers.into_iter().for_each(|answer| self.deliver(answer));
         self.read();
         for job in self.desks[0].jobs.drain(..).chain(jobs) {
-            self.owners[self.shared.partition_for(&job)].jobs.push(job);
+            self.threads[self.shared.partition_for(&job)].jobs.push(job);
         }
         self.run_partitions(now);
-        mesh.send(self.dispatcher.mux.connections(), outside);
+        transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         let resumed = self.write();
-        self.crossing.0.append(&mut self.desks[1].jobs);
+        self.in_transit.0.append(&mut self.desks[1].jobs);
         resumed
             || !(self.input.is_empty() || self.sessions.values().any(Session::is_paused))
-            || !(self.desks[0].jobs.is_empty() && self.crossing.0.is_empty() && self.crossing.1.is_empty())
+            || !(self.desks[0].jobs.is_empty()
+                && self.in_transit.0.is_empty()
+                && self.in_transit.1.is_empty())
             || self.dispatcher.mux.has_inputs()
-            || self.owners.iter().any(|owner| owner.has_work() || owner.has_results())
+            || self.threads.iter().any(|thread| thread.has_work() || thread.has_results())
     }
 
     fn update_views(&mut self, ticking: bool, now: Now) {
-        let has_threads = self.owners.len() > 1;
-        for (number, owner) in self.owners.iter_mut().enumerate() {
-            owner.inputs.append(self.dispatcher.mux.inputs(number));
-            owner.tick_due |= ticking;
-            owner.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
-            if !owner.is_late {
-                owner.partition.handle(owner.inputs.drain(..), now);
-                if !(has_threads && self.dice.one_in(WITHDRAWN_ONE_IN)) {
-                    owner.partition.publish();
+        let has_threads = self.threads.len() > 1;
+        for (number, thread) in self.threads.iter_mut().enumerate() {
+            thread.inputs.append(self.dispatcher.mux.inputs(number));
+            thread.tick_due |= ticking;
+            thread.is_late = has_threads && self.random.one_in(LATE_ONE_IN);
+            if !thread.is_late {
+                thread.partition.handle(thread.inputs.drain(..), now);
+                if !(has_threads && self.random.one_in(WITHDRAWN_ONE_IN)) {
+                    thread.partition.publish();
                 }
             }
         }
     }
 
     fn run_partitions(&mut self, now: Now) {
-        let (has_threads, mut answers) = (self.owners.len() > 1, Vec::new());
-        for owner in &mut self.owners {
-            if !owner.is_late {
-                owner.finish_turn(now);
-                self.crossing.0.extend(owner.partition.take_jobs());
+        let (has_threads, mut answers) = (self.threads.len() > 1, Vec::new());
+        for thread in &mut self.threads {
+            if !thread.is_late {
+                thread.finish_iteration(now);
+                self.in_transit.0.extend(thread.partition.take_jobs());
             }
-            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
-                owner.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
+            if !(has_threads && self.random.one_in(LATE_ONE_IN)) {
+                thread.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
             }
-            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
-                answers.append(&mut owner.answers);
+            if !(has_threads && self.random.one_in(LATE_ONE_IN)) {
+                answers.append(&mut thread.answers);
             }
         }
         for answer in answers {
-            match thread(answer.client) {
+            match thread_of(answer.client) {
                 0 => self.deliver(answer),
-                _ => self.crossing.1.push(answer),
+                _ => self.in_transit.1.push(answer),
             }
         }
     }
@@ -152,7 +160,7 @@ impl FollowerProcess {
                 session.receive(
                     bytes,
                     &mut NodeView::open(&self.shared, 0),
-                    &mut self.desks[thread(*client)],
+                    &mut self.desks[thread_of(*client)],
                 );
             }
             !wanted
@@ -161,7 +169,7 @@ impl FollowerProcess {
 
     fn deliver(&mut self, answer: Answer) {
         if let Some(session) = self.sessions.get_mut(&answer.client) {
-            let desk = &mut self.desks[thread(answer.client)];
+            let desk = &mut self.desks[thread_of(answer.client)];
             session.deliver(answer, desk);
         }
     }
@@ -171,7 +179,7 @@ impl FollowerProcess {
         let mut resumed = false;
         for (&client, session) in &mut self.sessions {
             if session.is_paused() {
-                session.resume(&mut NodeView::open(&self.shared, 0), &mut self.desks[thread(client)]);
+                session.resume(&mut NodeView::open(&self.shared, 0), &mut self.desks[thread_of(client)]);
                 resumed |= !session.is_paused();
             }
             let bytes = session.sendable().collect::<Vec<_>>().concat();
@@ -184,10 +192,10 @@ impl FollowerProcess {
     }
 }
 
-impl Owner {
-    fn new(partition: Partition) -> Owner {
+impl PartitionThread {
+    fn new(partition: Partition) -> PartitionThread {
         let (inputs, jobs, outputs, answers) = Default::default();
-        Owner { partition, inputs, jobs, tick_due: false, is_late: false, outputs, answers }
+        PartitionThread { partition, inputs, jobs, tick_due: false, is_late: false, outputs, answers }
     }
 
     fn has_work(&self) -> bool {
@@ -198,7 +206,7 @@ impl Owner {
         !self.outputs.is_empty() || !self.answers.is_empty()
     }
 
-    fn finish_turn(&mut self, now: Now) {
+    fn finish_iteration(&mut self, now: Now) {
         self.partition.publish();
         self.jobs.drain(..).for_each(|job| self.partition.submit(job, now));
         if std::mem::take(&mut self.tick_due) {
@@ -216,6 +224,6 @@ impl Owner {
     }
 }
 
-fn thread(client: ClientId) -> usize {
+fn thread_of(client: ClientId) -> usize {
     client as usize % 2
 }

@@ -11,10 +11,10 @@ use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::{MemoryEngine, Result};
 use liana_store::{Replica, Store, WorkerAssignment};
 
-use super::mesh::Mesh;
-use super::outside::{DiskWork, Event, Outside};
-use super::plan::Pace;
-use crate::dice::Dice;
+use super::environment::{DiskWork, Environment, Event};
+use super::setup::Latencies;
+use super::transport::Transport;
+use crate::random::Random;
 
 /// One time in this many, a worker or its output is late.
 const LATE_ONE_IN: u64 = 4;
@@ -31,7 +31,7 @@ pub struct LeaderProcess {
     workers: Vec<Worker>,
     syncing: bool,
     /// Decides what is late.
-    dice: Dice,
+    random: Random,
 }
 
 struct Worker {
@@ -59,11 +59,11 @@ impl LeaderProcess {
         nonce: u64,
         settings: Settings,
     ) -> Result<LeaderProcess> {
-        let mut dice = Dice::new(nonce);
-        let table: Vec<_> = topology.shards().map(|_| dice.roll(..workers) as u16).collect();
+        let mut random = Random::new(nonce);
+        let table: Vec<_> = topology.shards().map(|_| random.in_range(..workers) as u16).collect();
         let (assignment, mut workers) = (WorkerAssignment::from_table(&table), Vec::new());
         for shards in assignment.sets() {
-            let nonce = if workers.is_empty() { nonce } else { dice.roll(..) };
+            let nonce = if workers.is_empty() { nonce } else { random.in_range(..) };
             workers.push(Worker::new(Leader::open(
                 disk.clone(),
                 topology.clone(),
@@ -73,7 +73,7 @@ impl LeaderProcess {
             )?));
         }
         let dispatcher = Dispatcher::new(me, workers[0].leader.topology().clone(), assignment);
-        Ok(LeaderProcess { dispatcher, workers, syncing: false, dice })
+        Ok(LeaderProcess { dispatcher, workers, syncing: false, random })
     }
 
     pub fn leaders(&self) -> impl Iterator<Item = &Leader> {
@@ -96,22 +96,22 @@ impl LeaderProcess {
     }
 
     /// Returns the work that it has for the disk.
-    pub fn turn(
+    pub fn iterate(
         &mut self,
         ticking: bool,
         now: Now,
-        mesh: &mut Mesh,
+        transport: &mut Transport,
         disk: &MemoryEngine,
-        outside: &mut Outside,
+        environment: &mut Environment,
     ) -> Result<Vec<DiskWork>> {
-        mesh.receive(self.dispatcher.mux.topology(), outside);
+        transport.receive(self.dispatcher.mux.topology(), environment);
         if ticking {
-            mesh.tick(self.dispatcher.mux.connections(), outside);
+            transport.tick(self.dispatcher.mux.connections(), environment);
         }
-        mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
         let mut work = self.run_workers(ticking, now)?;
         work.extend(self.begin_sync(disk));
-        mesh.send(self.dispatcher.mux.connections(), outside);
+        transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         Ok(work)
     }
@@ -124,12 +124,12 @@ impl LeaderProcess {
             if !worker.has_work() && worker.outputs.is_empty() && has_threads {
                 continue;
             }
-            worker.is_late = has_threads && self.dice.one_in(LATE_ONE_IN);
+            worker.is_late = has_threads && self.random.one_in(LATE_ONE_IN);
             if !worker.is_late {
-                worker.leader.set_engine_is_behind(has_threads && self.dice.one_in(STALLED_ONE_IN));
-                worker.turn(number, now, &mut work)?;
+                worker.leader.set_engine_is_behind(has_threads && self.random.one_in(STALLED_ONE_IN));
+                worker.iterate(number, now, &mut work)?;
             }
-            if !(has_threads && self.dice.one_in(LATE_ONE_IN)) {
+            if !(has_threads && self.random.one_in(LATE_ONE_IN)) {
                 worker.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
             }
         }
@@ -176,11 +176,11 @@ impl Worker {
     }
 
     fn has_work(&self) -> bool {
-        let has_mail = self.tick_due || !self.inputs.is_empty() || !self.finished.is_empty();
-        has_mail || self.is_late || self.leader.store().is_busy() || self.leader.has_deferred_work()
+        let has_input = self.tick_due || !self.inputs.is_empty() || !self.finished.is_empty();
+        has_input || self.is_late || self.leader.store().is_busy() || self.leader.has_deferred_work()
     }
 
-    fn turn(&mut self, worker: usize, now: Now, work: &mut Vec<DiskWork>) -> Result<()> {
+    fn iterate(&mut self, worker: usize, now: Now, work: &mut Vec<DiskWork>) -> Result<()> {
         let leader = &mut self.leader;
         self.inputs.drain(..).try_for_each(|input| leader.handle(input, now))?;
         for finished in self.finished.drain(..) {
@@ -230,8 +230,14 @@ impl<'a> Stores<'a> {
     }
 }
 
-pub fn schedule(work: DiskWork, node: NodeId, life: u32, pace: Pace, outside: &mut Outside) {
-    let longest = if matches!(work, DiskWork::Read { .. }) { pace.read } else { pace.sync };
-    let delay = outside.dice.roll(longest / 4..=longest);
-    outside.agenda.after(delay, Event::Disk { node, life, work: Box::new(work) });
+pub fn schedule(
+    work: DiskWork,
+    node: NodeId,
+    incarnation: u32,
+    latencies: Latencies,
+    environment: &mut Environment,
+) {
+    let longest = if matches!(work, DiskWork::Read { .. }) { latencies.read } else { latencies.sync };
+    let delay = environment.random.in_range(longest / 4..=longest);
+    environment.queue.after(delay, Event::Disk { node, incarnation, work: Box::new(work) });
 }

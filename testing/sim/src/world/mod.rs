@@ -2,19 +2,19 @@
 //! nothing of the promises.
 
 mod admin;
-mod agenda;
 mod damage;
+mod environment;
+mod event_queue;
 mod faults;
 mod follower;
 mod leader;
 mod machine;
-mod mesh;
-mod outside;
-mod plan;
-mod reports;
+mod reported_watermarks;
+mod setup;
 mod state;
+mod transport;
 
 pub use damage::BadBlock;
-pub use outside::Weather;
-pub use plan::{Pace, Plan};
+pub use environment::NetworkConditions;
+pub use setup::{Latencies, Setup};
 pub use state::World;

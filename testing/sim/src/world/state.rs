@@ -10,65 +10,72 @@ use liana_model::{NodeId, Now, RegionId, ShardId};
 use liana_protocol::peer::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::environment::{Environment, Event, Payload};
 use super::follower::FollowerProcess;
 use super::leader::Stores;
 use super::machine::{Machine, Process};
-use super::outside::{Event, Outside, Payload};
-use super::plan::Plan;
-use crate::dice::Dice;
+use super::setup::Setup;
+use crate::random::Random;
 use crate::time::Micros;
 use crate::violation::Checked;
 
 pub struct World {
-    pub(super) plan: Plan,
-    pub(super) outside: Outside,
+    pub(super) setup: Setup,
+    pub(super) environment: Environment,
     pub(super) machines: Vec<Machine>,
     /// For each shard, the nodes that any shape has had vote.
     pub voters_ever: Vec<BTreeSet<NodeId>>,
     /// The furthest that any wall clock has been behind, and ahead.
-    pub(super) skews: (i64, i64),
+    pub(super) skew_range: (i64, i64),
     /// Sums up every packet's bytes and time, so two runs that differ at all differ in it.
     pub fingerprint: u64,
-    pub turns: u64,
+    pub iterations: u64,
 }
 
 impl World {
     /// No process runs yet.
-    pub fn new(plan: Plan, seed: u64) -> World {
-        let topology = Arc::new(Topology::new(plan.spec.clone()).expect("a plan's cluster is valid"));
-        let outside = Outside::new(topology.clone(), Dice::new(seed));
+    pub fn new(setup: Setup, seed: u64) -> World {
+        let topology = Arc::new(Topology::new(setup.spec.clone()).expect("a plan's cluster is valid"));
+        let environment = Environment::new(topology.clone(), Random::new(seed));
         let (machines, voters_ever) = (Vec::new(), vec![BTreeSet::new(); topology.shards().len()]);
-        let mut world =
-            World { plan, outside, machines, voters_ever, skews: (0, 0), fingerprint: 0, turns: 0 };
-        world.take_shape(topology);
+        let mut world = World {
+            setup,
+            environment,
+            machines,
+            voters_ever,
+            skew_range: (0, 0),
+            fingerprint: 0,
+            iterations: 0,
+        };
+        world.adopt_config(topology);
         world
     }
 
     /// A node that is new gets a machine, which is not started.
-    fn take_shape(&mut self, topology: Arc<Topology>) {
+    fn adopt_config(&mut self, topology: Arc<Topology>) {
         let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
-        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.plan.pace)));
+        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.setup.latencies)));
         for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
             voters.extend(&topology.group(shard).voters);
         }
-        self.outside.topology = topology;
+        self.environment.topology = topology;
     }
 
     /// Runs until some node has taken a turn, and returns it; or else until `limit`.
     pub fn step(&mut self, limit: Micros) -> Checked<Option<NodeId>> {
-        while let Some(event) = self.outside.agenda.next(limit) {
-            let is_turn = matches!(event, Event::Turn(_));
+        while let Some(event) = self.environment.queue.next(limit) {
+            let is_iteration = matches!(event, Event::Iteration(_));
             let Some(node) = self.deliver(event)? else { continue };
             let machine = &mut self.machines[usize::from(node)];
-            if !is_turn && machine.pace.turn > 0 {
-                machine.wake(&mut self.outside);
-            } else if machine.turn(&self.plan, &mut self.outside)? {
-                self.turns += 1;
-                if let Some(shape) =
-                    self.shape_at(node).filter(|shape| shape.epoch() > self.topology().epoch())
+            if !is_iteration && machine.latencies.iteration > 0 {
+                machine.wake(&mut self.environment);
+            } else if machine.iterate(&self.setup, &mut self.environment)? {
+                self.iterations += 1;
+                if let Some(config) =
+                    self.config_at(node).filter(|config| config.epoch() > self.topology().epoch())
                 {
-                    self.trace(node, format_args!("has the shape {:?}", shape.changes()));
-                    self.take_shape(shape.clone());
+                    self.trace(node, format_args!("has the shape {:?}", config.changes()));
+                    self.adopt_config(config.clone());
                 }
                 return Ok(Some(node));
             }
@@ -79,17 +86,19 @@ impl World {
     /// Returns the node that has something to do.
     fn deliver(&mut self, event: Event) -> Checked<Option<NodeId>> {
         Ok(Some(match event {
-            Event::Turn(node) => node,
-            Event::Packet(packet) if self.outside.is_lost(&packet) => return Ok(None),
+            Event::Iteration(node) => node,
+            Event::Packet(packet) if self.environment.is_lost(&packet) => return Ok(None),
             Event::Packet(packet) => {
                 if let Payload::Data(bytes) = &packet.payload {
                     self.fingerprint = xxh3_64_with_seed(bytes, self.fingerprint ^ self.now());
                 }
                 let node = packet.to;
-                self.machines[usize::from(node)].receive(packet, &mut self.outside);
+                self.machines[usize::from(node)].receive(packet, &mut self.environment);
                 node
             }
-            Event::Tick { node, life } | Event::Disk { node, life, .. } if life != self.life(node) => {
+            Event::Tick { node, incarnation } | Event::Disk { node, incarnation, .. }
+                if incarnation != self.incarnation(node) =>
+            {
                 return Ok(None);
             }
             Event::Tick { node, .. } => {
@@ -103,21 +112,21 @@ impl World {
         }))
     }
 
-    pub fn plan(&self) -> &Plan {
-        &self.plan
+    pub fn setup(&self) -> &Setup {
+        &self.setup
     }
 
-    pub fn shape_at(&self, node: NodeId) -> Option<&Arc<Topology>> {
-        self.machine(node).shape()
+    pub fn config_at(&self, node: NodeId) -> Option<&Arc<Topology>> {
+        self.machine(node).config()
     }
 
     /// The latest shape that any node has had.
     pub fn topology(&self) -> &Arc<Topology> {
-        &self.outside.topology
+        &self.environment.topology
     }
 
     pub fn now(&self) -> Micros {
-        self.outside.now()
+        self.environment.now()
     }
 
     pub fn clocks(&self, node: NodeId) -> Now {
@@ -126,7 +135,7 @@ impl World {
 
     /// The most that two wall clocks have ever disagreed.
     pub fn skew(&self) -> Micros {
-        self.skews.1.abs_diff(self.skews.0)
+        self.skew_range.1.abs_diff(self.skew_range.0)
     }
 
     /// A node that was removed is left out, but runs on, and must do no harm.
@@ -143,8 +152,8 @@ impl World {
     }
 
     /// Changes whenever the node's process starts or ends.
-    pub fn life(&self, node: NodeId) -> u32 {
-        self.machine(node).life
+    pub fn incarnation(&self, node: NodeId) -> u32 {
+        self.machine(node).incarnation
     }
 
     pub fn is_running(&self, node: NodeId) -> bool {
@@ -152,8 +161,8 @@ impl World {
     }
 
     /// Whether the node is paused, or slower than it should be.
-    pub fn is_hindered(&self, node: NodeId) -> bool {
-        self.machine(node).paused || self.machine(node).pace.turn > self.plan.pace.turn
+    pub fn is_paused_or_slow(&self, node: NodeId) -> bool {
+        self.machine(node).paused || self.machine(node).latencies.iteration > self.setup.latencies.iteration
     }
 
     /// That of a running leader.
@@ -163,12 +172,12 @@ impl World {
     }
 
     /// Whether a leader that was told to stop could do so now.
-    pub fn has_parted(&self, node: NodeId) -> bool {
+    pub fn is_ready_to_stop(&self, node: NodeId) -> bool {
         matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.is_ready_to_stop()))
     }
 
     /// The node that believes it leads the shard, in the highest term if there are several.
-    pub fn leader_of(&self, shard: ShardId) -> Option<NodeId> {
+    pub fn primary_of(&self, shard: ShardId) -> Option<NodeId> {
         let replicas =
             self.topology().placement(shard).holders().filter_map(|node| self.store(node)?.replica(shard));
         let leads = replicas.filter(|replica| replica.is_primary()).filter_map(|replica| replica.primary());
@@ -190,7 +199,7 @@ impl World {
     pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
         if let Some(follower) = self.follower(node) {
             follower.input.push((client, bytes));
-            self.machines[usize::from(node)].wake(&mut self.outside);
+            self.machines[usize::from(node)].wake(&mut self.environment);
         }
     }
 
@@ -198,22 +207,22 @@ impl World {
         self.follower(node).map(|follower| std::mem::take(&mut follower.output)).unwrap_or_default()
     }
 
-    pub fn hang_up(&mut self, node: NodeId, client: ClientId) {
-        self.follower(node).into_iter().for_each(|follower| follower.hang_up(client));
+    pub fn disconnect(&mut self, node: NodeId, client: ClientId) {
+        self.follower(node).into_iter().for_each(|follower| follower.disconnect(client));
     }
 
     /// Prints all that happens from now on.
     pub fn start_tracing(&mut self) {
-        self.outside.tracing = true;
+        self.environment.tracing = true;
     }
 
     pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
-        self.outside.trace(node, what);
+        self.environment.trace(node, what);
     }
 
     /// Each message heard since the last call, after its sender and its receiver. The first call starts the tap.
-    pub fn wiretap(&mut self) -> Vec<(NodeId, NodeId, Message)> {
-        self.outside.wiretap.replace(Vec::new()).unwrap_or_default()
+    pub fn take_captured(&mut self) -> Vec<(NodeId, NodeId, Message)> {
+        self.environment.captured.replace(Vec::new()).unwrap_or_default()
     }
 
     pub(super) fn machine(&self, node: NodeId) -> &Machine {

@@ -3,34 +3,34 @@ use std::collections::BTreeMap;
 use liana_model::Key;
 use liana_protocol::peer::{Message, StreamEvent};
 use liana_sim::clients::{Read, Reply, TAG};
-use liana_sim::world::Pace;
+use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 #[test]
 fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
-    let mut plan = three_regions();
-    (plan.follower_cache_bytes, plan.leader.cache_bytes) = (1 << 10, 1 << 10);
-    let (mut cluster, id) = begin(plan.clone())?;
+    let mut setup = three_regions();
+    (setup.follower_cache_bytes, setup.leader.cache_bytes) = (1 << 10, 1 << 10);
+    let (mut cluster, id) = start_cluster(setup.clone())?;
     save(&mut cluster, HOME.follower, put(id, 7))?;
 
     // A miss. The leader begins to read version 7 from a disk that takes seconds.
-    cluster.world.set_pace(HOME.leader, Pace { read: 4 * SECOND, ..plan.pace });
+    cluster.world.set_latencies(HOME.leader, Latencies { read: 4 * SECOND, ..setup.latencies });
     let reader = cluster.connect(HOME.follower);
     let miss = cluster.send_read(reader, get(id));
-    cluster.keep(miss);
+    cluster.keep_reply(miss);
     cluster.run_for(10 * MS)?;
-    cluster.world.set_pace(HOME.leader, plan.pace);
+    cluster.world.set_latencies(HOME.leader, setup.latencies);
 
     // Version 8 is written, and other reads push any trace of it out of both caches.
     save(&mut cluster, HOME.follower, put(id, 8))?;
     let others = (1000..1100).flat_map(|other| get(other).items).collect();
     cluster.read(HOME.follower, Read { items: others, ..get(id) })?;
-    assert_eq!(cluster.clients.kept[&miss], None, "the fill is still on its way");
+    assert_eq!(cluster.clients.kept_replies[&miss], None, "the fill is still on its way");
 
-    assert_eq!(gist(cluster.reply(miss)?), "8");
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "8");
+    assert_eq!(data_or_error(cluster.reply(miss)?), "8");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "8");
     Ok(())
 }
 
@@ -38,12 +38,13 @@ fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
 /// acknowledgment comes late. A barrier has to be committed, so it cannot.
 #[test]
 fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
 
     // Home sleeps, with acknowledgments on their way to it, while the others move on.
     let writer = cluster.connect(HOME.follower);
-    let write = cluster.model.ledger.enter(put(cluster.ids_on(SHARD).nth(1).unwrap(), "in flight"), false);
+    let write =
+        cluster.model.registry.register(put(cluster.ids_on(SHARD).nth(1).unwrap(), "in flight"), false);
     cluster.send_write(writer, write.expect("it is new"), None);
     cluster.run_for(30 * MS)?;
     cluster.world.isolate(&HOME.nodes());
@@ -55,12 +56,12 @@ fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
     let reader = cluster.connect(HOME.follower);
     let fresh = cluster.send_read(reader, get_fresh(id));
     cluster.world.duplicate_proposals();
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.run_for(400 * MS)?;
 
     let is_barrier =
-        |heard: &(_, _, Message)| heard.1 == HOME.leader && matches!(heard.2, Message::Propose(_));
-    assert!(cluster.world.wiretap().into_iter().filter(is_barrier).count() >= 2);
+        |captured: &(_, _, Message)| captured.1 == HOME.leader && matches!(captured.2, Message::Propose(_));
+    assert!(cluster.world.take_captured().into_iter().filter(is_barrier).count() >= 2);
     assert!(
         cluster
             .world
@@ -68,14 +69,14 @@ fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
             .and_then(|store| store.replica(SHARD))
             .is_some_and(|it| it.is_primary())
     );
-    assert_eq!(gist(cluster.reply(fresh)?), "UNAVAILABLE");
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "old");
+    assert_eq!(data_or_error(cluster.reply(fresh)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "old");
     Ok(())
 }
 
 #[test]
 fn commands_that_queue_behind_an_unknown_link_type_are_answered_in_time() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.kill(FAR.follower);
     cluster.world.isolate(&[FAR.follower]);
     cluster.world.start(FAR.follower)?;
@@ -91,7 +92,7 @@ fn commands_that_queue_behind_an_unknown_link_type_are_answered_in_time() -> Che
 
 #[test]
 fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.kill(FAR.follower);
     cluster.world.isolate(&[FAR.follower]);
     cluster.world.start(FAR.follower)?;
@@ -103,7 +104,7 @@ fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
         cluster.run_for(wait)?;
     }
     let last = cluster.send_read(reader, read);
-    cluster.keep(last);
+    cluster.keep_reply(last);
     cluster.run_for(2 * SECOND)?;
 
     cluster.world.heal()?;
@@ -113,17 +114,17 @@ fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
 
 #[test]
 fn a_follower_that_has_not_had_the_catalog_does_not_say_that_it_is_empty() -> Checked {
-    let (mut cluster, _) = begin(three_regions())?;
+    let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.world.kill(FAR.follower);
     cluster.world.isolate(&[FAR.follower]);
     cluster.world.start(FAR.follower)?;
 
     let client = cluster.connect(FAR.follower);
     let list_types = |cluster: &mut Cluster| {
-        let receipt = cluster.clients.admin_command(client, &[b"LINK.TYPES"], &mut cluster.world);
-        cluster.reply(receipt)
+        let command_id = cluster.clients.admin_command(client, &[b"LINK.TYPES"], &mut cluster.world);
+        cluster.reply(command_id)
     };
-    assert_eq!(gist(list_types(&mut cluster)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(list_types(&mut cluster)?), "UNAVAILABLE");
     cluster.world.heal()?;
     assert!(matches!(list_types(&mut cluster)?, Reply::Array(types) if !types.is_empty()));
     Ok(())
@@ -136,10 +137,10 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
     const WRITES_A_SECOND: usize = 200;
     const CHANGE_BYTES: usize = 110 + 200;
     for (seconds_covered, keeps_cache) in [(12, true), (6, false)] {
-        let mut plan = three_regions();
-        let replicas = usize::from(plan.spec.shards) + 1;
-        plan.leader.replay_bytes = replicas * seconds_covered * WRITES_A_SECOND * CHANGE_BYTES;
-        let (mut cluster, _) = begin(plan)?;
+        let mut setup = three_regions();
+        let replicas = usize::from(setup.spec.shards) + 1;
+        setup.leader.replay_bytes = replicas * seconds_covered * WRITES_A_SECOND * CHANGE_BYTES;
+        let (mut cluster, _) = start_cluster(setup)?;
         let mut ids = cluster.ids_on(SHARD);
         let [unchanged, changed] = [(); 2].map(|()| ids.next().expect("ids do not run out"));
         for id in [unchanged, changed] {
@@ -151,7 +152,7 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
         save(&mut cluster, HOME.follower, put(changed, "during"))?;
         let writer = cluster.connect(HOME.follower);
         for id in ids.take(10 * WRITES_A_SECOND) {
-            let write = cluster.model.ledger.enter(put(id, "x".repeat(200)), false).expect("it is new");
+            let write = cluster.model.registry.register(put(id, "x".repeat(200)), false).expect("it is new");
             cluster.send_write(writer, write, None);
             cluster.run_for(SECOND / WRITES_A_SECOND as u64)?;
         }
@@ -159,37 +160,37 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
         cluster.world.heal_apart_from(&[FAR.leader])?;
         cluster.run_for(3 * SECOND)?;
 
-        cluster.world.wiretap();
-        assert_eq!(gist(cluster.read(FAR.follower, get(unchanged))?), "before");
-        assert_eq!(gist(cluster.read(FAR.follower, get(changed))?), "during");
+        cluster.world.take_captured();
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(unchanged))?), "before");
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(changed))?), "during");
         let is_fetch =
-            |heard: &(_, _, _)| heard.0 == FAR.follower && matches!(heard.2, Message::Fetch { .. });
-        assert_eq!(cluster.world.wiretap().iter().any(is_fetch), !keeps_cache);
+            |captured: &(_, _, _)| captured.0 == FAR.follower && matches!(captured.2, Message::Fetch { .. });
+        assert_eq!(cluster.world.take_captured().iter().any(is_fetch), !keeps_cache);
     }
     Ok(())
 }
 
 #[test]
 fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_sent() -> Checked {
-    let mut plan = three_regions();
-    plan.leader.largest_replay_bytes = 12_000;
-    let (mut cluster, _) = begin(plan)?;
+    let mut setup = three_regions();
+    setup.leader.largest_replay_bytes = 12_000;
+    let (mut cluster, _) = start_cluster(setup)?;
     let shards = [(0, 5000), (1, 5000), (2, 15_000)];
     let items = shards.map(|(shard, size)| (cluster.ids_on(shard).next().expect("ids do not run out"), size));
     items.iter().try_for_each(|&(id, _)| cluster.read(FAR.follower, get(id)).map(drop))?;
 
     cluster.world.isolate(&[FAR.follower]);
-    cluster.world.sever_every_connection(FAR.follower);
+    cluster.world.break_all_connections(FAR.follower);
     items.iter().try_for_each(|&(id, size)| save(&mut cluster, HOME.follower, put(id, "x".repeat(size))))?;
     cluster.run_for(SECOND)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.heal()?;
 
     // For each shard, when its stream first opened, and whether with a replay.
     let mut opened = BTreeMap::new();
     for time in 0..3000 {
         cluster.run_for(MS)?;
-        for (_, to, message) in cluster.world.wiretap() {
+        for (_, to, message) in cluster.world.take_captured() {
             if let Message::Stream { shard, event: StreamEvent::Opened { missed, .. } } = message
                 && to == FAR.follower
             {
@@ -200,7 +201,7 @@ fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_
     assert_eq!([0, 1, 2].map(|shard| opened[&shard].1), [true, true, false]);
     assert!(u32::abs_diff(opened[&0].0, opened[&1].0) > 10);
     for (id, size) in items {
-        assert_eq!(gist(cluster.read(FAR.follower, get(id))?).len(), size);
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?).len(), size);
     }
     Ok(())
 }

@@ -4,15 +4,16 @@ use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
 use liana_sim::clients::Expectations;
 use liana_sim::world::BadBlock;
-use liana_sim::{Checked, Cluster, MS, Promise, SECOND, newcomer};
+use liana_sim::{Checked, Cluster, MS, Promise, SECOND, add_node};
 use liana_store::engine::Space;
 
-use crate::cast::*;
-use crate::injuries::*;
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
 
 /// Sends a write, and does not wait for the reply.
 fn send(cluster: &mut Cluster, client: u64, id: u64) {
-    let write = cluster.model.ledger.enter(put(id, cluster.world.now()), false).expect("its data is new");
+    let write =
+        cluster.model.registry.register(put(id, cluster.world.now()), false).expect("its data is new");
     cluster.send_write(client, write, None);
 }
 
@@ -30,7 +31,7 @@ fn a_flipped_bit_on_every_node_loses_nothing_if_each_is_in_another_shard() -> Ch
     })?;
     assert!(!others_leave);
 
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     for (shard, node) in (0..).zip(VOTERS) {
         let store = cluster.world.store(node).expect("it is running");
         assert_eq!(store.damage(), (1, 1));
@@ -41,14 +42,14 @@ fn a_flipped_bit_on_every_node_loses_nothing_if_each_is_in_another_shard() -> Ch
 
 #[test]
 fn a_read_that_meets_damage_is_answered_by_another_replica_and_never_as_absent() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     cluster.run_for(SECOND)?;
 
     let key = rows(&cluster, FAR.leader, SHARD, Space::Graph).pop().expect("the object is the last row");
     cluster.world.damage(FAR.leader, BadBlock::between(Space::Graph, &key, &key));
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "saved");
-    cluster.await_well()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "saved");
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
@@ -56,7 +57,7 @@ fn a_read_that_meets_damage_is_answered_by_another_replica_and_never_as_absent()
 /// true primary's heartbeat then tells it to commit up to an index, without comparing logs.
 #[test]
 fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was_damaged() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let client = cluster.connect(HOME.follower);
     cluster.world.isolate(&HOME.nodes());
@@ -65,10 +66,10 @@ fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was
         cluster.run_for(9 * MS)?;
     }
     cluster.world.pause(HOME.leader);
-    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.leader_of(SHARD) == Some(NEAR.leader))?);
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.primary_of(SHARD) == Some(NEAR.leader))?);
     cluster.run_for(300 * MS)?;
 
-    cluster.world.cut(&[NEAR.leader], &[FAR.leader]);
+    cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
     flip_bit_in_object(&mut cluster, FAR.leader, id);
     cluster.run_for(200 * MS)?;
     cluster.world.reconnect(&[HOME.leader], &[FAR.leader]);
@@ -82,13 +83,13 @@ fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was
     cluster.world.reconnect(&[NEAR.leader], &[FAR.leader]);
     cluster.run_for(2 * SECOND)?;
     cluster.world.reconnect_all();
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
 #[test]
 fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.clients.expect(Expectations { reads: Some(Promise::Answers), ..Expectations::default() });
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(4 * SECOND)?;
@@ -103,14 +104,14 @@ fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -
         cluster.send_read(reader, get(id));
         cluster.run_for(10 * MS)?;
     }
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     assert_eq!(cluster.world.store(HOME.leader).expect("it is running").damage(), (1, 1));
     Ok(())
 }
 
 #[test]
 fn a_shard_that_is_damaged_on_a_majority_refuses_and_the_other_shards_serve() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let elsewhere = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     cluster.run_for(SECOND)?;
@@ -127,7 +128,7 @@ fn a_shard_that_is_damaged_on_a_majority_refuses_and_the_other_shards_serve() ->
 /// The voter that is left lacks the last write, and all three would agree to elect it.
 #[test]
 fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_refusal() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.isolate(&FAR.nodes());
     save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
     cluster.world.kill(HOME.leader);
@@ -138,15 +139,15 @@ fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_re
     cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
 
-    put_back(&mut cluster, right_disks)?;
-    cluster.await_well()?;
-    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    restart_with_disks(&mut cluster, right_disks)?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
     Ok(())
 }
 
 #[test]
 fn a_lone_server_whose_engine_has_lost_synced_writes_refuses() -> Checked {
-    let (mut cluster, id) = begin(lone_server())?;
+    let (mut cluster, id) = start_cluster(lone_server())?;
     let old_disk = cluster.world.back_up(HOME.leader);
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
@@ -158,39 +159,39 @@ fn a_lone_server_whose_engine_has_lost_synced_writes_refuses() -> Checked {
 
 #[test]
 fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &VOTERS);
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
-    go_back_unnoticed(&mut cluster, old_disks)?;
+    restore_old_disks(&mut cluster, old_disks)?;
     assert_refuses(&mut cluster, id)?;
-    assert!(!cluster.model.losses.forked.contains_key(&SHARD), "the fork was shown to somebody");
+    assert!(!cluster.model.data_loss.forked.contains_key(&SHARD), "the fork was shown to somebody");
     Ok(())
 }
 
 /// The lost writes have higher terms and versions than the voters will reach for minutes.
 #[test]
 fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &VOTERS);
     VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 600 * SECOND as i64));
     for _ in 0..3 {
         cluster.world.kill(HOME.leader);
         cluster.run_for(5 * SECOND)?;
         cluster.world.start(HOME.leader)?;
-        cluster.await_well()?;
+        cluster.await_healthy()?;
     }
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
     VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 0));
-    go_back_unnoticed(&mut cluster, old_disks)?;
+    restore_old_disks(&mut cluster, old_disks)?;
     assert_refuses(&mut cluster, id)
 }
 
 /// The two old disks are a majority that knows of no damage, and the third voter is rebuilt from them.
 #[test]
 fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
     let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(id, "only in the damaged copy"))?;
@@ -201,53 +202,53 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
     cluster.world.isolate(&[FAR.leader]);
     flip_bit_in_object(&mut cluster, FAR.leader, other);
     cluster.run_for(5 * SECOND)?;
-    go_back_unnoticed(&mut cluster, old_disks)?;
+    restore_old_disks(&mut cluster, old_disks)?;
     restart_followers(&mut cluster)?;
     cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
 
     recover_all(&mut cluster, FAR.leader, CopyState::Damaged)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only in the damaged copy");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "only in the damaged copy");
     Ok(())
 }
 
 /// The node starts again from its cluster file, which is from before the shard moved to it.
 #[test]
 fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
-    let (mut cluster, id) = begin(lone_server())?;
+    let (mut cluster, id) = start_cluster(lone_server())?;
     save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
-    let edits = [newcomer(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
-    reshape(&mut cluster, &edits, 30 * SECOND)?;
+    let edits = [add_node(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+    reconfigure(&mut cluster, &edits, 30 * SECOND)?;
     let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
 
-    let shape = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
-    cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &shape, &shape)]);
+    let config = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
+    cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &config, &config)]);
     cluster.world.start(node)?;
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, node, CopyState::Damaged)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "the last copy");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "the last copy");
     Ok(())
 }
 
 /// This is a limit of promise 9. Until the learner is heard, nothing that the voter can see shows the loss.
 #[test]
 fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_refuses() -> Checked {
-    let (mut cluster, id) = begin(voter_and_learner())?;
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
     let old_disk = back_up(&cluster, &[HOME.leader]);
     save(&mut cluster, HOME.follower, put(id, "only on the learner"))?;
     cluster.run_for(SECOND)?;
 
     cluster.world.isolate(&NEAR.nodes());
-    go_back_unnoticed(&mut cluster, old_disk)?;
+    restore_old_disks(&mut cluster, old_disk)?;
     restart_followers(&mut cluster)?;
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "nil");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     save(&mut cluster, HOME.follower, put(id, "on a fork"))?;
 
     cluster.world.reconnect_all();
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "only on the learner");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "only on the learner");
     assert!(find_copy(&cluster, HOME.leader, SHARD, CopyState::Superseded).is_some());
     Ok(())
 }
@@ -255,13 +256,13 @@ fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_ref
 /// This is the other limit. The cluster is exactly as it would be if the writes had never been made.
 #[test]
 fn a_loss_that_nothing_survives_to_show_goes_unnoticed() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &VOTERS);
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
-    go_back_unnoticed(&mut cluster, old_disks)?;
+    restore_old_disks(&mut cluster, old_disks)?;
     restart_followers(&mut cluster)?;
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "nil");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     Ok(())
 }

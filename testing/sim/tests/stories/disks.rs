@@ -1,15 +1,15 @@
 use liana_model::cluster::Survive;
 use liana_sim::clients::Reply;
-use liana_sim::world::{Pace, Plan};
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::engine::MemoryEngine;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// In plain Raft, the two voters that lack the write would elect one of themselves, and overwrite it.
 #[test]
 fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disk = cluster.world.back_up(NEAR.leader);
     cluster.world.isolate(&FAR.nodes());
     save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
@@ -19,18 +19,18 @@ fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
     cluster.world.start(NEAR.leader)?;
     cluster.world.reconnect_all();
     cluster.run_for(20 * SECOND)?;
-    assert_eq!(cluster.world.leader_of(SHARD), None);
-    assert_eq!(gist(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
+    assert_eq!(cluster.world.primary_of(SHARD), None);
+    assert_eq!(data_or_error(cluster.write(FAR.follower, put(id, "refused"))?), "UNAVAILABLE");
 
     cluster.world.start(HOME.leader)?;
-    cluster.await_well()?;
-    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
     cluster.audit()
 }
 
 #[test]
 fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
 
     cluster.world.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
@@ -39,16 +39,16 @@ fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Ch
     cluster.run_for(5 * SECOND)?;
 
     for region in [HOME, NEAR, FAR] {
-        assert_eq!(gist(cluster.read(region.follower, get(id))?), "saved");
+        assert_eq!(data_or_error(cluster.read(region.follower, get(id))?), "saved");
     }
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
 /// Its log has the write, but only the follower knows that it was committed.
 #[test]
 fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_follower() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let unread = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(unread, "a miss"))?;
     save(&mut cluster, FAR.follower, put(id, "the last"))?;
@@ -56,8 +56,8 @@ fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_fol
     let applied = |cluster: &Cluster| cluster.world.store(FAR.leader)?.replica(SHARD).map(|it| it.applied());
     // A sync may happen to end between the read and the cut, and then the leader forgets nothing.
     for attempt in 1.. {
-        let receipt = cluster.send_read(reader, get_fresh(id));
-        assert_eq!(gist(cluster.reply(receipt)?), "the last");
+        let command_id = cluster.send_read(reader, get_fresh(id));
+        assert_eq!(data_or_error(cluster.reply(command_id)?), "the last");
         let before = applied(&cluster);
 
         cluster.world.isolate(&FAR.nodes());
@@ -68,46 +68,46 @@ fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_fol
         }
         assert!(attempt < 5, "no power cut took the leader back");
         cluster.world.heal()?;
-        cluster.await_well()?;
+        cluster.await_healthy()?;
     }
-    let receipt = cluster.send_read(reader, get(unread));
-    assert_eq!(gist(cluster.reply(receipt)?), "a miss");
+    let command_id = cluster.send_read(reader, get(unread));
+    assert_eq!(data_or_error(cluster.reply(command_id)?), "a miss");
     cluster.audit()
 }
 
 #[test]
 fn a_full_disk_refuses_writes_says_why_and_still_answers_reads() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(1, Survive::Nothing))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(1, Survive::Nothing))?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
 
     cluster.world.fill_disk(HOME.leader);
     cluster.run_for(SECOND)?;
     let refusal = cluster.write(HOME.follower, put(id, "refused"))?;
     assert!(matches!(&refusal, Reply::Error(why) if why.contains("cannot write to its disk")), "{refusal:?}");
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "saved");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "saved");
 
     cluster.world.free_disk(HOME.leader)?;
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     save(&mut cluster, HOME.follower, put(id, "saved again"))
 }
 
 #[test]
 fn a_sole_voter_that_loses_power_twice_does_not_lead_one_term_twice() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Nothing))?;
-    let quick = cluster.world.plan().pace;
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Nothing))?;
+    let quick = cluster.world.setup().latencies;
     cluster.world.cut_power(HOME.leader);
     let synced = cluster.world.back_up(HOME.leader);
 
     // It leads at once, and its learner is listening, but nothing reaches its disk before the power goes again.
-    cluster.world.set_pace(HOME.leader, Pace { sync: 1000 * SECOND, ..quick });
+    cluster.world.set_latencies(HOME.leader, Latencies { sync: 1000 * SECOND, ..quick });
     cluster.world.start(HOME.leader)?;
     cluster.run_for(2 * SECOND)?;
     cluster.world.cut_power(HOME.leader);
     cluster.world.swap_disk(HOME.leader, synced);
 
-    cluster.world.set_pace(HOME.leader, quick);
+    cluster.world.set_latencies(HOME.leader, quick);
     cluster.world.start(HOME.leader)?;
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     save(&mut cluster, HOME.follower, put(id, "the same everywhere"))?;
     cluster.run_for(SECOND)?;
     cluster.audit()

@@ -1,23 +1,23 @@
 use liana_model::cluster::{Role, Survive};
 use liana_model::{Id, NodeId};
-use liana_sim::world::{Pace, Plan, World};
+use liana_sim::world::{Latencies, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 #[test]
 fn a_leader_that_can_speak_but_not_hear_is_soon_replaced_and_later_gets_its_shard_back() -> Checked {
     for phase in 0..10 {
-        let (mut cluster, _) = begin(three_regions())?;
+        let (mut cluster, _) = start_cluster(three_regions())?;
         cluster.run_for(phase * 100 * MS)?;
         let others = cluster.world.others(&HOME.nodes());
-        cluster.world.cut(&others, &HOME.nodes());
+        cluster.world.block_packets(&others, &HOME.nodes());
         cluster.run_for(3 * SECOND)?;
-        assert_eq!(cluster.world.leader_of(SHARD), Some(NEAR.leader), "in phase {phase}");
+        assert_eq!(cluster.world.primary_of(SHARD), Some(NEAR.leader), "in phase {phase}");
 
         cluster.world.heal()?;
-        cluster.await_well()?;
-        assert_eq!(cluster.world.leader_of(SHARD), Some(HOME.leader));
+        cluster.await_healthy()?;
+        assert_eq!(cluster.world.primary_of(SHARD), Some(HOME.leader));
     }
     Ok(())
 }
@@ -26,14 +26,14 @@ fn a_leader_that_can_speak_but_not_hear_is_soon_replaced_and_later_gets_its_shar
 #[test]
 fn recovering_voters_do_not_split_the_vote_whenever_they_start() -> Checked {
     for lateness in (300..700).step_by(5) {
-        let (mut cluster, _) = begin(three_regions())?;
+        let (mut cluster, _) = start_cluster(three_regions())?;
         [HOME, NEAR, FAR].into_iter().for_each(|region| cluster.world.kill(region.leader));
         cluster.world.start(NEAR.leader)?;
         cluster.world.start(FAR.leader)?;
         cluster.run_for(lateness * MS)?;
         cluster.world.start(HOME.leader)?;
         cluster.run_for(1700 * MS)?;
-        assert!(cluster.world.leader_of(SHARD).is_some(), "home started {lateness} ms late");
+        assert!(cluster.world.primary_of(SHARD).is_some(), "home started {lateness} ms late");
     }
     Ok(())
 }
@@ -41,9 +41,9 @@ fn recovering_voters_do_not_split_the_vote_whenever_they_start() -> Checked {
 #[test]
 fn writes_resume_within_five_seconds_though_every_round_trip_takes_600_ms() -> Checked {
     for phase in 0..6 {
-        let mut plan = three_regions();
-        plan.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 600.0);
-        let (mut cluster, id) = begin(plan)?;
+        let mut setup = three_regions();
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 600.0);
+        let (mut cluster, id) = start_cluster(setup)?;
         cluster.run_for(SECOND + phase * 50 * MS)?;
         cluster.world.isolate(&HOME.nodes());
         let lost_at = cluster.world.now();
@@ -55,12 +55,12 @@ fn writes_resume_within_five_seconds_though_every_round_trip_takes_600_ms() -> C
 }
 
 fn set_sync_time(cluster: &mut Cluster, nodes: &[NodeId], sync: Micros) {
-    let pace = Pace { sync, ..cluster.world.plan().pace };
-    nodes.iter().for_each(|&node| cluster.world.set_pace(node, pace));
+    let latencies = Latencies { sync, ..cluster.world.setup().latencies };
+    nodes.iter().for_each(|&node| cluster.world.set_latencies(node, latencies));
 }
 
 fn term(cluster: &Cluster) -> Option<u64> {
-    let primary = cluster.world.store(cluster.world.leader_of(SHARD)?)?.replica(SHARD)?;
+    let primary = cluster.world.store(cluster.world.primary_of(SHARD)?)?.replica(SHARD)?;
     Some(primary.primary()?.term)
 }
 
@@ -68,7 +68,7 @@ fn term(cluster: &Cluster) -> Option<u64> {
 #[test]
 fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
     for (regions, seed) in [3, 5].into_iter().flat_map(|regions| (0..10).map(move |seed| (regions, seed))) {
-        let mut cluster = Cluster::new(World::new(Plan::roomy(regions, Survive::Region), seed));
+        let mut cluster = Cluster::new(World::new(Setup::standard(regions, Survive::Region), seed));
         cluster.boot()?;
         let leaders = cluster.world.tier(Role::Leader);
         let is_slow = |node: &NodeId| seed % 2 == 0 || *node != leaders[seed as usize % regions];
@@ -78,7 +78,7 @@ fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
             cluster.world.start(node)?;
         }
 
-        let has_primary = |cluster: &Cluster| cluster.world.leader_of(SHARD).is_some();
+        let has_primary = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
         assert!(cluster.run_until(12 * SECOND, has_primary)?, "{regions} regions, seed {seed}");
         let first = term(&cluster).expect("it has a primary");
         cluster.run_for(60 * SECOND)?;
@@ -101,14 +101,14 @@ fn a_shard_goes_home_in_one_election_though_syncs_take_seconds() -> Checked {
         cluster.world.start(HOME.leader)?;
 
         cluster.run_for(40 * SECOND)?;
-        assert_eq!((cluster.world.leader_of(SHARD), term(&cluster)), (Some(HOME.leader), Some(before + 1)));
+        assert_eq!((cluster.world.primary_of(SHARD), term(&cluster)), (Some(HOME.leader), Some(before + 1)));
     }
     Ok(())
 }
 
 /// The primary of five voters has been dead for a second, and the disk of the next in rank hangs just before it stands.
 fn next_in_rank_hangs() -> Checked<(Cluster, Id, Vec<NodeId>)> {
-    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
     let voters = cluster.world.topology().group(SHARD).voters.clone();
     cluster.world.kill(voters[0]);
     cluster.run_for(SECOND)?;
@@ -120,7 +120,7 @@ fn next_in_rank_hangs() -> Checked<(Cluster, Id, Vec<NodeId>)> {
 #[test]
 fn a_candidate_does_not_win_before_its_own_vote_is_saved() -> Checked {
     let (mut cluster, _, voters) = next_in_rank_hangs()?;
-    assert!(!cluster.run_until(10 * SECOND, |cluster| cluster.world.leader_of(SHARD) == Some(voters[1]))?);
+    assert!(!cluster.run_until(10 * SECOND, |cluster| cluster.world.primary_of(SHARD) == Some(voters[1]))?);
     Ok(())
 }
 
@@ -129,7 +129,7 @@ fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
     let (mut cluster, id, voters) = next_in_rank_hangs()?;
     cluster.run_for(2 * SECOND)?;
     save(&mut cluster, voters[4] + 1, put(id, "after"))?;
-    assert_eq!(cluster.world.leader_of(SHARD), Some(voters[2]));
+    assert_eq!(cluster.world.primary_of(SHARD), Some(voters[2]));
     Ok(())
 }
 
@@ -138,9 +138,9 @@ fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
 fn voters_that_need_each_other_s_votes_do_not_split_the_vote() -> Checked {
     for regions in [3, 5] {
         for lateness in (300..800).step_by(20) {
-            let mut plan = Plan::roomy(regions, Survive::Region);
-            plan.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 200.0);
-            let (mut cluster, _) = begin(plan)?;
+            let mut setup = Setup::standard(regions, Survive::Region);
+            setup.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 200.0);
+            let (mut cluster, _) = start_cluster(setup)?;
             let voters = cluster.world.topology().group(SHARD).voters.clone();
             voters.iter().step_by(4).for_each(|&voter| cluster.world.kill(voter));
             cluster.run_for(200 * MS)?;
@@ -148,7 +148,7 @@ fn voters_that_need_each_other_s_votes_do_not_split_the_vote() -> Checked {
             cluster.run_for(lateness * MS)?;
             cluster.world.resume(voters[1]);
 
-            let has_primary = |cluster: &Cluster| cluster.world.leader_of(SHARD).is_some();
+            let has_primary = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
             let is_in_time = cluster.run_until((2800 - lateness) * MS, has_primary)?;
             assert!(is_in_time, "{regions} voters, one of them {lateness} ms late");
         }

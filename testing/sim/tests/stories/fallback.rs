@@ -5,26 +5,26 @@ use liana_model::cluster::Survive;
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::clients::{LIKES, Options, Question, Read};
-use liana_sim::world::Plan;
+use liana_sim::clients::{LIKES, Options, Read, ReadQuery};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Three objects say "before", and that is the last that the far region's leader hears.
-fn on_a_far_stream(plan: Plan) -> Checked<(Cluster, [Id; 3])> {
-    let (mut cluster, _) = begin(plan)?;
+fn on_a_far_stream(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
+    let (mut cluster, _) = start_cluster(setup)?;
     let ids: Vec<_> = cluster.ids_on(SHARD).take(3).collect();
     ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
     cluster.run_for(SECOND)?;
-    cluster.world.cut(&[HOME.leader], &FAR.nodes());
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
     cluster.run_for(8 * SECOND)?;
     Ok((cluster, [ids[0], ids[1], ids[2]]))
 }
 
 fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
-    let ticket = cluster.send_read(client, get(id));
-    cluster.reply(ticket).map(gist)
+    let command_id = cluster.send_read(client, get(id));
+    cluster.reply(command_id).map(data_or_error)
 }
 
 /// The far follower reads more than a small cache holds, from that place among the shard's ids on.
@@ -41,33 +41,37 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
     let (mut cluster, [unchanged, unseen, written]) = on_a_far_stream(three_regions())?;
     save(&mut cluster, HOME.follower, put(unseen, "during"))?;
     let writer = cluster.connect(FAR.follower);
-    let write = cluster.model.ledger.enter(put(written, "during"), false).expect("its data is new");
-    let ticket = cluster.send_write(writer, write, None);
-    assert_eq!(cluster.reply(ticket)?.code(), None);
+    let write = cluster.model.registry.register(put(written, "during"), false).expect("its data is new");
+    let command_id = cluster.send_write(writer, write, None);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
     cluster.world.isolate(&FAR.nodes());
 
     assert_eq!(read_on(&mut cluster, writer, unchanged)?, "before");
     assert_eq!(read_on(&mut cluster, writer, unseen)?, "before");
     assert_eq!(read_on(&mut cluster, writer, written)?, "UNAVAILABLE");
-    assert_eq!(gist(cluster.read(FAR.follower, get(written))?), "before", "another connection wrote it");
-    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(unchanged))?), "UNAVAILABLE");
+    assert_eq!(
+        data_or_error(cluster.read(FAR.follower, get(written))?),
+        "before",
+        "another connection wrote it"
+    );
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(unchanged))?), "UNAVAILABLE");
 
     cluster.world.heal()?;
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(FAR.follower, get(unseen))?), "during");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(unseen))?), "during");
     cluster.audit()
 }
 
 #[test]
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
-        on_a_far_stream(Plan { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        on_a_far_stream(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let early = cluster.connect(FAR.follower);
     (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
     cluster.run_for(SECOND)?;
     evict_all(&mut cluster, 3)?;
-    let [missed, hit, stranger] = [(); 3].map(|()| cluster.connect(FAR.follower));
+    let [missed, hit, newcomer] = [(); 3].map(|()| cluster.connect(FAR.follower));
     assert_eq!(read_on(&mut cluster, missed, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
@@ -78,24 +82,24 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     assert_eq!(read_on(&mut cluster, hit, changed)?, "UNAVAILABLE");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
     assert_eq!(read_on(&mut cluster, early, changed)?, "before");
-    assert_eq!(read_on(&mut cluster, stranger, changed)?, "before");
-    assert_eq!(read_on(&mut cluster, stranger, changed)?, "before", "and it may ask again");
+    assert_eq!(read_on(&mut cluster, newcomer, changed)?, "before");
+    assert_eq!(read_on(&mut cluster, newcomer, changed)?, "before", "and it may ask again");
     Ok(())
 }
 
 /// A leader takes on only so many reads of its store at a time. Here one follower with a vast window does what many would.
 #[test]
 fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
-    let (mut cluster, _) = on_a_far_stream(Plan { follower_window_bytes: 1 << 40, ..three_regions() })?;
+    let (mut cluster, _) = on_a_far_stream(Setup { follower_window_bytes: 1 << 40, ..three_regions() })?;
     fall_back(&mut cluster)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     let ids: Vec<_> = cluster.ids_on(SHARD).take(20_000).collect();
     let mut reads = Vec::new();
     for ids in ids.chunks(1000) {
         let items = ids.iter().flat_map(|&id| get(id).items).collect();
         let client = cluster.connect(FAR.follower);
         let read = cluster.send_read(client, Read { items, options: Options::default() });
-        cluster.keep(read);
+        cluster.keep_reply(read);
         reads.push(read);
     }
     for read in reads {
@@ -104,7 +108,7 @@ fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
     let is_shed = |(.., message): &(NodeId, NodeId, Message)| {
         matches!(message, Message::Stream { event: StreamEvent::Busy { .. }, .. })
     };
-    assert!(cluster.world.wiretap().iter().any(is_shed), "the leader shed nothing");
+    assert!(cluster.world.take_captured().iter().any(is_shed), "the leader shed nothing");
     Ok(())
 }
 
@@ -113,7 +117,7 @@ fn many_long_reads_that_wait_for_a_fallback_are_all_answered() -> Checked {
     let (mut cluster, _) = on_a_far_stream(three_regions())?;
     cluster.world.isolate(&FAR.nodes());
     let lists: Vec<_> = cluster.ids_on(SHARD).take(600).map(|id| Key::list(id, LIKES.id)).collect();
-    let items = lists.into_iter().map(|key| (key, Question::Range { offset: 0, limit: 10_000 })).collect();
+    let items = lists.into_iter().map(|key| (key, ReadQuery::Range { offset: 0, limit: 10_000 })).collect();
     let reply = cluster.read(FAR.follower, Read { items, options: Default::default() })?;
     assert_eq!(reply.parts().iter().filter(|item| item.code().is_none()).count(), 600);
     Ok(())
@@ -122,16 +126,16 @@ fn many_long_reads_that_wait_for_a_fallback_are_all_answered() -> Checked {
 /// The follower can still reach a far replica, but that one is as old as its own.
 #[test]
 fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(5, Survive::Region))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     cluster.run_for(SECOND)?;
     let (near, beside) = (cluster.world.region(3), cluster.world.region(4));
-    cluster.world.cut(&[HOME.leader], &[near[0], beside[0]]);
+    cluster.world.block_packets(&[HOME.leader], &[near[0], beside[0]]);
     cluster.run_for(8 * SECOND)?;
 
     cluster.world.isolate(&[&near[..], &beside[..]].concat());
     cluster.run_for(SECOND)?;
-    assert_eq!(gist(cluster.read(near[1], get(id))?), "before");
+    assert_eq!(data_or_error(cluster.read(near[1], get(id))?), "before");
     Ok(())
 }
 
@@ -139,17 +143,17 @@ fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
 #[test]
 fn a_follower_between_two_far_streams_waits_for_the_second() -> Checked {
     for trip in [100.0, 300.0, 450.0, 600.0] {
-        let mut plan = three_regions();
-        plan.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = trip);
-        let (mut cluster, id) = begin(plan)?;
+        let mut setup = three_regions();
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = trip);
+        let (mut cluster, id) = start_cluster(setup)?;
         save(&mut cluster, HOME.follower, put(id, "before"))?;
         cluster.run_for(2 * SECOND)?;
-        cluster.world.cut(&[HOME.leader, NEAR.leader], &[FAR.leader]);
+        cluster.world.block_packets(&[HOME.leader, NEAR.leader], &[FAR.leader]);
         save(&mut cluster, HOME.follower, put(id, "during"))?;
         cluster.run_for(20 * SECOND)?;
 
-        (0..20).for_each(|_| cluster.world.sever_connections(FAR.follower));
-        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during", "with trips of {trip} ms");
+        (0..20).for_each(|_| cluster.world.break_some_connections(FAR.follower));
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "during", "with trips of {trip} ms");
     }
     Ok(())
 }
@@ -198,16 +202,20 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
         assert_eq!(read_on(&mut cluster, reader, id)?, "during");
     }
     fall_back(&mut cluster)?;
-    assert_eq!(gist(cluster.read(FAR.follower, get(kept))?), "before", "a new connection gets the replica's");
+    assert_eq!(
+        data_or_error(cluster.read(FAR.follower, get(kept))?),
+        "before",
+        "a new connection gets the replica's"
+    );
     assert_eq!(read_on(&mut cluster, reader, kept)?, "during");
 
     // The follower returns to a far stream, which no longer updates the entry, and then falls back a second time.
     cluster.world.reconnect(&[FAR.follower], &[HOME.leader, NEAR.leader]);
     cluster.world.reconnect(&[HOME.leader, NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
-    let write = cluster.model.ledger.enter(put(released, "later"), false).expect("its data is new");
-    let ticket = cluster.send_write(reader, write, None);
-    assert_eq!(cluster.reply(ticket)?.code(), None);
+    let write = cluster.model.registry.register(put(released, "later"), false).expect("its data is new");
+    let command_id = cluster.send_write(reader, write, None);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
     fall_back(&mut cluster)?;
     assert_eq!(read_on(&mut cluster, reader, released)?, "UNAVAILABLE");
     Ok(())
@@ -217,14 +225,14 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
 fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
     let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
     let (writer, user) = (cluster.connect(HOME.follower), Some(0));
-    let write = cluster.model.ledger.enter(put(id, "during"), false).expect("its data is new");
-    let ticket = cluster.send_write(writer, write, user);
-    assert_eq!(cluster.reply(ticket)?.code(), None);
+    let write = cluster.model.registry.register(put(id, "during"), false).expect("its data is new");
+    let command_id = cluster.send_write(writer, write, user);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
     cluster.run_for(SECOND)?;
 
     cluster.world.isolate(&FAR.nodes());
     let read = Read { options: Options { session: user, ..Options::default() }, ..get(id) };
-    assert_eq!(gist(cluster.read(FAR.follower, read)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, read)?), "UNAVAILABLE");
     Ok(())
 }
 
@@ -233,11 +241,11 @@ fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_th
     let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
     cluster.read(FAR.follower, get(id))?;
     save(&mut cluster, HOME.follower, put(id, "during"))?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.heal()?;
-    cluster.await_well()?;
+    cluster.await_healthy()?;
 
-    let resumes = cluster.world.wiretap().into_iter().filter_map(|(from, to, message)| match message {
+    let resumes = cluster.world.take_captured().into_iter().filter_map(|(from, to, message)| match message {
         Message::Stream { shard: SHARD, event: StreamEvent::Opened { missed, .. } } if to == FAR.follower => {
             Some((from, missed.is_some()))
         }
@@ -246,11 +254,11 @@ fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_th
     assert_eq!(resumes.collect::<Vec<_>>(), [(FAR.leader, true)]);
 
     cluster.run_for(SECOND)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.run_for(2 * SECOND)?;
     let leaves_region = |(from, to, message): &(NodeId, NodeId, Message)| {
         *from == FAR.follower && *to != FAR.leader && *message != Message::Ping
     };
-    assert!(!cluster.world.wiretap().iter().any(leaves_region));
+    assert!(!cluster.world.take_captured().iter().any(leaves_region));
     Ok(())
 }

@@ -5,12 +5,12 @@ use liana_follower::ClientId;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, Map, NodeId, Version};
-use liana_sim::clients::{Options, Read, Receipt, Reply};
+use liana_sim::clients::{CommandId, Options, Read, Reply};
 use liana_sim::history::Value;
-use liana_sim::world::Plan;
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, Micros};
 
-use crate::cast::{get, put};
+use crate::fixtures::{get, put};
 
 const FOLLOWERS: usize = 3;
 const IDS: Id = 6;
@@ -20,8 +20,8 @@ const USER: usize = 0;
 struct Call {
     read: Read,
     /// The true version of the newest answer that the client had returned when the call began, or of the user's last write.
-    floor: Version,
-    commands: Vec<(usize, Receipt)>,
+    min_version: Version,
+    commands: Vec<(usize, CommandId)>,
     discards: u8,
     before_fresh: Known,
 }
@@ -30,7 +30,7 @@ struct HedgingClient {
     connections: Vec<ClientId>,
     progress: [Progress; FOLLOWERS],
     /// Every command that has no reply yet, with its follower.
-    owed: Vec<(usize, Receipt)>,
+    unanswered: Vec<(usize, CommandId)>,
     monitor: Monitor,
     budget: Budget,
     versions: Versions,
@@ -43,12 +43,12 @@ struct HedgingClient {
 
 impl HedgingClient {
     fn new(connections: Vec<ClientId>) -> HedgingClient {
-        let (progress, owed, budget, versions, calls, returned) = Default::default();
+        let (progress, unanswered, budget, versions, calls, returned) = Default::default();
         let monitor = Monitor::new(FOLLOWERS);
         HedgingClient {
             connections,
             progress,
-            owed,
+            unanswered,
             monitor,
             budget,
             versions,
@@ -64,16 +64,16 @@ impl HedgingClient {
         followers.find(|&at| !self.monitor.advice(at).avoid).expect("at most half are avoided")
     }
 
-    fn send(&mut self, follower: usize, read: Read, cluster: &mut Cluster) -> (usize, Receipt) {
+    fn send(&mut self, follower: usize, read: Read, cluster: &mut Cluster) -> (usize, CommandId) {
         self.progress[follower].sent += 1;
-        let receipt = cluster.send_read(self.connections[follower], read);
-        self.owed.push((follower, cluster.keep(receipt)));
-        (follower, receipt)
+        let command_id = cluster.send_read(self.connections[follower], read);
+        self.unanswered.push((follower, cluster.keep_reply(command_id)));
+        (follower, command_id)
     }
 
     fn begin(&mut self, id: Id, session: Option<usize>, cluster: &mut Cluster) {
-        let floor = match session {
-            Some(user) => cluster.clients.knowledge.sessions[user].floors.of(Key::object(id)),
+        let min_version = match session {
+            Some(user) => cluster.clients.observations.sessions[user].min_versions.of(Key::object(id)),
             None => self.returned.get(&id).copied().unwrap_or(0),
         };
         let read = Read { options: Options { session, ..Options::default() }, ..get(id) };
@@ -81,7 +81,7 @@ impl HedgingClient {
         let command = self.send(self.healthy_from(id as usize), read.clone(), cluster);
         self.calls.push(Call {
             read,
-            floor,
+            min_version,
             commands: vec![command],
             discards: 0,
             before_fresh: Known::default(),
@@ -89,14 +89,16 @@ impl HedgingClient {
     }
 
     fn tick(&mut self, cluster: &mut Cluster) {
-        for (follower, receipt) in std::mem::take(&mut self.owed) {
-            match cluster.clients.kept[&receipt].clone() {
-                Some(reply) => self.take_reply((follower, receipt), &reply, cluster),
-                None => self.owed.push((follower, receipt)),
+        for (follower, command_id) in std::mem::take(&mut self.unanswered) {
+            match cluster.clients.kept_replies[&command_id].clone() {
+                Some(reply) => self.take_reply((follower, command_id), &reply, cluster),
+                None => self.unanswered.push((follower, command_id)),
             }
         }
-        self.monitor
-            .tick(|at| Progress { is_awaited: self.owed.iter().any(|it| it.0 == at), ..self.progress[at] });
+        self.monitor.tick(|at| Progress {
+            is_awaited: self.unanswered.iter().any(|it| it.0 == at),
+            ..self.progress[at]
+        });
         for at in 0..self.calls.len() {
             let (last, _) = *self.calls[at].commands.last().expect("a call has a command");
             if self.monitor.advice(last).hedge && self.budget.try_hedge(1) {
@@ -113,7 +115,7 @@ impl HedgingClient {
         }
     }
 
-    fn take_reply(&mut self, command: (usize, Receipt), reply: &Reply, cluster: &mut Cluster) {
+    fn take_reply(&mut self, command: (usize, CommandId), reply: &Reply, cluster: &mut Cluster) {
         self.progress[command.0].replied += 1;
         let Some(at) = self.calls.iter().position(|call| call.commands.contains(&command)) else { return };
         let mut call = self.calls.swap_remove(at);
@@ -127,7 +129,7 @@ impl HedgingClient {
             true => self.versions.admit_fresh(id, version, command.0 as u16, call.before_fresh),
             false => self.versions.admit(id, version, command.0 as u16),
         };
-        let Err(older) = outcome else { return self.check_returned(id, version, call.floor, cluster) };
+        let Err(older) = outcome else { return self.check_returned(id, version, call.min_version, cluster) };
         (self.discards, call.discards) = (self.discards + 1, call.discards + 1);
         (call.read.options.fresh, call.before_fresh) =
             (call.discards > RETRIES_BEFORE_FRESH, self.versions.known(id));
@@ -136,12 +138,13 @@ impl HedgingClient {
     }
 
     /// An absent object is taken for the first absence that the floor allows.
-    fn check_returned(&mut self, id: Id, version: Option<Version>, floor: Version, cluster: &Cluster) {
+    fn check_returned(&mut self, id: Id, version: Option<Version>, min_version: Version, cluster: &Cluster) {
         let mut states =
-            cluster.model.items.states(Key::object(id)).iter().filter(|state| state.version >= floor);
+            cluster.model.items.states(Key::object(id)).iter().filter(|state| state.version >= min_version);
         let state = states
             .find(|state| version.map_or(matches!(state.value, Value::Nothing), |it| it == state.version));
-        let state = state.unwrap_or_else(|| panic!("object {id} went back from {floor} to {version:?}"));
+        let state =
+            state.unwrap_or_else(|| panic!("object {id} went back from {min_version} to {version:?}"));
         let newest = self.returned.entry(id).or_default();
         *newest = state.version.max(*newest);
     }
@@ -149,9 +152,9 @@ impl HedgingClient {
 
 /// Returns how many reads were hedged, and how many answers were discarded.
 fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
-    let mut dice = fastrand::Rng::with_seed(seed);
+    let mut random = fastrand::Rng::with_seed(seed);
     let spec = ClusterSpec::uniform(1, 1, FOLLOWERS + 1, Survive::Nothing);
-    let mut cluster = Cluster::ready(Plan { spec, ..Plan::roomy(1, Survive::Nothing) })?;
+    let mut cluster = Cluster::ready(Setup { spec, ..Setup::standard(1, Survive::Nothing) })?;
     let mut followers: Vec<NodeId> = cluster.world.tier(Role::Follower);
     let writer = cluster.connect(followers.pop().expect("there is one more than the client uses"));
     let mut client =
@@ -160,19 +163,21 @@ fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
         if step % 100 == 0 {
             followers.iter().for_each(|&follower| cluster.world.resume(follower));
             cluster.world.reconnect_all();
-            cluster.world.isolate(&[followers[dice.usize(..FOLLOWERS)]]);
+            cluster.world.isolate(&[followers[random.usize(..FOLLOWERS)]]);
         } else if step % 100 == 50 {
-            cluster.world.pause(followers[dice.usize(..FOLLOWERS)]);
+            cluster.world.pause(followers[random.usize(..FOLLOWERS)]);
         }
-        let id = dice.u64(1..=IDS);
+        let id = random.u64(1..=IDS);
         let delete = Operation::Object { id, if_version: None, edit: ObjectEdit::Delete };
         if step % 5 == 0
-            && let Some(write) =
-                cluster.model.ledger.enter(if dice.u8(..4) == 0 { delete } else { put(id, step) }, false)
+            && let Some(write) = cluster
+                .model
+                .registry
+                .register(if random.u8(..4) == 0 { delete } else { put(id, step) }, false)
         {
             cluster.send_write(writer, write, Some(USER));
         }
-        client.begin(dice.u64(1..=IDS), (dice.u8(..50) == 0).then_some(USER), &mut cluster);
+        client.begin(random.u64(1..=IDS), (random.u8(..50) == 0).then_some(USER), &mut cluster);
         cluster.run_for(TICK.as_micros() as Micros)?;
         client.tick(&mut cluster);
     }

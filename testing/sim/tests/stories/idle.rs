@@ -4,7 +4,7 @@ use liana_protocol::peer::{Health, Message};
 use liana_sim::clients::{Options, Read};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 fn get_recent(id: Id, max_age: u64) -> Read {
     Read { options: Options { max_age: Some(max_age), ..Options::default() }, ..get(id) }
@@ -17,7 +17,7 @@ fn last_index(cluster: &Cluster) -> u64 {
 
 #[test]
 fn an_idle_shard_stays_current_with_hardly_an_entry_and_then_takes_a_write() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     let before = last_index(&cluster);
     for _ in 0..1000 {
@@ -31,22 +31,22 @@ fn an_idle_shard_stays_current_with_hardly_an_entry_and_then_takes_a_write() -> 
 
 #[test]
 fn a_follower_of_an_idle_shard_meets_maxage_without_asking_the_primary() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     cluster.run_for(10 * SECOND)?;
-    cluster.world.wiretap();
-    assert_eq!(gist(cluster.read(FAR.follower, get_recent(id, 1000))?), "saved");
-    assert!(!cluster.world.wiretap().iter().any(|heard| matches!(heard.2, Message::Propose(_))));
+    cluster.world.take_captured();
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_recent(id, 1000))?), "saved");
+    assert!(!cluster.world.take_captured().iter().any(|captured| matches!(captured.2, Message::Propose(_))));
     Ok(())
 }
 
 #[test]
 fn a_primary_that_is_paused_during_a_round_does_not_take_the_late_responses_for_recent() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "old");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "old");
     cluster.run_for(2 * SECOND)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     let is_request = |(from, _, message): &(_, _, Message)| {
         let step = if let Message::SharedHeartbeat(SharedHeartbeat { step, .. }) = message {
             Some(step)
@@ -55,7 +55,7 @@ fn a_primary_that_is_paused_during_a_round_does_not_take_the_late_responses_for_
         };
         *from == HOME.leader && matches!(step, Some(HeartbeatStep::Request(_)))
     };
-    while !cluster.world.wiretap().iter().any(is_request) {
+    while !cluster.world.take_captured().iter().any(is_request) {
         cluster.run_for(MS)?;
     }
 
@@ -68,6 +68,6 @@ fn a_primary_that_is_paused_during_a_round_does_not_take_the_late_responses_for_
     cluster.run_for(2 * SECOND)?;
     cluster.world.resume(HOME.leader);
     cluster.run_for(500 * MS)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get_recent(id, 2000))?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_recent(id, 2000))?), "UNAVAILABLE");
     Ok(())
 }

@@ -2,10 +2,10 @@ use liana_follower::Interest;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Health, Message};
-use liana_sim::world::Pace;
+use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 fn log_length(cluster: &Cluster, node: NodeId) -> usize {
     cluster.world.store(node).and_then(|store| store.replica(SHARD)).map_or(0, |it| it.log_span().count())
@@ -13,37 +13,37 @@ fn log_length(cluster: &Cluster, node: NodeId) -> usize {
 
 #[test]
 fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snapshot() -> Checked {
-    let mut plan = three_regions();
-    (plan.leader.store.log_entries, plan.leader.store.snapshot_chunk_bytes) = (20, 256);
-    let (mut cluster, id) = begin(plan)?;
+    let mut setup = three_regions();
+    (setup.leader.store.log_entries, setup.leader.store.snapshot_chunk_bytes) = (20, 256);
+    let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, FAR.follower, put(id, "before"))?;
 
     cluster.world.isolate(&FAR.nodes());
     for other in cluster.ids_on(SHARD).take(100) {
         save(&mut cluster, HOME.follower, put(other, "during"))?;
     }
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "before");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "before");
 
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.heal()?;
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "during");
-    let is_chunk = |heard: &(_, _, _)| {
-        matches!(heard.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "during");
+    let is_chunk = |captured: &(_, _, _)| {
+        matches!(captured.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
     };
-    assert!(cluster.world.wiretap().into_iter().filter(is_chunk).count() > 10);
-    cluster.await_well()?;
+    assert!(cluster.world.take_captured().into_iter().filter(is_chunk).count() > 10);
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
 #[test]
 fn a_shard_that_wakes_passes_over_a_near_replica_that_is_behind_unless_there_is_no_other() -> Checked {
     for (healed, expected) in [(true, "during"), (false, "before")] {
-        let mut plan = three_regions();
-        plan.interest = Interest::OnDemand { linger: 5000 };
-        let store = &mut plan.leader.store;
+        let mut setup = three_regions();
+        setup.interest = Interest::OnDemand { linger: 5000 };
+        let store = &mut setup.leader.store;
         (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 64, 200);
-        let (mut cluster, id) = begin(plan)?;
+        let (mut cluster, id) = start_cluster(setup)?;
         save(&mut cluster, HOME.follower, put(id, "before"))?;
         cluster.run_for(10 * SECOND)?;
 
@@ -56,16 +56,16 @@ fn a_shard_that_wakes_passes_over_a_near_replica_that_is_behind_unless_there_is_
         }
         cluster.run_for(6 * SECOND)?;
         assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Behind));
-        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), expected);
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), expected);
     }
     Ok(())
 }
 
 #[test]
 fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
-    let mut plan = three_regions();
-    plan.leader.store.log_entries = 40;
-    let (mut cluster, id) = begin(plan)?;
+    let mut setup = three_regions();
+    setup.leader.store.log_entries = 40;
+    let (mut cluster, id) = start_cluster(setup)?;
 
     cluster.world.kill(FAR.leader);
     for round in 0..500 {
@@ -78,19 +78,19 @@ fn logs_stay_short_with_a_voter_down_and_with_no_majority() -> Checked {
     Ok(())
 }
 
-fn snapshots_heard(cluster: &mut Cluster) -> usize {
-    let is_chunk = |heard: &(_, _, _)| {
-        matches!(heard.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
+fn snapshot_chunks_sent(cluster: &mut Cluster) -> usize {
+    let is_chunk = |captured: &(_, _, _)| {
+        matches!(captured.2, Message::Group { shard: SHARD, message: GroupMessage::Snapshot(_) })
     };
-    cluster.world.wiretap().into_iter().filter(is_chunk).count()
+    cluster.world.take_captured().into_iter().filter(is_chunk).count()
 }
 
 #[test]
 fn the_log_is_kept_for_a_replica_that_is_away_through_restarts_of_the_others_and_dropped_once_it_is_back()
 -> Checked {
-    let mut plan = three_regions();
-    (plan.leader.store.log_tail_bytes, plan.leader.store.log_summary_entries) = (1 << 10, 8);
-    let (mut cluster, id) = begin(plan)?;
+    let mut setup = three_regions();
+    (setup.leader.store.log_tail_bytes, setup.leader.store.log_summary_entries) = (1 << 10, 8);
+    let (mut cluster, id) = start_cluster(setup)?;
     let write = |cluster: &mut Cluster, mut rounds: std::ops::Range<u32>| {
         rounds.try_for_each(|round| save(cluster, HOME.follower, put(id, format!("{round:500}"))))
     };
@@ -101,11 +101,11 @@ fn the_log_is_kept_for_a_replica_that_is_away_through_restarts_of_the_others_and
     write(&mut cluster, 200..400)?;
     cluster.run_for(600 * SECOND)?;
     [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.heal()?;
     cluster.run_for(20 * SECOND)?;
-    cluster.await_well()?;
-    assert_eq!(snapshots_heard(&mut cluster), 0);
+    cluster.await_healthy()?;
+    assert_eq!(snapshot_chunks_sent(&mut cluster), 0);
     assert!([HOME, NEAR, FAR].iter().all(|region| log_length(&cluster, region.leader) < 200));
     cluster.audit()
 }
@@ -113,20 +113,20 @@ fn the_log_is_kept_for_a_replica_that_is_away_through_restarts_of_the_others_and
 #[test]
 fn a_replica_that_is_away_for_longer_than_either_limit_of_the_log_is_sent_a_snapshot() -> Checked {
     for (log_age, log_bytes) in [(5000, 1 << 30), (3_600_000, 20 << 10)] {
-        let mut plan = three_regions();
-        let store = &mut plan.leader.store;
+        let mut setup = three_regions();
+        let store = &mut setup.leader.store;
         (store.log_age, store.log_bytes, store.log_summary_entries) = (log_age, log_bytes, 8);
-        let (mut cluster, id) = begin(plan)?;
+        let (mut cluster, id) = start_cluster(setup)?;
         cluster.world.kill(FAR.leader);
         for round in 0..200 {
             save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
             cluster.run_for(100 * MS)?;
         }
         assert!(log_length(&cluster, HOME.leader).max(log_length(&cluster, NEAR.leader)) < 80);
-        cluster.world.wiretap();
+        cluster.world.take_captured();
         cluster.world.heal()?;
-        cluster.await_well()?;
-        assert!(snapshots_heard(&mut cluster) > 0);
+        cluster.await_healthy()?;
+        assert!(snapshot_chunks_sent(&mut cluster) > 0);
         cluster.audit()?;
     }
     Ok(())
@@ -134,13 +134,13 @@ fn a_replica_that_is_away_for_longer_than_either_limit_of_the_log_is_sent_a_snap
 
 #[test]
 fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> Checked {
-    let mut plan = three_regions();
-    plan.leader.store.append_bytes = 1 << 10;
-    let (mut cluster, id) = begin(plan)?;
+    let mut setup = three_regions();
+    setup.leader.store.append_bytes = 1 << 10;
+    let (mut cluster, id) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);
     (0..300).try_for_each(|round| save(&mut cluster, HOME.follower, put(id, format!("{round:1000}"))))?;
 
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.start(FAR.leader)?;
     let mut bursts = Vec::new();
     for _ in 0..200 {
@@ -151,25 +151,25 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
             }
             _ => 0,
         };
-        bursts.push(cluster.world.wiretap().into_iter().map(writes_in).sum::<usize>());
+        bursts.push(cluster.world.take_captured().into_iter().map(writes_in).sum::<usize>());
     }
     assert!(bursts.iter().all(|&writes| writes < 40), "{bursts:?}");
     assert!((300..310).contains(&bursts.iter().sum::<usize>()), "{bursts:?}");
-    cluster.await_well()
+    cluster.await_healthy()
 }
 
 #[test]
 fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() -> Checked {
-    let mut plan = three_regions();
-    (plan.leader.store.append_bytes, plan.leader.store.prefetch_bytes) = (1 << 10, 1 << 10);
-    let pace = Pace { read: 50 * MS, ..plan.pace };
-    let (mut cluster, _) = begin(plan)?;
+    let mut setup = three_regions();
+    (setup.leader.store.append_bytes, setup.leader.store.prefetch_bytes) = (1 << 10, 1 << 10);
+    let latencies = Latencies { read: 50 * MS, ..setup.latencies };
+    let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);
     for (round, id) in cluster.ids_on(SHARD).take(400).enumerate() {
         save(&mut cluster, HOME.follower, put(id, format!("{round:1000}")))?;
     }
 
-    cluster.world.set_pace(FAR.leader, pace);
+    cluster.world.set_latencies(FAR.leader, latencies);
     cluster.world.start(FAR.leader)?;
     for _ in 0..400 {
         cluster.run_for(100 * MS)?;
@@ -178,19 +178,20 @@ fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() 
         let unapplied = replica.log_span().end - replica.applied().index;
         assert!(unapplied < 100, "{unapplied} entries wait in its memory");
     }
-    cluster.await_well()
+    cluster.await_healthy()
 }
 
 /// Raft is told of only part of what they acknowledge, which must not leave the window full for good.
 #[test]
 fn recovering_voters_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
-    let mut plan = three_regions();
-    plan.leader.store.append_bytes = 1 << 10;
-    let (mut cluster, id) = begin(plan)?;
+    let mut setup = three_regions();
+    setup.leader.store.append_bytes = 1 << 10;
+    let (mut cluster, id) = start_cluster(setup)?;
     [NEAR.leader, FAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
     let client = cluster.connect(HOME.follower);
     for round in 0..90 {
-        let write = cluster.model.ledger.enter(put(id, format!("{round:1000}")), false).expect("it is new");
+        let write =
+            cluster.model.registry.register(put(id, format!("{round:1000}")), false).expect("it is new");
         cluster.send_write(client, write, None);
         cluster.run_for(9 * MS)?;
     }

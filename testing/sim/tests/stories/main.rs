@@ -2,23 +2,23 @@
 //! against the true history all along.
 
 mod caches;
-mod cast;
 mod damage;
+mod damage_fixtures;
 mod disks;
 mod elections;
 mod fallback;
+mod fixtures;
 mod hedging;
 mod idle;
-mod injuries;
 mod logs;
+mod membership_changes;
 mod moves;
 mod prefetch;
+mod reconfiguration;
 mod recovery;
-mod regrouping;
 mod replay;
 mod restarts;
 mod second_copy;
-mod shapes;
 mod snapshots;
 mod subscriptions;
 mod writes;

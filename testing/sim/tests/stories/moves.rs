@@ -2,17 +2,17 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};
-use liana_sim::world::Plan;
-use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND, newcomer};
+use liana_sim::world::Setup;
+use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND, add_node};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The nearest regions are 40 ms apart.
 const LOCAL: Micros = 20 * MS;
 
 fn five_regions(copies: usize) -> Checked<Cluster> {
     let spec = ClusterSpec { copies, ..ClusterSpec::uniform(5, copies, 1, Survive::Region) };
-    Cluster::ready(Plan { spec, ..three_regions() })
+    Cluster::ready(Setup { spec, ..three_regions() })
 }
 
 /// Every follower misses on every shard, again and again, while writes keep the shards moving.
@@ -27,23 +27,24 @@ impl Readers {
     }
 
     fn miss_once(&mut self, cluster: &mut Cluster) -> Checked {
-        let (followers, mut receipts) = (cluster.world.tier(Role::Follower), Vec::new());
+        let (followers, mut command_ids) = (cluster.world.tier(Role::Follower), Vec::new());
         for (shard, id) in self.ids.iter_mut().flat_map(Iterator::next).enumerate() {
             for &follower in &followers {
                 let client = cluster.connect(follower);
-                let receipt = cluster.send_read(client, get(id));
-                receipts.push((cluster.keep(receipt), client, follower, shard));
+                let command_id = cluster.send_read(client, get(id));
+                command_ids.push((cluster.keep_reply(command_id), client, follower, shard));
             }
-            let write = cluster.model.ledger.enter(put(id, id), false).expect("the id is new");
+            let write = cluster.model.registry.register(put(id, id), false).expect("the id is new");
             let client = cluster.connect(followers[shard]);
             cluster.send_write(client, write, None);
         }
         cluster.run_for(LOCAL)?;
-        for (receipt, client, follower, shard) in receipts {
-            let (reply, now) = (cluster.clients.kept.remove(&receipt).flatten(), cluster.world.now());
+        for (command_id, client, follower, shard) in command_ids {
+            let (reply, now) =
+                (cluster.clients.kept_replies.remove(&command_id).flatten(), cluster.world.now());
             let answered = reply.is_some_and(|reply| reply.code().is_none());
             assert!(answered, "at {now} us, a miss of node {follower} on shard {shard} is late");
-            cluster.clients.hang_up(client, &mut cluster.world);
+            cluster.clients.disconnect(client, &mut cluster.world);
         }
         Ok(())
     }
@@ -54,7 +55,7 @@ impl Readers {
 
     fn miss_during(&mut self, edit: Edit, cluster: &mut Cluster) -> Checked {
         let (mut operator, began) = (Operator::new(cluster.world.now(), cluster), cluster.world.now());
-        operator.orders = vec![edit];
+        operator.edits = vec![edit];
         while !operator.is_done(cluster.world.topology()) {
             assert!(cluster.world.now() < began + 60 * SECOND, "the change never ends");
             operator.act(cluster)?;
@@ -69,7 +70,7 @@ fn no_miss_leaves_its_region_or_waits_while_replicas_and_homes_move() -> Checked
     for region in 0..5 {
         let mut cluster = five_regions(1)?;
         let (mut readers, old) = (Readers::new(&cluster), 2 * NodeId::from(region));
-        let add = newcomer(cluster.world.topology(), region, Role::Leader);
+        let add = add_node(cluster.world.topology(), region, Role::Leader);
         for edit in [add, Edit::Remove(old), Edit::Drain(region), Edit::Undrain(region)] {
             readers.miss_during(edit, &mut cluster)?;
         }
@@ -82,8 +83,8 @@ fn with_two_copies_no_miss_waits_while_each_leader_restarts() -> Checked {
     let mut cluster = five_regions(2)?;
     let mut readers = Readers::new(&cluster);
     for leader in cluster.world.tier(Role::Leader) {
-        cluster.world.warn(leader);
-        while !cluster.world.has_parted(leader) {
+        cluster.world.begin_shutdown(leader);
+        while !cluster.world.is_ready_to_stop(leader) {
             readers.miss_once(&mut cluster)?;
         }
         cluster.world.kill(leader);
@@ -100,13 +101,13 @@ fn a_region_s_only_leader_answers_misses_for_as_long_as_it_hands_over() -> Check
         let mut cluster = five_regions(1)?;
         let mut readers = Readers::new(&cluster);
         readers.miss_for(SECOND, &mut cluster)?;
-        cluster.world.warn(leader);
-        let is_leading =
+        cluster.world.begin_shutdown(leader);
+        let is_primary =
             |cluster: &Cluster| cluster.world.store(leader).is_some_and(|it| it.has_primary_to_hand_over());
-        while is_leading(&cluster) {
+        while is_primary(&cluster) {
             readers.miss_once(&mut cluster)?;
         }
-        assert!(cluster.run_until(1200 * MS, |cluster| cluster.world.has_parted(leader))?);
+        assert!(cluster.run_until(1200 * MS, |cluster| cluster.world.is_ready_to_stop(leader))?);
     }
     Ok(())
 }

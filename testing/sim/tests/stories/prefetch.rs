@@ -1,22 +1,22 @@
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_sim::clients::{FRIEND, Receipt};
-use liana_sim::world::Pace;
+use liana_sim::clients::{CommandId, FRIEND};
+use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::Store;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
-fn send(cluster: &mut Cluster, operation: Operation) -> Receipt {
-    let (client, write) = (cluster.connect(HOME.follower), cluster.model.ledger.enter(operation, false));
-    let receipt = cluster.send_write(client, write.expect("it is new"), None);
-    cluster.keep(receipt)
+fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
+    let (client, write) = (cluster.connect(HOME.follower), cluster.model.registry.register(operation, false));
+    let command_id = cluster.send_write(client, write.expect("it is new"), None);
+    cluster.keep_reply(command_id)
 }
 
 #[test]
 fn an_update_finds_the_object_that_was_made_while_its_row_was_being_read() -> Checked {
-    let plan = three_regions();
-    let (mut cluster, id) = begin(plan.clone())?;
-    cluster.world.set_pace(HOME.leader, Pace { read: SECOND, ..plan.pace });
+    let setup = three_regions();
+    let (mut cluster, id) = start_cluster(setup.clone())?;
+    cluster.world.set_latencies(HOME.leader, Latencies { read: SECOND, ..setup.latencies });
 
     // Both entries are in the log before the read that finds no object has finished.
     let created = send(&mut cluster, put(id, "made"));
@@ -26,13 +26,13 @@ fn an_update_finds_the_object_that_was_made_while_its_row_was_being_read() -> Ch
 
     assert_eq!(cluster.reply(created)?.code(), None);
     assert_eq!(cluster.reply(updated)?.code(), None);
-    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "updated");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "updated");
     cluster.audit()
 }
 
 #[test]
 fn no_replica_reads_the_disk_on_its_own_thread_to_apply_ordinary_writes() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let blocking_reads = |cluster: &Cluster| {
         [HOME, NEAR, FAR].map(|region| {
             cluster.world.store(region.leader).unwrap().iter().map(Store::blocking_reads).sum::<u64>()

@@ -9,8 +9,8 @@ use liana_sim::world::{BadBlock, World};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::{Space, keys_of_inventory};
 
-use crate::cast::*;
-use crate::injuries::*;
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
 
 fn link(id1: Id, kind: LinkType, id2: Id, data: impl ToString) -> Operation {
     Operation::Link { id1, kind, id2, edit: LinkEdit::Add { time: Some(id2), data: data.to_string().into() } }
@@ -27,11 +27,11 @@ fn add(cluster: &mut Cluster) -> Checked<Id> {
 
 #[test]
 fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_works() -> Checked {
-    let (mut cluster, id) = begin(voter_and_learner())?;
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
     save(&mut cluster, HOME.follower, put(id, "on the learner"))?;
     cluster.run_for(SECOND)?;
-    cluster.world.cut(&[HOME.leader], &NEAR.nodes());
-    let write = cluster.model.ledger.enter(put(id, "lost"), false).expect("its data is new");
+    cluster.world.block_packets(&[HOME.leader], &NEAR.nodes());
+    let write = cluster.model.registry.register(put(id, "lost"), false).expect("its data is new");
     cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
     cluster.run_for(5 * SECOND)?;
 
@@ -41,18 +41,18 @@ fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_wor
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
 
     let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
-    assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "on the learner");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, with_token)?), "on the learner");
     save(&mut cluster, HOME.follower, put(id, "in the new history"))
 }
 
 /// No survivor has seen the lost write, so the new history starts ten minutes below its version.
 #[test]
 fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Checked {
-    let (mut cluster, id) = begin(lone_server())?;
+    let (mut cluster, id) = start_cluster(lone_server())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let old_disk = cluster.world.back_up(HOME.leader);
     cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
-    let write = cluster.model.ledger.enter(put(id, "lost"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(id, "lost"), false).expect("its data is new");
     cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
 
     cluster.world.set_clock(HOME.leader, 0);
@@ -63,7 +63,7 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
     recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
 
     let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
-    assert_eq!(gist(cluster.read(HOME.follower, with_token)?), "saved");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, with_token)?), "saved");
     Ok(())
 }
 
@@ -71,10 +71,10 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
 #[test]
 fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Checked {
     for chosen in [NEAR.leader, FAR.leader] {
-        let mut plan = three_regions();
-        let store = &mut plan.leader.store;
+        let mut setup = three_regions();
+        let store = &mut setup.leader.store;
         (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
-        let (mut cluster, id) = begin(plan)?;
+        let (mut cluster, id) = start_cluster(setup)?;
         cluster.world.kill(FAR.leader);
         for (round, id) in cluster.ids_on(SHARD).take(40).enumerate() {
             save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
@@ -108,14 +108,14 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
 /// The voter that is left has the write in its log, but was never told of its commit.
 #[test]
 fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
-    let write = cluster.model.ledger.enter(put(id, "acknowledged"), false).expect("its data is new");
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let write = cluster.model.registry.register(put(id, "acknowledged"), false).expect("its data is new");
     let client = cluster.connect(HOME.follower);
-    let receipt = cluster.send_write(client, write, None);
-    cluster.keep(receipt);
+    let command_id = cluster.send_write(client, write, None);
+    cluster.keep_reply(command_id);
     cluster.run_for(30 * MS)?;
-    cluster.world.cut(&[HOME.leader], &[NEAR.leader, FAR.leader]);
-    assert_eq!(cluster.reply(receipt)?.code(), None);
+    cluster.world.block_packets(&[HOME.leader], &[NEAR.leader, FAR.leader]);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
 
     wipe(&mut cluster, &[HOME.leader, FAR.leader])?;
     cluster.run_for(5 * SECOND)?;
@@ -123,13 +123,13 @@ fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Che
     assert_refuses(&mut cluster, id)?;
     assert!(cluster.world.copies(NEAR.leader, SHARD)?[0].unapplied > 0);
     recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
-    assert_eq!(gist(cluster.read(HOME.follower, get(id))?), "acknowledged");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "acknowledged");
     Ok(())
 }
 
 #[test]
 fn a_lone_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> Checked {
-    let (mut cluster, id) = begin(lone_server())?;
+    let (mut cluster, id) = start_cluster(lone_server())?;
     (1..=100).try_for_each(|id2| save(&mut cluster, HOME.follower, link(id, TAG, id2, id2)))?;
 
     // The rows end with the list's 100 links, and then their 100 times.
@@ -154,13 +154,13 @@ fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Ch
     flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
-    assert_ne!(gist(cluster.read(HOME.follower, get(id))?), "nil");
+    assert_ne!(data_or_error(cluster.read(HOME.follower, get(id))?), "nil");
     Ok(())
 }
 
 #[test]
 fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_them() -> Checked {
-    let (mut cluster, id) = begin(lone_server())?;
+    let (mut cluster, id) = start_cluster(lone_server())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     let old_version = cluster.model.items.latest(Key::object(id)).version;
     let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
@@ -177,7 +177,7 @@ fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_
 
 #[test]
 fn damage_to_the_inventory_that_nobody_has_found_does_not_stop_a_recovery() -> Checked {
-    let (mut cluster, id) = begin(voter_and_learner())?;
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
     wipe(&mut cluster, &[HOME.leader])?;
     assert_refuses(&mut cluster, id)?;
 
@@ -208,7 +208,7 @@ fn two_recoveries_from_the_same_old_disk_do_not_hand_out_the_same_ids() -> Check
 /// Each write is acknowledged only once the model has seen its inverse saved.
 #[test]
 fn inverse_writes_arrive_in_both_directions_after_a_shard_has_lost_some() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let friends: Vec<_> = cluster.ids_on(SHARD + 1).take(8).collect();
     let befriend = |cluster: &mut Cluster, round: &str| {
         friends
@@ -235,9 +235,9 @@ fn inverse_writes_arrive_in_both_directions_after_a_shard_has_lost_some() -> Che
 
 #[test]
 fn a_follower_that_sleeps_through_a_recovery_does_not_keep_its_cache() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
-    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "unreadable");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "unreadable");
     cluster.run_for(SECOND)?;
     cluster.world.pause(FAR.follower);
 
@@ -249,14 +249,14 @@ fn a_follower_that_sleeps_through_a_recovery_does_not_keep_its_cache() -> Checke
 
     cluster.world.resume(FAR.follower);
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "nil");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "nil");
     Ok(())
 }
 
 /// On that disk the chosen node is still the only voter, so it could elect itself and commit over the group's writes.
 #[test]
 fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
     cluster.run_for(SECOND)?;
     flip_bit_in_object(&mut cluster, NEAR.leader, id);
@@ -271,10 +271,10 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
     save(&mut cluster, HOME.follower, put(id, "in the new history"))?;
 
     cluster.world.isolate(&[HOME.leader]);
-    put_back(&mut cluster, old_disk)?;
+    restart_with_disks(&mut cluster, old_disk)?;
     cluster.run_for(5 * SECOND)?;
     cluster.world.reconnect_all();
-    cluster.await_well()?;
-    assert_eq!(gist(cluster.read(HOME.follower, get_fresh(id))?), "in the new history");
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "in the new history");
     cluster.audit()
 }

@@ -3,14 +3,14 @@
 use liana_follower::Interest;
 use liana_model::Id;
 use liana_model::cluster::{ClusterSpec, Survive};
-use liana_sim::world::Plan;
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The far region has been down while "before" became "during".
 fn far_region_down() -> Checked<(Cluster, Id)> {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     cluster.run_for(2 * SECOND)?;
     FAR.nodes().into_iter().for_each(|node| cluster.world.kill(node));
@@ -28,10 +28,10 @@ fn it_does_not_serve_the_old_copy_while_the_others_are_slow_to_speak() -> Checke
 
     let client = cluster.connect(FAR.follower);
     let read = cluster.send_read(client, get(id));
-    cluster.keep(read);
+    cluster.keep_reply(read);
     cluster.run_for(300 * MS)?;
     [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.resume(node));
-    let answer = gist(cluster.reply(read)?);
+    let answer = data_or_error(cluster.reply(read)?);
     assert!(["during", "OVERLOADED"].contains(&answer.as_str()), "{answer}");
     Ok(())
 }
@@ -45,14 +45,14 @@ fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
 
     let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
     let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
-    assert_eq!(gist(cluster.reply(last)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.reply(last)?), "UNAVAILABLE");
     assert_eq!(cluster.clients.counts.failed, failed + 12_000);
     Ok(())
 }
 
 #[test]
 fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_come() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, FAR.follower, put(id, "before"))?;
     cluster.world.isolate(&FAR.nodes());
     cluster.world.kill(FAR.follower);
@@ -61,18 +61,18 @@ fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_co
 
     let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
     let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
-    assert_eq!(gist(cluster.reply(last)?), "before");
+    assert_eq!(data_or_error(cluster.reply(last)?), "before");
     assert_eq!(cluster.clients.counts.failed, failed);
     Ok(())
 }
 
 #[test]
 fn a_leader_that_comes_back_in_a_cut_answers_from_its_own_disk_and_not_from_an_old_one() -> Checked {
-    let asleep = Interest::OnDemand { linger: 5000 };
+    let on_demand = Interest::OnDemand { linger: 5000 };
     for (interest, is_old) in
-        [Interest::Everything, asleep].into_iter().flat_map(|it| [(it, false), (it, true)])
+        [Interest::Everything, on_demand].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
-        let (mut cluster, id) = begin(Plan { interest, ..three_regions() })?;
+        let (mut cluster, id) = start_cluster(Setup { interest, ..three_regions() })?;
         save(&mut cluster, HOME.follower, put(id, "old"))?;
         cluster.run_for(SECOND)?;
         let old_disk = cluster.world.back_up(FAR.leader);
@@ -86,7 +86,10 @@ fn a_leader_that_comes_back_in_a_cut_answers_from_its_own_disk_and_not_from_an_o
         }
         cluster.world.start(FAR.leader)?;
         cluster.run_for(5 * SECOND)?;
-        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), if is_old { "UNAVAILABLE" } else { "new" });
+        assert_eq!(
+            data_or_error(cluster.read(FAR.follower, get(id))?),
+            if is_old { "UNAVAILABLE" } else { "new" }
+        );
     }
     Ok(())
 }
@@ -94,7 +97,8 @@ fn a_leader_that_comes_back_in_a_cut_answers_from_its_own_disk_and_not_from_an_o
 #[test]
 fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checked {
     let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
-    let (mut cluster, id) = begin(Plan { spec: ClusterSpec { shards: 3, ..spec }, ..three_regions() })?;
+    let (mut cluster, id) =
+        start_cluster(Setup { spec: ClusterSpec { shards: 3, ..spec }, ..three_regions() })?;
     let [leader, restarted, _survivor] = cluster.world.region(2)[..] else { panic!("it has three nodes") };
     save(&mut cluster, restarted, put(id, "before"))?;
     cluster.run_for(SECOND)?;
@@ -104,6 +108,6 @@ fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checke
         cluster.world.cut_power(node);
         cluster.world.start(node)?;
     }
-    assert_eq!(gist(cluster.read(restarted, get(id))?), "before");
+    assert_eq!(data_or_error(cluster.read(restarted, get(id))?), "before");
     Ok(())
 }

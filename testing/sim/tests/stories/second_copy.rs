@@ -4,10 +4,10 @@ use liana_model::cluster::{ClusterSpec, Survive};
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::world::{Pace, Plan};
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
-use crate::cast::{SHARD, begin, get, gist, put, save, three_regions};
+use crate::fixtures::{SHARD, data_or_error, get, put, save, start_cluster, three_regions};
 
 const HOME_FOLLOWER: NodeId = 2;
 /// The last region, whose follower is paired with its first leader for [`SHARD`].
@@ -18,17 +18,17 @@ const FOLLOWER: NodeId = 8;
 /// That many objects say "before". Neither the follower nor the leaders have them cached.
 fn two_copies(objects: usize) -> Checked<(Cluster, Vec<Id>)> {
     let spec = ClusterSpec { copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
-    let (mut cluster, _) = begin(Plan { spec, ..three_regions() })?;
+    let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
     let ids: Vec<_> = cluster.ids_on(SHARD).take(objects).collect();
     ids.iter().try_for_each(|&id| save(&mut cluster, HOME_FOLLOWER, put(id, "before")))?;
     cluster.run_for(2 * SECOND)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     Ok((cluster, ids))
 }
 
 fn timed_read(cluster: &mut Cluster, id: Id) -> Checked<(String, Micros)> {
     let began = cluster.world.now();
-    let answer = gist(cluster.read(FOLLOWER, get(id))?);
+    let answer = data_or_error(cluster.read(FOLLOWER, get(id))?);
     Ok((answer, cluster.world.now() - began))
 }
 
@@ -37,7 +37,7 @@ fn new_sources(cluster: &mut Cluster) -> Vec<NodeId> {
     let opens = |message: &Message| {
         matches!(message, Message::Stream { shard: SHARD, event: StreamEvent::Opened { .. } })
     };
-    let messages = cluster.world.wiretap().into_iter();
+    let messages = cluster.world.take_captured().into_iter();
     messages.filter(|(_, to, message)| *to == FOLLOWER && opens(message)).map(|(from, ..)| from).collect()
 }
 
@@ -68,15 +68,15 @@ fn an_answer_that_is_newer_than_the_stream_is_not_used() -> Checked {
 
         let client = cluster.connect(FOLLOWER);
         let first = cluster.send_read(client, get(ids[0]));
-        cluster.keep(first);
+        cluster.keep_reply(first);
         cluster.run_for(100 * MS)?;
         let is_answer = |(from, _, message): &(NodeId, NodeId, Message)| {
             *from == SECOND_COPY && matches!(message, Message::HedgeAnswer(it) if !it.states.is_empty())
         };
-        assert!(cluster.world.wiretap().iter().any(is_answer));
+        assert!(cluster.world.take_captured().iter().any(is_answer));
         cluster.world.reconnect(&[PAIRED], &[FOLLOWER]);
         cluster.world.reconnect(&[FOLLOWER], &[PAIRED]);
-        assert_eq!(gist(cluster.reply(first)?), "before", "or the next read would go back");
+        assert_eq!(data_or_error(cluster.reply(first)?), "before", "or the next read would go back");
     }
     Ok(())
 }
@@ -85,26 +85,26 @@ fn an_answer_that_is_newer_than_the_stream_is_not_used() -> Checked {
 fn a_second_copy_that_is_behind_the_follower_does_not_answer() -> Checked {
     let (mut cluster, ids) = two_copies(1)?;
     let leaders: Vec<NodeId> = cluster.world.others(&[SECOND_COPY, FOLLOWER]);
-    cluster.world.cut(&leaders, &[SECOND_COPY]);
+    cluster.world.block_packets(&leaders, &[SECOND_COPY]);
     let client = cluster.connect(FOLLOWER);
-    let write = cluster.model.ledger.enter(put(ids[0], "during"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(ids[0], "during"), false).expect("its data is new");
     let write = cluster.send_write(client, write, None);
     assert_eq!(cluster.reply(write)?.code(), None);
 
     cluster.world.pause(PAIRED);
     let read = cluster.send_read(client, get(ids[0]));
-    cluster.keep(read);
+    cluster.keep_reply(read);
     cluster.run_for(200 * MS)?;
     cluster.world.resume(PAIRED);
-    assert_eq!(gist(cluster.reply(read)?), "during");
+    assert_eq!(data_or_error(cluster.reply(read)?), "during");
     Ok(())
 }
 
 #[test]
 fn a_follower_leaves_a_leader_with_a_slow_disk_and_later_returns_to_it() -> Checked {
     let (mut cluster, ids) = two_copies(40)?;
-    let healthy = cluster.world.plan().pace;
-    cluster.world.set_pace(PAIRED, Pace { read: 2 * SECOND, ..healthy });
+    let healthy = cluster.world.setup().latencies;
+    cluster.world.set_latencies(PAIRED, Latencies { read: 2 * SECOND, ..healthy });
     for &id in &ids {
         let (answer, waited) = timed_read(&mut cluster, id)?;
         assert!(answer == "before" && waited <= 80 * MS, "{answer} after {waited} us");
@@ -112,7 +112,7 @@ fn a_follower_leaves_a_leader_with_a_slow_disk_and_later_returns_to_it() -> Chec
     }
     assert_eq!(new_sources(&mut cluster), [SECOND_COPY]);
 
-    cluster.world.set_pace(PAIRED, healthy);
+    cluster.world.set_latencies(PAIRED, healthy);
     cluster.run_for(35 * SECOND)?;
     assert_eq!(new_sources(&mut cluster), [PAIRED]);
     Ok(())

@@ -3,23 +3,23 @@ use std::collections::BTreeSet;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Health, Message};
-use liana_sim::world::Pace;
+use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The far leader has just returned, and needs a snapshot that takes about ten seconds. It is close to the near one.
 fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
-    let mut plan = three_regions();
-    plan.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
-    let store = &mut plan.leader.store;
+    let mut setup = three_regions();
+    setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
+    let store = &mut setup.leader.store;
     (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
-    let (mut cluster, _) = begin(plan)?;
+    let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);
     for (round, id) in cluster.ids_on(SHARD).take(100).enumerate() {
         save(&mut cluster, HOME.follower, put(id, format!("{round:500}")))?;
     }
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.start(FAR.leader)?;
     Ok(cluster)
 }
@@ -30,7 +30,7 @@ fn chunks(cluster: &mut Cluster) -> Vec<(NodeId, u64)> {
         Message::Group { shard: SHARD, message: GroupMessage::Snapshot(chunk) } => Some((from, chunk.number)),
         _ => None,
     };
-    cluster.world.wiretap().into_iter().filter_map(chunk_in).collect()
+    cluster.world.take_captured().into_iter().filter_map(chunk_in).collect()
 }
 
 fn senders(chunks: &[(NodeId, u64)]) -> BTreeSet<NodeId> {
@@ -46,13 +46,13 @@ fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_cut() -> Checke
 
     cluster.world.isolate(&[FAR.leader]);
     cluster.run_for(20 * SECOND)?;
-    cluster.world.wiretap();
+    cluster.world.take_captured();
     cluster.world.heal()?;
     cluster.run_for(15 * SECOND)?;
     let after = chunks(&mut cluster);
     assert!(after.iter().all(|&(_, number)| number + 5 > before.len() as u64), "{after:?}");
     assert_eq!([senders(&before), senders(&after)], [[NEAR.leader].into(), [NEAR.leader].into()]);
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
@@ -62,12 +62,12 @@ fn the_primary_sends_the_snapshot_if_the_nearest_replica_cannot_reach_the_receiv
     cluster.run_for(4 * SECOND)?;
     assert_eq!(senders(&chunks(&mut cluster)), [NEAR.leader].into());
 
-    cluster.world.cut(&[NEAR.leader], &[FAR.leader]);
+    cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
     cluster.run_for(30 * SECOND)?;
     assert!(senders(&chunks(&mut cluster)).contains(&HOME.leader));
     assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
     cluster.world.heal()?;
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     cluster.audit()
 }
 
@@ -77,7 +77,7 @@ fn a_snapshot_starts_again_if_either_end_restarts() -> Checked {
         let mut cluster = far_leader_needs_a_snapshot()?;
         cluster.run_for(4 * SECOND)?;
         cluster.world.cut_power(node);
-        cluster.world.wiretap();
+        cluster.world.take_captured();
         cluster.world.start(node)?;
         cluster.run_for(30 * SECOND)?;
         assert!(chunks(&mut cluster).iter().any(|&(_, number)| number == 0));
@@ -93,14 +93,14 @@ fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_
     let mut cluster = far_leader_needs_a_snapshot()?;
     let id = cluster.ids_on(SHARD).nth(99).expect("ids do not run out");
     cluster.run_for(SECOND)?;
-    cluster.world.set_pace(FAR.leader, Pace { sync: 900 * MS, ..cluster.world.plan().pace });
+    cluster.world.set_latencies(FAR.leader, Latencies { sync: 900 * MS, ..cluster.world.setup().latencies });
     let reports_snapshot = |(from, to, message): &(NodeId, NodeId, Message)| match message {
         Message::Heartbeat { replicas, .. } if (*from, *to) == (FAR.leader, FAR.follower) => {
             replicas.iter().any(|it| it.shard == SHARD && it.may_answer && it.position.entry.index > 100)
         }
         _ => false,
     };
-    while !cluster.world.wiretap().iter().any(reports_snapshot) {
+    while !cluster.world.take_captured().iter().any(reports_snapshot) {
         assert!(cluster.world.now() < 120 * SECOND, "the snapshot never arrived");
         cluster.run_for(10 * MS)?;
     }
@@ -109,6 +109,6 @@ fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_
     cluster.world.cut_power(FAR.leader);
     cluster.world.start(FAR.leader)?;
     cluster.run_for(5 * SECOND)?;
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?).trim(), "99");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?).trim(), "99");
     Ok(())
 }

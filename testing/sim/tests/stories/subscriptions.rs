@@ -1,17 +1,17 @@
 use liana_follower::{Interest, UnsubscribePolicy};
 use liana_model::Id;
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::world::Plan;
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Writes the object at home, and returns whether the far follower was told of it.
-fn is_heard(cluster: &mut Cluster, id: Id, data: usize) -> Checked<bool> {
-    cluster.world.wiretap();
+fn is_sent_to_far_follower(cluster: &mut Cluster, id: Id, data: usize) -> Checked<bool> {
+    cluster.world.take_captured();
     save(cluster, HOME.follower, put(id, data))?;
     cluster.run_for(600 * MS)?;
-    Ok(cluster.world.wiretap().into_iter().any(|(_, to, message)| match message {
+    Ok(cluster.world.take_captured().into_iter().any(|(_, to, message)| match message {
         Message::Stream { event: StreamEvent::Advance { changes, .. }, .. } => {
             to == FAR.follower && changes.iter().any(|change| change.key.id == id)
         }
@@ -24,30 +24,31 @@ fn a_follower_hears_of_an_item_only_while_it_is_read() -> Checked {
     // With no room for single items, it is a whole slot that is held.
     for items_per_slot in [32, 0] {
         let unsubscribe_policy = UnsubscribePolicy { items_per_slot, grace: 500, few_followers: 0 };
-        let (mut cluster, id) = begin(Plan { unsubscribe_policy, ..three_regions() })?;
-        assert!(!is_heard(&mut cluster, id, 0)?);
+        let (mut cluster, id) = start_cluster(Setup { unsubscribe_policy, ..three_regions() })?;
+        assert!(!is_sent_to_far_follower(&mut cluster, id, 0)?);
 
         for data in 1..10 {
             (0..2).try_for_each(|_| cluster.read(FAR.follower, get(id)).map(drop))?;
-            assert!(is_heard(&mut cluster, id, data)?);
+            assert!(is_sent_to_far_follower(&mut cluster, id, data)?);
         }
-        (10..70).try_for_each(|data| is_heard(&mut cluster, id, data).map(drop))?;
-        assert!(!is_heard(&mut cluster, id, 70)?);
-        assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "70");
+        (10..70).try_for_each(|data| is_sent_to_far_follower(&mut cluster, id, data).map(drop))?;
+        assert!(!is_sent_to_far_follower(&mut cluster, id, 70)?);
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "70");
     }
     Ok(())
 }
 
 #[test]
 fn in_a_region_that_is_cut_off_a_shard_wakes_at_once() -> Checked {
-    let (mut cluster, id) = begin(Plan { interest: Interest::OnDemand { linger: 5000 }, ..three_regions() })?;
+    let (mut cluster, id) =
+        start_cluster(Setup { interest: Interest::OnDemand { linger: 5000 }, ..three_regions() })?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     cluster.run_for(SECOND)?;
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(3 * SECOND)?;
 
     let asked_at = cluster.world.now();
-    assert_eq!(gist(cluster.read(FAR.follower, get(id))?), "before");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "before");
     assert!(cluster.world.now() - asked_at < 100 * MS);
     Ok(())
 }

@@ -1,17 +1,18 @@
 use liana_model::command::{LinkEdit, Operation, Outcome, Refusal};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
-use liana_sim::clients::{FRIEND, Receipt};
+use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// Keys are dropped an era of seven minutes at a time, so this one is written just before an era ends.
 #[test]
 fn a_retry_takes_effect_once_after_five_minutes_a_failover_and_a_jump_of_every_clock() -> Checked {
-    let (mut cluster, _) = begin(three_regions())?;
+    let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.run_for(415 * SECOND)?;
-    let add = cluster.model.ledger.enter(Operation::Add { kind: "post".into(), data: "once".into() }, true);
+    let add =
+        cluster.model.registry.register(Operation::Add { kind: "post".into(), data: "once".into() }, true);
     let send = |cluster: &mut Cluster, client| cluster.send_write(client, add.expect("it is new"), None);
     let first = cluster.call(HOME.follower, send)?;
 
@@ -26,17 +27,17 @@ fn a_retry_takes_effect_once_after_five_minutes_a_failover_and_a_jump_of_every_c
 
 #[test]
 fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let client = cluster.connect(FAR.follower);
     let send = |cluster: &mut Cluster, data: &str| {
-        let write = cluster.model.ledger.enter(put(id, data), false).expect("it is new");
-        let receipt = cluster.send_write(client, write, None);
-        cluster.keep(receipt)
+        let write = cluster.model.registry.register(put(id, data), false).expect("it is new");
+        let command_id = cluster.send_write(client, write, None);
+        cluster.keep_reply(command_id)
     };
 
     // The first write fills the link to home, so the second is refused. The third leaves before that is known.
     cluster.world.congest(FAR.leader, Some(0));
-    cluster.world.cut(&[FAR.leader], &[FAR.follower]);
+    cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
     cluster.world.pause(FAR.leader);
     let [_, second] = ["first", "second"].map(|data| send(&mut cluster, data));
     cluster.run_for(5 * MS)?;
@@ -48,48 +49,48 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     cluster.world.reconnect_all();
 
     assert_eq!(cluster.reply(third)?.code(), None);
-    assert_eq!(gist(cluster.reply(second)?), "UNAVAILABLE");
-    assert_eq!(gist(cluster.read(FAR.follower, get_fresh(id))?), "third");
+    assert_eq!(data_or_error(cluster.reply(second)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "third");
     Ok(())
 }
 
 /// Sends a write that [`SHARD`] orders, and that the shard homed in [`FAR`] must mirror.
-fn unfriend(cluster: &mut Cluster) -> Receipt {
+fn unfriend(cluster: &mut Cluster) -> CommandId {
     unfriend_from(cluster, cluster.ids_on(SHARD).next().unwrap())
 }
 
-fn unfriend_from(cluster: &mut Cluster, id1: Id) -> Receipt {
+fn unfriend_from(cluster: &mut Cluster, id1: Id) -> CommandId {
     let link = |id2| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
     let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
     let link = cluster.ids_on(2).map(link).find(is_ours).unwrap();
     send(cluster, link)
 }
 
-fn send(cluster: &mut Cluster, operation: Operation) -> Receipt {
-    let (client, write) = (cluster.connect(NEAR.follower), cluster.model.ledger.enter(operation, false));
-    let receipt = cluster.send_write(client, write.expect("it is new"), None);
-    cluster.keep(receipt)
+fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
+    let (client, write) = (cluster.connect(NEAR.follower), cluster.model.registry.register(operation, false));
+    let command_id = cluster.send_write(client, write.expect("it is new"), None);
+    cluster.keep_reply(command_id)
 }
 
 #[test]
 fn a_write_that_waits_for_its_mirror_outlasts_a_handover_and_holds_up_no_other() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.pause(FAR.leader);
     let slow = unfriend(&mut cluster);
     cluster.run_for(100 * MS)?;
-    cluster.world.warn(HOME.leader);
+    cluster.world.begin_shutdown(HOME.leader);
     cluster.run_for(1400 * MS)?;
 
     save(&mut cluster, NEAR.follower, put(id, "meanwhile"))?;
-    assert_eq!(cluster.clients.kept[&slow], None);
+    assert_eq!(cluster.clients.kept_replies[&slow], None);
     assert_eq!(cluster.reply(slow)?.code(), None);
     Ok(())
 }
 
 #[test]
 fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failover() -> Checked {
-    let (mut cluster, _) = begin(three_regions())?;
-    cluster.world.cut(&[NEAR.leader], &[NEAR.follower]);
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.world.block_packets(&[NEAR.leader], &[NEAR.follower]);
     cluster.run_for(4 * SECOND)?;
 
     cluster.world.reconnect_all();
@@ -101,17 +102,17 @@ fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failo
 
 #[test]
 fn a_write_is_given_up_as_soon_as_its_relay_loses_the_leader() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.pause(HOME.leader);
     let write = send(&mut cluster, put(id, "stranded"));
     cluster.run_for(2300 * MS)?;
-    assert_eq!(cluster.clients.kept[&write].as_ref().and_then(|reply| reply.code()), Some("UNKNOWN"));
+    assert_eq!(cluster.clients.kept_replies[&write].as_ref().and_then(|reply| reply.code()), Some("UNKNOWN"));
     Ok(())
 }
 
 #[test]
 fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() -> Checked {
-    let (mut cluster, _) = begin(three_regions())?;
+    let (mut cluster, _) = start_cluster(three_regions())?;
     for id1 in cluster.ids_on(SHARD).take(3) {
         let write = unfriend_from(&mut cluster, id1);
         assert_eq!(cluster.reply(write)?.code(), None);
@@ -126,12 +127,12 @@ fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() 
 
 #[test]
 fn a_write_of_an_item_that_its_follower_does_not_hold_takes_one_round_trip() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
-    cluster.world.wiretap();
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.world.take_captured();
     for round in 0..10 {
         save(&mut cluster, HOME.follower, put(id, round))?;
     }
-    let messages = cluster.world.wiretap();
+    let messages = cluster.world.take_captured();
     let count = |is_wanted: fn(&Message) -> bool| messages.iter().filter(|(.., it)| is_wanted(it)).count();
     assert_eq!(count(|message| matches!(message, Message::Propose(_))), 10);
     assert_eq!(count(|message| matches!(message, Message::AwaitWatermark { .. })), 0);
@@ -140,22 +141,22 @@ fn a_write_of_an_item_that_its_follower_does_not_hold_takes_one_round_trip() -> 
 
 #[test]
 fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_later() -> Checked {
-    let mut plan = three_regions();
-    plan.leader.store.proposal_bytes = 0;
-    let (mut cluster, _) = begin(plan)?;
-    cluster.world.wiretap();
+    let mut setup = three_regions();
+    setup.leader.store.proposal_bytes = 0;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.world.take_captured();
     let (client, ids) = (cluster.connect(HOME.follower), cluster.ids_on(SHARD).take(12_000));
     let send = |id| {
-        let write = cluster.model.ledger.enter(put(id, "x"), false).expect("it is new");
-        let receipt = cluster.send_write(client, write, None);
-        cluster.keep(receipt)
+        let write = cluster.model.registry.register(put(id, "x"), false).expect("it is new");
+        let command_id = cluster.send_write(client, write, None);
+        cluster.keep_reply(command_id)
     };
-    for receipt in ids.map(send).collect::<Vec<_>>() {
-        assert_eq!(cluster.reply(receipt)?.code(), None);
+    for command_id in ids.map(send).collect::<Vec<_>>() {
+        assert_eq!(cluster.reply(command_id)?.code(), None);
     }
     let is_refusal = |(.., message): &(NodeId, NodeId, Message)| {
         matches!(message, Message::Outcome { outcome: Outcome::Refused(Refusal::Overloaded), .. })
     };
-    assert!(cluster.world.wiretap().iter().any(is_refusal), "the primary took them all at once");
+    assert!(cluster.world.take_captured().iter().any(is_refusal), "the primary took them all at once");
     Ok(())
 }

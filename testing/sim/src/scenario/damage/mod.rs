@@ -1,52 +1,52 @@
 //! The seeds of `liana-sim --damage`, which check promise 9.
 //!
-//! - `injury`: draws what happens to one disk.
-//! - `decay`: injures disks at random times, but leaves a majority of each shard's voters intact.
+//! - `disk_damage`: draws what happens to one disk.
+//! - `minority_damage`: injures disks at random times, but leaves a majority of each shard's voters intact.
 //! - `repair`: the trials with such damage. Every check of the other seeds applies, and nothing may be lost.
-//! - `disaster`: injures a majority.
-//! - `verdict`: the shards concerned must refuse, and the others must serve.
-//! - `restoration`: an operator recovers the shards that were lost.
+//! - `majority_damage`: injures a majority.
+//! - `loss_checks`: the shards concerned must refuse, and the others must serve.
+//! - `operator_recovery`: an operator recovers the shards that were lost.
 
-pub(super) mod decay;
-mod disaster;
-mod injury;
+mod disk_damage;
+mod loss_checks;
+mod majority_damage;
+pub(super) mod minority_damage;
+mod operator_recovery;
 mod repair;
-mod restoration;
-mod verdict;
 
 use super::run::run_scenario;
-use super::stage::Stage;
-use super::tally::Tally;
+use super::state::Scenario;
+use super::totals::Totals;
 use crate::violation::Checked;
 
 /// The same seed always gives the same run. With `trace`, all that happens in it is printed.
-pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Tally> {
-    run_scenario(seed, trace, play)
+pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Totals> {
+    run_scenario(seed, trace, run_trials)
 }
 
-fn play(stage: &mut Stage) -> Checked {
-    stage.cluster.boot()?;
-    stage.traffic.load(&mut stage.cluster);
-    stage.be_calm()?;
-    if stage.dice.one_in(4) {
-        repair::one_replica(stage)?;
-        stage.be_calm()?;
+fn run_trials(scenario: &mut Scenario) -> Checked {
+    scenario.cluster.boot()?;
+    scenario.traffic.load(&mut scenario.cluster);
+    scenario.run_without_faults()?;
+    if scenario.random.one_in(4) {
+        repair::one_replica(scenario)?;
+        scenario.run_without_faults()?;
     }
-    let has_disaster = stage.dice.one_in(2);
-    if !has_disaster || stage.dice.one_in(4) {
-        repair::in_a_storm(stage)?;
-        stage.be_calm()?;
+    let has_majority_damage = scenario.random.one_in(2);
+    if !has_majority_damage || scenario.random.one_in(4) {
+        repair::among_faults(scenario)?;
+        scenario.run_without_faults()?;
     }
-    for _ in 0..if has_disaster { stage.dice.pick(&[1, 1, 1, 2]) } else { 0 } {
-        let aftermath = disaster::strike(stage)?;
-        if !restoration::restore(aftermath, stage)? {
+    for _ in 0..if has_majority_damage { scenario.random.pick(&[1, 1, 1, 2]) } else { 0 } {
+        let aftermath = majority_damage::inject(scenario)?;
+        if !operator_recovery::recover_lost_shards(aftermath, scenario)? {
             return Ok(());
         }
-        stage.be_calm()?;
+        scenario.run_without_faults()?;
     }
-    if has_disaster && stage.dice.one_in(6) {
-        repair::in_a_storm(stage)?;
-        stage.be_calm()?;
+    if has_majority_damage && scenario.random.one_in(6) {
+        repair::among_faults(scenario)?;
+        scenario.run_without_faults()?;
     }
-    stage.come_to_rest()
+    scenario.check_final_state()
 }

@@ -6,80 +6,80 @@ use liana_model::recovery::CopyState;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
 
-use super::decay::Decay;
-use super::injury::{Injury, draw_block_in, is_damaged};
+use super::disk_damage::{DiskDamage, draw_block_in, is_damaged};
+use super::minority_damage::MinorityDamage;
 use crate::clients::Expectations;
 use crate::cluster::Cluster;
 use crate::scenario::operator::Operator;
-use crate::scenario::stage::Stage;
-use crate::scenario::{reshaping, storm};
+use crate::scenario::state::Scenario;
+use crate::scenario::{random_faults, reconfiguration};
 use crate::time::{MS, Micros, SECOND};
-use crate::violation::{Checked, Promise, demand};
+use crate::violation::{Checked, Promise, check};
 
-const GLANCE: Micros = 100 * MS;
+const POLL_INTERVAL: Micros = 100 * MS;
 const WATCHED_FOR: Micros = 5 * SECOND;
 
 /// One bad block in a calm cluster. The other shards must not notice, even on the same node.
-pub fn one_replica(stage: &mut Stage) -> Checked {
-    let topology = stage.cluster.world.topology().clone();
-    let shard = stage.dice.pick(&topology.shards().collect::<Vec<_>>());
+pub fn one_replica(scenario: &mut Scenario) -> Checked {
+    let topology = scenario.cluster.world.topology().clone();
+    let shard = scenario.random.pick(&topology.shards().collect::<Vec<_>>());
     let group = topology.group(shard);
-    let node = stage.dice.pick(&group.replicas().collect::<Vec<_>>());
-    let block = draw_block_in(shard, node, &stage.cluster.world, &mut stage.dice);
+    let node = scenario.random.pick(&group.replicas().collect::<Vec<_>>());
+    let block = draw_block_in(shard, node, &scenario.cluster.world, &mut scenario.random);
     let Some(block) = block.filter(|_| group.voters != [node]) else { return Ok(()) };
 
     let others: Vec<_> = topology.shards().filter(|&other| other != shard).collect();
-    stage.cluster.clients.excuse();
-    stage.cluster.model.losses.excused.insert(shard);
-    stage.cluster.clients.expect(serving(others.clone()));
-    stage.cluster.world.damage(node, block);
-    stage.tally.count(Injury::BadBlock);
-    let scrub_at = stage.dice.roll(..SECOND / GLANCE);
-    for glance in 0..WATCHED_FOR / GLANCE {
-        if glance == scrub_at {
-            stage.cluster.world.scrub(node);
+    scenario.cluster.clients.allow_failures();
+    scenario.cluster.model.data_loss.excused.insert(shard);
+    scenario.cluster.clients.expect(serving(others.clone()));
+    scenario.cluster.world.damage(node, block);
+    scenario.totals.count(DiskDamage::BadBlock);
+    let scrub_at = scenario.random.in_range(..SECOND / POLL_INTERVAL);
+    for poll in 0..WATCHED_FOR / POLL_INTERVAL {
+        if poll == scrub_at {
+            scenario.cluster.world.scrub(node);
         }
-        stage.run_for(GLANCE)?;
+        scenario.run_for(POLL_INTERVAL)?;
         for &other in &others {
-            let health = stage.cluster.health(node, other);
-            demand!(
+            let health = scenario.cluster.health(node, other);
+            check!(
                 health.is_none_or(|health| health == Health::Current),
                 Promise::NoSilentLoss,
                 "damage to shard {shard} has left shard {other} {health:?} on {node}"
             );
         }
     }
-    stage.cluster.model.losses.excused.clear();
-    stage.check_convergence()?;
-    check_repaired(&stage.cluster)
+    scenario.cluster.model.data_loss.excused.clear();
+    scenario.check_convergence()?;
+    check_repaired(&scenario.cluster)
 }
 
 /// Damage of every kind among the other faults, and sometimes while the cluster changes its shape.
-pub fn in_a_storm(stage: &mut Stage) -> Checked {
-    let reshapes = stage.dice.one_in(4);
-    stage.cluster.clients.excuse();
-    stage.decay = Some(Decay::new(stage.dice.fork(), reshapes));
-    if reshapes {
-        let mut operator = Operator::new(stage.dice.roll(..), &stage.cluster);
-        operator.whims = stage.dice.roll(1..=4);
-        stage.operator = Some(operator);
+pub fn among_faults(scenario: &mut Scenario) -> Checked {
+    let reconfigures = scenario.random.one_in(4);
+    scenario.cluster.clients.allow_failures();
+    scenario.minority_damage = Some(MinorityDamage::new(scenario.random.fork(), reconfigures));
+    if reconfigures {
+        let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
+        operator.random_edits = scenario.random.in_range(1..=4);
+        scenario.operator = Some(operator);
     }
-    let head_start = stage.dice.skewed(10 * SECOND);
-    stage.run_for(head_start)?;
-    storm::rage_with(storm::HARMLESS_FAULTS, stage)?;
+    let head_start = scenario.random.skewed(10 * SECOND);
+    scenario.run_for(head_start)?;
+    random_faults::run_with(random_faults::NON_DESTRUCTIVE_FAULTS, scenario)?;
 
-    stage.decay = None;
-    scrub_all(&mut stage.cluster);
-    if reshapes {
-        stage.cluster.world.heal()?;
-        reshaping::finish(stage)?;
+    scenario.minority_damage = None;
+    scrub_all(&mut scenario.cluster);
+    if reconfigures {
+        scenario.cluster.world.heal()?;
+        reconfiguration::finish(scenario)?;
     }
-    stage.recover()?;
-    discard_left_behind(&mut stage.cluster)?;
-    if reshapes {
-        reshaping::check_subscriptions(stage)?;
+    scenario.heal_and_check()?;
+    discard_left_behind(&mut scenario.cluster)?;
+    if reconfigures {
+        reconfiguration::check_members(scenario)?;
     }
-    check_repaired(&stage.cluster)
+    check_repaired(&scenario.cluster)
 }
 
 /// Discards the damaged copies that a node must keep because it cannot tell whether they are the last: those of a
@@ -88,7 +88,7 @@ pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
         let was_recovered = cluster.model.former.keys().any(|(of, _)| *of == shard);
-        for (node, copy) in cluster.survey(shard, &cluster.world.tier(Role::Leader))? {
+        for (node, copy) in cluster.list_copies(shard, &cluster.world.tier(Role::Leader))? {
             let is_unidentified = was_recovered && copy.position.history == HistoryId::UNKNOWN;
             if copy.state == CopyState::Damaged && (is_unidentified || !topology.group(shard).has(node)) {
                 cluster.discard(node, &copy)?;
@@ -113,7 +113,7 @@ pub fn check_repaired(cluster: &Cluster) -> Checked {
     let replicas = |node: NodeId| world.store(node).into_iter().flat_map(|store| store.replicas());
     for node in world.tier(Role::Leader) {
         for replica in replicas(node) {
-            demand!(
+            check!(
                 replica.quarantined_copies() == 0 && !is_damaged(replica.shard(), node, world),
                 Promise::Convergence,
                 "{node} is left with damage to shard {}, and {:?}",

@@ -13,44 +13,45 @@ use liana_store::{Reader, Replica, Store};
 use super::items::Value;
 use super::model::Model;
 use crate::time::Micros;
-use crate::violation::{Checked, Promise, broken, demand};
+use crate::violation::{Checked, Promise, check, violated};
 
 /// An entry of a true history, and the shard's version and nonce after it.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Committed {
+pub(super) struct CommittedEntry {
     pub term: u64,
     pub version: Version,
     pub nonce: u32,
     pub at: Micros,
 }
 
-impl Committed {
+impl CommittedEntry {
     pub fn is_at(&self, position: &ShardPosition) -> bool {
         (self.term, self.version, self.nonce) == (position.entry.term, position.version, position.nonce)
     }
 }
 
 /// By index.
-pub(super) type Log = Vec<Committed>;
+pub(super) type Log = Vec<CommittedEntry>;
 
-pub struct Witness {
+pub struct ReplicaChecker {
     /// For each shard, its present history and that history's log.
     pub(super) histories: Vec<HistoryId>,
     pub(super) logs: Vec<Log>,
     /// The logs of the histories that a recovery has replaced.
     pub(super) former: Map<(ShardId, HistoryId), Log>,
     /// By shard, history and term.
-    leaders: Map<(ShardId, HistoryId, u64), NodeId>,
+    primaries: Map<(ShardId, HistoryId, u64), NodeId>,
 }
 
-impl Witness {
-    pub fn new(shards: usize) -> Witness {
-        let (histories, logs) = (vec![HistoryId::NONE; shards], vec![vec![Committed::default()]; shards]);
-        Witness { histories, logs, former: Map::default(), leaders: Map::default() }
+impl ReplicaChecker {
+    pub fn new(shards: usize) -> ReplicaChecker {
+        let (histories, logs) =
+            (vec![HistoryId::NONE; shards], vec![vec![CommittedEntry::default()]; shards]);
+        ReplicaChecker { histories, logs, former: Map::default(), primaries: Map::default() }
     }
 
     pub fn elections(&self) -> usize {
-        self.leaders.len()
+        self.primaries.len()
     }
 
     /// Whether the replica has applied all that was committed before that time.
@@ -60,7 +61,7 @@ impl Witness {
     }
 
     /// To be called after each of a leader's turns.
-    pub fn watch(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
+    pub fn check_store(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {
             let (shard, history) = (replica.shard(), replica.history());
             let present = self.histories[usize::from(shard)];
@@ -69,12 +70,12 @@ impl Witness {
                 continue;
             }
             self.histories[usize::from(shard)] = history;
-            self.watch_log(node, replica, model, now)?;
+            self.check_log(node, replica, model, now)?;
             if let Some(Primary { term, .. }) = replica.primary().filter(|_| replica.is_primary()) {
                 // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
-                let first = self.leaders.insert((shard, history, term), node).unwrap_or(node);
-                demand!(
-                    first == node || model.losses.may_fork.contains(&shard),
+                let first = self.primaries.insert((shard, history, term), node).unwrap_or(node);
+                check!(
+                    first == node || model.data_loss.may_fork.contains(&shard),
                     Promise::OneLeader,
                     "{first} and {node} both lead term {term} of shard {shard}"
                 );
@@ -92,7 +93,7 @@ impl Witness {
         } else {
             present == HistoryId::NONE || history == present || self.former.contains_key(&(shard, history))
         };
-        demand!(
+        check!(
             is_accounted_for,
             Promise::Saved,
             "{node} has {history:?} of shard {shard}, and not {present:?}"
@@ -104,8 +105,8 @@ impl Witness {
     /// judged if the replica has noticed in the same turn, or has so far applied only the empty entry of a new term.
     fn has_forked(&self, replica: &Replica, model: &mut Model) -> bool {
         let (shard, position) = (replica.shard(), replica.position());
-        if !model.losses.may_fork.contains(&shard) || model.losses.forked.contains_key(&shard) {
-            return model.losses.forked.contains_key(&shard);
+        if !model.data_loss.may_fork.contains(&shard) || model.data_loss.forked.contains_key(&shard) {
+            return model.data_loss.forked.contains_key(&shard);
         }
         let log = &self.logs[usize::from(shard)];
         let index = position.entry.index.min(log.len() as u64 - 1);
@@ -126,28 +127,33 @@ impl Witness {
         has_left
     }
 
-    fn watch_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {
+    fn check_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {
         let (shard, LogPosition { term, index: applied }) = (replica.shard(), replica.applied());
         let log = &mut self.logs[usize::from(shard)];
         for index in log.len() as u64..=applied {
             let Some((term, entry)) = replica.applied_entry(index) else {
-                broken!(
+                violated!(
                     Promise::OneOrder,
                     "{node} is past entry {index} of shard {shard}, which nobody applied"
                 );
             };
             let nonce = entry.as_ref().map_or(log[log.len() - 1].nonce, |entry| entry.nonce);
             entry.map_or(Ok(()), |entry| model.apply(shard, entry, now))?;
-            log.push(Committed { term, version: model.shards[usize::from(shard)].version, nonce, at: now });
+            log.push(CommittedEntry {
+                term,
+                version: model.shards[usize::from(shard)].version,
+                nonce,
+                at: now,
+            });
         }
         let (truth, version) = (log[applied as usize], replica.watermark().version);
-        demand!(
+        check!(
             term == truth.term,
             Promise::Saved,
             "entry {applied} of shard {shard} was committed in term {}, but {node} has applied one of term {term}",
             truth.term
         );
-        demand!(
+        check!(
             version == truth.version,
             Promise::OneOrder,
             "after entry {applied}, shard {shard} should be at version {}, but on {node} it is at {version}",
@@ -161,8 +167,8 @@ impl Witness {
         let reader = store.reader();
         for key in model.items.keys() {
             let Some(replica) = store.replica(model.topology.shard_of(key.id)) else { continue };
-            demand!(
-                is_true(&reader, replica, key, model) == Some(true),
+            check!(
+                is_on_true_history(&reader, replica, key, model) == Some(true),
                 Promise::OneOrder,
                 "the store of {node} is wrong about {key:?}"
             );
@@ -182,7 +188,7 @@ fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
     Some(replica.position().nonce)
 }
 
-fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
+fn is_on_true_history(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
     let truth = model.items.last_where(key, |state| state.version <= replica.watermark().version);
     let item = reader.items(std::iter::once((replica.prefix(), key))).ok()?.pop()?;
     if key.is_object() {
@@ -198,7 +204,7 @@ fn is_true(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Optio
     let state = item.answer(&everything, usize::MAX).ok()?.pop()?;
     let list = List::decode(&state);
     let expected =
-        truth.links().iter().map(|link| (link.time, link.id2, &model.ledger.link_data(link.data)[..]));
+        truth.links().iter().map(|link| (link.time, link.id2, &model.registry.link_data(link.data)[..]));
     let same = list.links.map(|link| (link.position.time, link.position.id2, link.data)).eq(expected);
     Some(same && (list.version, list.count) == (truth.version, truth.links().len() as u64))
 }

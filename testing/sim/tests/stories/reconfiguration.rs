@@ -1,38 +1,38 @@
 use liana_model::cluster::{Edit, Role, Survive};
-use liana_sim::world::Plan;
-use liana_sim::{Checked, Cluster, MS, Micros, SECOND, newcomer};
+use liana_sim::world::Setup;
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 /// The sleeper's two old comrades have deleted their replicas and begun new ones, which would agree to anything.
 #[test]
 fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_group() -> Checked {
     for restarts in [false, true] {
-        let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
-        let (sleeper, comrades, abroad, follower) = (0, [1, 2], [4, 5, 6], 7);
+        let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+        let (paused_voter, old_peers, new_voters, follower) = (0, [1, 2], [4, 5, 6], 7);
         // With the other shard at home too, it is the sleeper's replica that will stay as the region's copy.
-        reshape(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
-        cluster.world.isolate(&[sleeper]);
-        cluster.world.pause(sleeper);
-        reshape(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
-        assert!(comrades.iter().all(|&node| cluster.health(node, SHARD).is_none()));
+        reconfigure(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
+        cluster.world.isolate(&[paused_voter]);
+        cluster.world.pause(paused_voter);
+        reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+        assert!(old_peers.iter().all(|&node| cluster.health(node, SHARD).is_none()));
         save(&mut cluster, follower, put(id, "written abroad"))?;
 
-        cluster.world.cut(&abroad, &comrades);
-        reshape(&mut cluster, &[Edit::Home(SHARD, 0)], 15 * SECOND)?;
-        assert!(comrades.iter().all(|&node| cluster.health(node, SHARD).is_some()));
+        cluster.world.block_packets(&new_voters, &old_peers);
+        reconfigure(&mut cluster, &[Edit::Home(SHARD, 0)], 15 * SECOND)?;
+        assert!(old_peers.iter().all(|&node| cluster.health(node, SHARD).is_some()));
         if restarts {
-            cluster.world.kill(sleeper);
-            cluster.world.start(sleeper)?;
+            cluster.world.kill(paused_voter);
+            cluster.world.start(paused_voter)?;
         }
         cluster.world.reconnect(&[0, 1, 2], &[0, 1, 2]);
-        cluster.world.resume(sleeper);
+        cluster.world.resume(paused_voter);
         cluster.run_for(15 * SECOND)?;
 
         cluster.world.heal()?;
-        reshape(&mut cluster, &[], 30 * SECOND)?;
-        cluster.await_well()?;
-        assert_eq!(gist(cluster.read(follower, get_fresh(id))?), "written abroad");
+        reconfigure(&mut cluster, &[], 30 * SECOND)?;
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "written abroad");
     }
     Ok(())
 }
@@ -41,28 +41,28 @@ fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_gro
 /// not know that, so only the shape's record of the arrival keeps the old group from electing a primary.
 #[test]
 fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_old_group() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
-    let (sleeper, restored, comrades, abroad, follower) = (0, 1, [1, 2], [4, 5, 6], 7);
-    reshape(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+    let (paused_voter, restored, old_peers, new_voters, follower) = (0, 1, [1, 2], [4, 5, 6], 7);
+    reconfigure(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
     let old_disk = cluster.world.back_up(restored);
-    cluster.world.isolate(&[sleeper]);
-    cluster.world.pause(sleeper);
-    reshape(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+    cluster.world.isolate(&[paused_voter]);
+    cluster.world.pause(paused_voter);
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
     save(&mut cluster, follower, put(id, "written abroad"))?;
 
-    cluster.world.cut(&abroad, &comrades);
-    reshape(&mut cluster, &[Edit::Home(SHARD, 0)], 15 * SECOND)?;
-    assert!(comrades.iter().all(|&node| cluster.health(node, SHARD).is_some()));
+    cluster.world.block_packets(&new_voters, &old_peers);
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 0)], 15 * SECOND)?;
+    assert!(old_peers.iter().all(|&node| cluster.health(node, SHARD).is_some()));
     cluster.world.swap_disk(restored, old_disk);
     cluster.world.start(restored)?;
     cluster.world.reconnect(&[0, 1, 2], &[0, 1, 2]);
-    cluster.world.resume(sleeper);
+    cluster.world.resume(paused_voter);
     cluster.run_for(15 * SECOND)?;
 
     cluster.world.heal()?;
-    reshape(&mut cluster, &[], 30 * SECOND)?;
-    cluster.await_well()?;
-    assert_eq!(gist(cluster.read(follower, get_fresh(id))?), "written abroad");
+    reconfigure(&mut cluster, &[], 30 * SECOND)?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "written abroad");
     cluster.audit()
 }
 
@@ -70,9 +70,9 @@ fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_
 #[test]
 fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked {
     for (lost, time) in (0..3).flat_map(|lost| (0..40).map(move |step| (lost, step * 250 * MS))) {
-        let (mut cluster, id) = begin(three_regions())?;
-        let edits = [newcomer(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
-        reshape(&mut cluster, &edits, time)?;
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        let edits = [add_node(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+        reconfigure(&mut cluster, &edits, time)?;
         cluster.world.region(lost).into_iter().for_each(|node| cluster.world.cut_power(node));
         cluster.run_for(4 * SECOND)?;
         let (began, survivor) = (cluster.world.now(), if lost == 2 { NEAR } else { FAR });
@@ -85,7 +85,7 @@ fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked 
 
 #[test]
 fn leaders_that_hand_over_before_they_stop_fail_no_write_and_hold_none_up_for_an_election() -> Checked {
-    let (mut cluster, id) = begin(three_regions())?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
     let keep_writing = |cluster: &mut Cluster, time: Micros| {
         let end = cluster.world.now() + time;
         for region in [HOME, NEAR, FAR].into_iter().cycle().take(999) {
@@ -98,12 +98,12 @@ fn leaders_that_hand_over_before_they_stop_fail_no_write_and_hold_none_up_for_an
         Checked::Ok(())
     };
     for region in [HOME, NEAR, FAR] {
-        cluster.world.warn(region.leader);
+        cluster.world.begin_shutdown(region.leader);
         keep_writing(&mut cluster, 2 * SECOND)?;
         cluster.world.kill(region.leader);
         keep_writing(&mut cluster, 2 * SECOND)?;
         cluster.world.start(region.leader)?;
         keep_writing(&mut cluster, 5 * SECOND)?;
     }
-    cluster.await_well()
+    cluster.await_healthy()
 }

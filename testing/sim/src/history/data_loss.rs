@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_model::ShardId;
 
 #[derive(Default)]
-pub struct Losses {
+pub struct DataLoss {
     /// Reads of these shards may be refused or stale, even while the other shards must serve.
     pub excused: BTreeSet<ShardId>,
     /// Every command on these shards must be refused.
@@ -27,7 +27,7 @@ pub struct Losses {
     pub recovering_from_fork: BTreeSet<ShardId>,
 }
 
-impl Losses {
+impl DataLoss {
     /// Whether a read of the shard may show a state that the model has never had.
     pub fn may_show_fork(&self, shard: ShardId) -> bool {
         self.forked.contains_key(&shard) || self.recovering_from_fork.contains(&shard)

@@ -6,9 +6,9 @@ use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, Key, Map, Version};
 
 use super::items::{Link, WriteId};
-use crate::violation::{Checked, Promise, broken, demand};
+use crate::violation::{Checked, Promise, check, violated};
 
-pub struct Write {
+pub struct RegisteredWrite {
     pub operation: Operation,
     pub once: bool,
     /// How often it was sent, how often refused, and how often it is in a log.
@@ -28,30 +28,30 @@ pub struct Effect {
     /// The state in which it left each item that it named, by version.
     pub items: Vec<(Key, Version)>,
     /// Its half on another shard is still to be done.
-    pub owed: bool,
+    pub pending: bool,
 }
 
 #[derive(Default)]
-pub struct Ledger {
-    pub writes: Vec<Write>,
+pub struct WriteRegistry {
+    pub writes: Vec<RegisteredWrite>,
     by_operation: Map<Vec<u8>, WriteId>,
 }
 
-impl Ledger {
+impl WriteRegistry {
     /// Returns `None` if there has been such a write already.
-    pub fn enter(&mut self, operation: Operation, once: bool) -> Option<WriteId> {
+    pub fn register(&mut self, operation: Operation, once: bool) -> Option<WriteId> {
         let id = self.writes.len();
         if *self.by_operation.entry(encode(&operation)).or_insert(id) != id {
             return None;
         }
         let (sent, refused, logged, conflicted, effect) = Default::default();
-        self.writes.push(Write { operation, once, sent, refused, logged, conflicted, effect });
+        self.writes.push(RegisteredWrite { operation, once, sent, refused, logged, conflicted, effect });
         Some(id)
     }
 
     pub fn logged(&mut self, operation: &Operation) -> Checked<WriteId> {
         let Some(&id) = self.by_operation.get(&encode(operation)) else {
-            broken!(Promise::OneOrder, "a log holds a write that nobody sent: {operation:?}");
+            violated!(Promise::OneOrder, "a log holds a write that nobody sent: {operation:?}");
         };
         self.writes[id].logged += 1;
         self.check_attempts(id).map(|()| id)
@@ -71,16 +71,16 @@ impl Ledger {
 
     /// Describes a link that was read from a disk or a log.
     pub fn link(&self, time: u64, id2: Id, data: &[u8]) -> Checked<Link> {
-        let adds = |write: &Write| matches!(&write.operation, Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } if sent == data);
+        let adds = |write: &RegisteredWrite| matches!(&write.operation, Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } if sent == data);
         match self.writes.iter().position(adds) {
             Some(data) => Ok(Link { time, id2, data }),
-            None => broken!(Promise::OneOrder, "the link to {id2} has data that nobody sent: {data:?}"),
+            None => violated!(Promise::OneOrder, "the link to {id2} has data that nobody sent: {data:?}"),
         }
     }
 
     fn check_attempts(&self, id: WriteId) -> Checked {
-        let Write { sent, refused, logged, .. } = self.writes[id];
-        demand!(
+        let RegisteredWrite { sent, refused, logged, .. } = self.writes[id];
+        check!(
             logged + refused <= sent,
             Promise::Saved,
             "write {id} was sent {sent} times and refused {refused}, yet is committed {logged} times"

@@ -4,7 +4,7 @@ use liana_model::cluster::{Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_sim::clients::{Options, Read, Reply};
-use liana_sim::world::Plan;
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Micros, Operator};
 
 #[derive(Clone, Copy)]
@@ -25,13 +25,13 @@ impl Region {
     }
 }
 
-pub fn three_regions() -> Plan {
-    Plan::roomy(3, Survive::Region)
+pub fn three_regions() -> Setup {
+    Setup::standard(3, Survive::Region)
 }
 
 /// A cluster that is ready, and an id on [`SHARD`].
-pub fn begin(plan: Plan) -> Checked<(Cluster, Id)> {
-    let cluster = Cluster::ready(plan)?;
+pub fn start_cluster(setup: Setup) -> Checked<(Cluster, Id)> {
+    let cluster = Cluster::ready(setup)?;
     let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
     Ok((cluster, id))
 }
@@ -50,7 +50,7 @@ pub fn get_fresh(id: Id) -> Read {
 }
 
 /// An object's data, or an error's code.
-pub fn gist(reply: Reply) -> String {
+pub fn data_or_error(reply: Reply) -> String {
     match reply.parts() {
         [_, _, Reply::Bulk(data)] => String::from_utf8_lossy(data).into(),
         _ => reply.code().unwrap_or("nil").into(),
@@ -65,9 +65,9 @@ pub fn save(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> Ch
 }
 
 /// The operator works at the edits for this long, and then walks away.
-pub fn reshape(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
+pub fn reconfigure(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
     let mut operator = Operator::new(0, cluster);
-    operator.orders = edits.to_vec();
+    operator.edits = edits.to_vec();
     for _ in 0..time / (10 * MS) {
         operator.act(cluster)?;
         cluster.run_for(10 * MS)?;

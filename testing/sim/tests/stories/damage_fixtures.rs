@@ -3,21 +3,21 @@
 use liana_model::cluster::{Role, Survive};
 use liana_model::recovery::{CopyNumber, CopyState};
 use liana_model::{Id, Key, NodeId, ShardId};
-use liana_sim::world::{BadBlock, Plan};
+use liana_sim::world::{BadBlock, Setup};
 use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::engine::{MemoryEngine, RawKey, Space};
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 pub const VOTERS: [NodeId; 3] = [HOME.leader, NEAR.leader, FAR.leader];
 
 /// One voter at [`HOME`], and one learner at [`NEAR`].
-pub fn voter_and_learner() -> Plan {
-    Plan::roomy(2, Survive::Nothing)
+pub fn voter_and_learner() -> Setup {
+    Setup::standard(2, Survive::Nothing)
 }
 
-pub fn lone_server() -> Plan {
-    Plan::roomy(1, Survive::Nothing)
+pub fn lone_server() -> Setup {
+    Setup::standard(1, Survive::Nothing)
 }
 
 /// The keys of the node's live copy, in order. The first in the graph space records the copy's progress.
@@ -44,7 +44,7 @@ pub fn back_up(cluster: &Cluster, nodes: &[NodeId]) -> Vec<(NodeId, MemoryEngine
 }
 
 /// The nodes start again with these disks.
-pub fn put_back(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
+pub fn restart_with_disks(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
     for (node, disk) in disks {
         cluster.world.swap_disk(node, disk);
         cluster.world.start(node)?;
@@ -53,13 +53,13 @@ pub fn put_back(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Ch
 }
 
 pub fn wipe(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
-    put_back(cluster, nodes.iter().map(|&node| (node, MemoryEngine::default())).collect())
+    restart_with_disks(cluster, nodes.iter().map(|&node| (node, MemoryEngine::default())).collect())
 }
 
 /// Every shard goes back to these disks, and nothing on them shows it.
-pub fn go_back_unnoticed(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
-    cluster.model.losses.may_fork.extend(cluster.world.topology().shards());
-    put_back(cluster, disks)
+pub fn restore_old_disks(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
+    cluster.model.data_loss.may_fork.extend(cluster.world.topology().shards());
+    restart_with_disks(cluster, disks)
 }
 
 /// The followers forget all that they have seen.
@@ -76,8 +76,8 @@ pub fn assert_refuses(cluster: &mut Cluster, id: Id) -> Checked {
     cluster.run_for(5 * SECOND)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&cluster.world.topology().shard_of(id)));
     for follower in cluster.world.tier(Role::Follower) {
-        assert_eq!(gist(cluster.read(follower, get(id))?), "UNAVAILABLE");
-        assert_eq!(gist(cluster.write(follower, put(id, cluster.world.now()))?), "UNAVAILABLE");
+        assert_eq!(data_or_error(cluster.read(follower, get(id))?), "UNAVAILABLE");
+        assert_eq!(data_or_error(cluster.write(follower, put(id, cluster.world.now()))?), "UNAVAILABLE");
     }
     Ok(())
 }
@@ -95,14 +95,14 @@ pub fn recover_all(cluster: &mut Cluster, node: NodeId, state: CopyState) -> Che
         let copy = find_copy(cluster, node, shard, state).expect("the node has such a copy");
         cluster.recover(shard, (node, copy), &nodes)?;
     }
-    cluster.await_well()?;
+    cluster.await_healthy()?;
     // A shard that lost only empty entries may have forked with no survivor to show it, and so was not recovered.
     // No answer of a forked shard is checked, so it must be one that holds nothing.
-    let forked = std::mem::take(&mut cluster.model.losses.forked);
+    let forked = std::mem::take(&mut cluster.model.data_loss.forked);
     let is_in_fork = |key: &Key| forked.contains_key(&cluster.model.shard_of(*key));
     assert!(!forked.contains_key(&SHARD), "the story's shard has forked, and was not named as lost");
     assert_eq!(cluster.model.items.keys().find(is_in_fork), None, "it is in a fork that was not recovered");
-    cluster.model.losses = Default::default();
-    cluster.model.losses.forked = forked;
+    cluster.model.data_loss = Default::default();
+    cluster.model.data_loss.forked = forked;
     cluster.audit()
 }

@@ -11,9 +11,9 @@ use liana_model::{NodeId, ShardId};
 
 use super::repair::serving;
 use crate::cluster::Cluster;
-use crate::scenario::stage::Stage;
+use crate::scenario::state::Scenario;
 use crate::time::{MS, Micros, SECOND};
-use crate::violation::{Checked, Promise, demand};
+use crate::violation::{Checked, Promise, check};
 
 /// Time for the links to return, for an election, or for the evidence of a loss to spread.
 const SETTLE: Micros = 5 * SECOND;
@@ -27,45 +27,47 @@ pub struct Survivor {
     node: NodeId,
     position: ShardPosition,
     /// A follower forgets what it has seen when this run of its process ends.
-    follower_life: Option<u32>,
+    follower_incarnation: Option<u32>,
 }
 
 /// Returns the shards that `liana status` names as lost. A follower that streams on demand tells the replicas
 /// what it has seen only when a client reads the shard, so every item is read at every follower.
-pub fn await_verdicts(away: &[NodeId], stage: &mut Stage) -> Checked<Vec<ShardId>> {
+pub fn await_lost_shards(away: &[NodeId], scenario: &mut Scenario) -> Checked<Vec<ShardId>> {
     for _ in 0..2 {
-        stage.run_for(SETTLE)?;
-        stage.read_everything()?;
+        scenario.run_for(SETTLE)?;
+        scenario.read_everything()?;
     }
-    stage.run_for(SETTLE)?;
-    Ok(stage.cluster.lost_shards(&stage.cluster.world.others(away)))
+    scenario.run_for(SETTLE)?;
+    Ok(scenario.cluster.lost_shards(&scenario.cluster.world.others(away)))
 }
 
 /// A shard that has forked must be named as lost if any survivor has seen what it lost. Returns whether one is not.
-pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], stage: &mut Stage) -> Checked<bool> {
-    let (cluster, mut is_undetectable) = (&stage.cluster, false);
-    for &shard in &cluster.model.losses.may_fork {
-        let Some(&lost_index) = cluster.model.losses.forked.get(&shard) else {
-            stage.tally.note(match lost.contains(&shard) {
+pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scenario) -> Checked<bool> {
+    let (cluster, mut is_undetectable) = (&scenario.cluster, false);
+    for &shard in &cluster.model.data_loss.may_fork {
+        let Some(&lost_index) = cluster.model.data_loss.forked.get(&shard) else {
+            scenario.totals.count_outcome(match lost.contains(&shard) {
                 true => "shards refused with old disks, before anyone was shown a fork",
                 false => "shards lost nothing to old disks",
             });
             continue;
         };
         if lost.contains(&shard) {
-            stage.tally.note("shards forked until the evidence arrived, and then refused");
+            scenario.totals.count_outcome("shards forked until the evidence arrived, and then refused");
             continue;
         }
         let evidence = survivors.iter().find(|it| {
-            let remembers = it.follower_life.is_none_or(|life| life == cluster.world.life(it.node));
+            let remembers = it
+                .follower_incarnation
+                .is_none_or(|incarnation| incarnation == cluster.world.incarnation(it.node));
             it.shard == shard && it.position.entry.index >= lost_index && remembers
         });
-        demand!(
+        check!(
             evidence.is_none(),
             Promise::NoSilentLoss,
             "shard {shard} has lost entry {lost_index} and goes on serving, despite {evidence:?}"
         );
-        stage.tally.note("shards forked, and nothing that survived showed it");
+        scenario.totals.count_outcome("shards forked, and nothing that survived showed it");
         is_undetectable = true;
     }
     Ok(is_undetectable)
@@ -73,48 +75,48 @@ pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], stage: &mut Stage) 
 
 /// The lost shards refuse at every follower, and all the others serve. Neither can be asked of a cluster that has
 /// nodes away: a follower that is cut off has heard no evidence, and the other shards may need the missing voter.
-pub fn check_refusals(lost: &[ShardId], away: &[NodeId], stage: &mut Stage) -> Checked {
+pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario) -> Checked {
     if !away.is_empty() {
         return Ok(());
     }
-    let cluster = &mut stage.cluster;
+    let cluster = &mut scenario.cluster;
     let intact: Vec<_> = cluster.world.topology().shards().filter(|shard| !lost.contains(shard)).collect();
-    cluster.clients.hang_up_all(&mut cluster.world);
-    cluster.model.losses.may_fork.retain(|shard| lost.contains(shard));
-    cluster.model.losses.excused.extend(lost);
-    cluster.model.losses.refusing.extend(lost);
+    cluster.clients.disconnect_all(&mut cluster.world);
+    cluster.model.data_loss.may_fork.retain(|shard| lost.contains(shard));
+    cluster.model.data_loss.excused.extend(lost);
+    cluster.model.data_loss.refusing.extend(lost);
     // A follower that has started since the catalog was lost cannot know the link types.
     if cluster.world.nodes().into_iter().all(|node| !cluster.world.lacks_catalog(node)) {
         cluster.clients.expect(serving(intact.clone()));
     }
-    stage.read_everything()?;
+    scenario.read_everything()?;
     for _ in 0..3 {
-        stage.run_for(SECOND)?;
-        await_handovers(lost, stage)?;
-        let status = stage.cluster.world.status(&stage.cluster.world.nodes());
+        scenario.run_for(SECOND)?;
+        await_handovers(lost, scenario)?;
+        let status = scenario.cluster.world.status(&scenario.cluster.world.nodes());
         let is_right = |it: &ShardStatus| match lost.contains(&it.shard) {
             true => it.state == ShardState::Lost && !status.problems.is_empty(),
             false => it.state > ShardState::NoPrimary,
         };
         let wrong = status.shards.iter().find(|shard| !is_right(shard));
-        demand!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
+        check!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
     }
-    stage.cluster.clients.excuse();
+    scenario.cluster.clients.allow_failures();
     Ok(())
 }
 
 /// A shard that an operator is moving changes its primary, and has none while the successor collects its votes.
 /// This waits for such a handover, but for less time than an election after a failure takes.
-fn await_handovers(lost: &[ShardId], stage: &mut Stage) -> Checked {
+fn await_handovers(lost: &[ShardId], scenario: &mut Scenario) -> Checked {
     let is_handing_over = |cluster: &Cluster| {
-        let (world, shape) = (&cluster.world, cluster.world.topology());
+        let (world, config) = (&cluster.world, cluster.world.topology());
         world.status(&world.nodes()).shards.iter().any(|it| {
-            let is_moving = !lost.contains(&it.shard) && shape.placement(it.shard).is_moving();
+            let is_moving = !lost.contains(&it.shard) && config.placement(it.shard).is_moving();
             is_moving && it.state == ShardState::NoPrimary && it.current == it.replicas
         })
     };
-    if is_handing_over(&stage.cluster) {
-        stage.cluster.run_until(HANDOVER, |cluster| !is_handing_over(cluster))?;
+    if is_handing_over(&scenario.cluster) {
+        scenario.cluster.run_until(HANDOVER, |cluster| !is_handing_over(cluster))?;
     }
     Ok(())
 }
@@ -123,17 +125,22 @@ pub fn find_survivors(cluster: &Cluster) -> Vec<Survivor> {
     let (world, mut survivors) = (&cluster.world, Vec::new());
     for node in world.tier(Role::Leader) {
         for CopyReport { shard, position, .. } in cluster.copies_on_disk(node) {
-            survivors.push(Survivor { shard, node, position, follower_life: None });
+            survivors.push(Survivor { shard, node, position, follower_incarnation: None });
         }
     }
     for node in world.tier(Role::Follower) {
         for shard in world.topology().shards() {
             if let Some(position) = world.seen(node, shard) {
-                survivors.push(Survivor { shard, node, position, follower_life: Some(world.life(node)) });
+                survivors.push(Survivor {
+                    shard,
+                    node,
+                    position,
+                    follower_incarnation: Some(world.incarnation(node)),
+                });
             }
         }
     }
-    survivors.retain(|it| cluster.witness.is_true(it.shard, &it.position));
+    survivors.retain(|it| cluster.replica_checker.is_on_true_history(it.shard, &it.position));
     survivors
 }
 
@@ -142,7 +149,7 @@ pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Clu
     let leaders = cluster.world.tier(Role::Leader).into_iter();
     let copies: Vec<_> = leaders.flat_map(|node| cluster.copies_on_disk(node)).collect();
     for &shard in lost {
-        let candidates = survivors.iter().filter(|it| it.shard == shard && it.follower_life.is_none());
+        let candidates = survivors.iter().filter(|it| it.shard == shard && it.follower_incarnation.is_none());
         let Some(best) = candidates.max_by_key(|it| it.position.version) else { continue };
         let holds_best = |copy: &CopyReport| {
             let relation = copy.failovers.relation(&copy.position, &best.position);
@@ -151,11 +158,11 @@ pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Clu
             let has_passed_it = copy.unreadable.contains(&Unreadable::Bookkeeping)
                 && copy.position.history == best.position.history
                 && copy.position.version > best.position.version
-                && cluster.witness.is_true(shard, &copy.position);
+                && cluster.replica_checker.is_on_true_history(shard, &copy.position);
             copy.shard == shard
                 && (copy.position == best.position || relation == Relation::Reached || has_passed_it)
         };
-        demand!(copies.iter().any(holds_best), Promise::NoSilentLoss, "the best copy is gone: {best:?}");
+        check!(copies.iter().any(holds_best), Promise::NoSilentLoss, "the best copy is gone: {best:?}");
     }
     Ok(())
 }

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use liana_model::{NodeId, ShardId};
 use liana_store::engine::{MemoryEngine, RawKey, Space, keys_of_inventory, keys_of_replica};
 
-use crate::dice::Dice;
+use crate::random::Random;
 use crate::violation::Checked;
 use crate::world::{BadBlock, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Injury {
+pub enum DiskDamage {
     BadBlock,
     /// The disk goes back to a backup, and the engine notices.
     LostWrites,
@@ -20,16 +20,23 @@ pub enum Injury {
     EmptyDisk,
 }
 
-impl Injury {
+impl DiskDamage {
     /// Does one of the injuries that concern the whole disk. The node loses power, and starts again.
-    pub fn strike(self, node: NodeId, backup: &MemoryEngine, world: &mut World, dice: &mut Dice) -> Checked {
+    pub fn inject(
+        self,
+        node: NodeId,
+        backup: &MemoryEngine,
+        world: &mut World,
+        random: &mut Random,
+    ) -> Checked {
         match self {
-            Injury::BadBlock => unreachable!("a bad block concerns a range of keys"),
-            Injury::LostWrites => world.lose_writes(node, backup.after_power_cut()),
-            Injury::OldDisk => world.swap_disk(node, backup.after_power_cut()),
-            Injury::EmptyDisk => world.swap_disk(node, MemoryEngine::default()),
-            Injury::LostManifest => {
-                let blocks = (0..dice.roll(..6)).filter_map(|_| draw_block(world.disk(node), |_| true, dice));
+            DiskDamage::BadBlock => unreachable!("a bad block concerns a range of keys"),
+            DiskDamage::LostWrites => world.lose_writes(node, backup.after_power_cut()),
+            DiskDamage::OldDisk => world.swap_disk(node, backup.after_power_cut()),
+            DiskDamage::EmptyDisk => world.swap_disk(node, MemoryEngine::default()),
+            DiskDamage::LostManifest => {
+                let blocks =
+                    (0..random.in_range(..6)).filter_map(|_| draw_block(world.disk(node), |_| true, random));
                 world.lose_manifest(node, &blocks.collect::<Vec<_>>())
             }
         }
@@ -42,26 +49,26 @@ impl Injury {
 pub fn draw_block(
     disk: &MemoryEngine,
     is_wanted: impl Fn(&RawKey) -> bool,
-    dice: &mut Dice,
+    random: &mut Random,
 ) -> Option<BadBlock> {
-    let space = dice.pick(&[Space::Graph, Space::Graph, Space::Log]);
+    let space = random.pick(&[Space::Graph, Space::Graph, Space::Log]);
     let keys = disk.keys(space);
     let mut tables = BTreeMap::<_, Vec<usize>>::new();
-    for (place, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
-        tables.entry(&key[..key.len().min(4)]).or_default().push(place);
+    for (connection_index, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
+        tables.entry(&key[..key.len().min(4)]).or_default().push(connection_index);
     }
-    let table = tables.values().nth(dice.roll(..tables.len().max(1) as u64) as usize)?;
-    let (place, reach) = (dice.pick(table), dice.pick(&[0, 0, 4, 30, keys.len() as u64]));
-    let first = place.saturating_sub(dice.skewed(reach) as usize);
-    let last = (place + dice.skewed(reach) as usize).min(keys.len() - 1);
+    let table = tables.values().nth(random.in_range(..tables.len().max(1) as u64) as usize)?;
+    let (connection_index, reach) = (random.pick(table), random.pick(&[0, 0, 4, 30, keys.len() as u64]));
+    let first = connection_index.saturating_sub(random.skewed(reach) as usize);
+    let last = (connection_index + random.skewed(reach) as usize).min(keys.len() - 1);
     Some(BadBlock::between(space, &keys[first], &keys[last]))
 }
 
 /// Draws a block that lies in one shard, and covers some of the node's live copy of it, or its inventory.
-pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, dice: &mut Dice) -> Option<BadBlock> {
+pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, random: &mut Random) -> Option<BadBlock> {
     let (live, all) = (world.store(node)?.replica(shard)?.prefix().all(), keys_of_replica(shard));
     let is_live = |key: &RawKey| live.contains(key) || keys_of_inventory(shard).contains(key);
-    Some(draw_block(world.disk(node), is_live, dice)?.within(&all))
+    Some(draw_block(world.disk(node), is_live, random)?.within(&all))
 }
 
 /// Whether a bad block, found or not, covers some of the node's replica of the shard.

@@ -9,21 +9,21 @@ use liana_protocol::peer::{Health, Message, StreamEvent};
 use super::state::World;
 
 /// A replica's node and shard, and a follower.
-type Pair = (NodeId, ShardId, NodeId);
+type ReplicaAndFollower = (NodeId, ShardId, NodeId);
 
 #[derive(Default)]
-pub struct Reports {
+pub struct ReportedWatermarks {
     /// The highest watermark that the follower has been told since it started, by a replica that said it may answer.
-    told: BTreeMap<Pair, Version>,
+    told: BTreeMap<ReplicaAndFollower, Version>,
     /// What followers knew when they were restarted. They may have used it, if the replica had restarted before them.
-    forgotten: Vec<(Pair, Version)>,
+    forgotten: Vec<(ReplicaAndFollower, Version)>,
     /// The followers that knew each replica when its node last started, or when it last said that it may not answer.
     /// A replica that is rebuilt starts again without its node.
-    knew_before_restart: BTreeSet<Pair>,
+    knew_before_restart: BTreeSet<ReplicaAndFollower>,
 }
 
-impl Reports {
-    pub fn note(&mut self, from: NodeId, to: NodeId, message: &Message) {
+impl ReportedWatermarks {
+    pub fn record_message(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match message {
             Message::Heartbeat { replicas, .. } => {
                 for status in replicas.iter().filter(|status| status.may_answer) {
@@ -49,11 +49,11 @@ impl Reports {
         }
     }
 
-    pub fn note_start(&mut self, node: NodeId) {
+    pub fn record_start(&mut self, node: NodeId) {
         self.forgotten.retain(|((replica, ..), _)| *replica != node);
         self.knew_before_restart.retain(|(replica, ..)| *replica != node);
         self.knew_before_restart.extend(self.told.keys().filter(|(replica, ..)| *replica == node));
-        let is_own = |pair: &Pair| pair.2 == node;
+        let is_own = |pair: &ReplicaAndFollower| pair.2 == node;
         self.forgotten
             .extend(self.told.iter().filter(|(pair, _)| is_own(pair)).map(|(&pair, &told)| (pair, told)));
         self.told.retain(|pair, _| !is_own(pair));
@@ -69,7 +69,7 @@ impl Reports {
 impl World {
     /// A shard whose replica on that node says that it may answer, though nothing shows that its disk is not an old one.
     pub fn answers_too_soon(&self, node: NodeId) -> Option<ShardId> {
-        let reports = &self.outside.reports;
+        let reports = &self.environment.reports;
         let is_unproven = |shard: ShardId, version: Version| {
             let forgotten = reports.forgotten.iter().filter(|(pair, _)| (pair.0, pair.1) == (node, shard));
             let mut told = reports.told_by(node, shard).map(|it| it.1).chain(forgotten.map(|it| it.1));
@@ -91,7 +91,7 @@ impl World {
     /// If not, the follower must refuse every read of the shard.
     pub fn has_heard_from_caught_up_replica(&self, follower: NodeId, shard: ShardId) -> bool {
         let mut nodes = 0..self.machines.len() as NodeId;
-        nodes.any(|node| self.outside.reports.told.contains_key(&(node, shard, follower)))
+        nodes.any(|node| self.environment.reports.told.contains_key(&(node, shard, follower)))
     }
 
     /// Whether each replica of the shard in the follower's region has restarted and not caught up, and no follower there
@@ -99,7 +99,7 @@ impl World {
     pub fn has_only_unproven_replicas(&self, follower: NodeId, shard: ShardId) -> bool {
         let region = self.region(self.topology().region_of(follower));
         let is_known = |node| {
-            let mut told = self.outside.reports.told_by(node, shard);
+            let mut told = self.environment.reports.told_by(node, shard);
             told.any(|(follower, _)| region.contains(&follower) && self.is_running(follower))
         };
         let is_unproven = |&node: &NodeId| {

@@ -10,18 +10,18 @@ use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_protocol::peer::{ConnectionEvent, Message};
 
-use super::agenda::Agenda;
-use super::reports::Reports;
-use crate::dice::Dice;
+use super::event_queue::EventQueue;
+use super::reported_watermarks::ReportedWatermarks;
+use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 
 const RETRANSMISSION: Micros = 200 * MS;
 const LONGEST_BACKOFF: Micros = 3 * SECOND;
 
-pub type Connection = usize;
+pub type ConnectionId = usize;
 
 pub struct Packet {
-    pub connection: Connection,
+    pub connection: ConnectionId,
     pub from: NodeId,
     pub to: NodeId,
     pub payload: Payload,
@@ -34,12 +34,12 @@ pub enum Payload {
     Close,
 }
 
-/// Those that name a `life` are void once that run of the node's process has ended.
+/// Those that name a `incarnation` are void once that run of the node's process has ended.
 pub enum Event {
     Packet(Packet),
-    Turn(NodeId),
-    Tick { node: NodeId, life: u32 },
-    Disk { node: NodeId, life: u32, work: Box<DiskWork> },
+    Iteration(NodeId),
+    Tick { node: NodeId, incarnation: u32 },
+    Disk { node: NodeId, incarnation: u32, work: Box<DiskWork> },
 }
 
 pub enum DiskWork {
@@ -56,58 +56,58 @@ pub enum DiskWork {
 
 /// How badly packets fare.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct NetworkConditions {
     pub jitter: Micros,
     pub loss_percent: u64,
 }
 
 #[derive(Default)]
-struct Pipes {
+struct TcpConnection {
     /// When the last packet arrives, in each direction.
-    clear_at: [Micros; 2],
+    last_arrival: [Micros; 2],
     broken: bool,
 }
 
-pub struct Outside {
+pub struct Environment {
     pub topology: Arc<Topology>,
-    pub agenda: Agenda<Event>,
-    pub dice: Dice,
-    pub weather: Weather,
+    pub queue: EventQueue<Event>,
+    pub random: Random,
+    pub conditions: NetworkConditions,
     pub tracing: bool,
-    pub duplicating: bool,
+    pub duplicates_proposals: bool,
     /// If set, it collects each message that a node hears, after its sender and that node.
-    pub wiretap: Option<Vec<(NodeId, NodeId, Message)>>,
+    pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes that hear of no shape for now, and the shapes that wait for each, after their senders.
-    pub withheld: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
-    pub reports: Reports,
-    connections: Vec<Pipes>,
-    cuts: BTreeSet<(NodeId, NodeId)>,
+    pub withheld_configs: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
+    pub reports: ReportedWatermarks,
+    connections: Vec<TcpConnection>,
+    blocked_paths: BTreeSet<(NodeId, NodeId)>,
     /// By sender and receiver: the packets that a cut holds, and when each was sent.
     held: BTreeMap<(NodeId, NodeId), Vec<(Micros, Packet)>>,
 }
 
-impl Outside {
-    pub fn new(topology: Arc<Topology>, dice: Dice) -> Outside {
-        let (weather, connections, cuts, held) = Default::default();
-        let agenda = Agenda::new();
-        Outside {
+impl Environment {
+    pub fn new(topology: Arc<Topology>, random: Random) -> Environment {
+        let (conditions, connections, blocked_paths, held) = Default::default();
+        let queue = EventQueue::new();
+        Environment {
             topology,
-            agenda,
-            dice,
-            weather,
+            queue,
+            random,
+            conditions,
             tracing: false,
-            duplicating: false,
-            wiretap: None,
-            withheld: BTreeMap::new(),
-            reports: Reports::default(),
+            duplicates_proposals: false,
+            captured: None,
+            withheld_configs: BTreeMap::new(),
+            reports: ReportedWatermarks::default(),
             connections,
-            cuts,
+            blocked_paths,
             held,
         }
     }
 
     pub fn now(&self) -> Micros {
-        self.agenda.now()
+        self.queue.now()
     }
 
     pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
@@ -117,7 +117,7 @@ impl Outside {
     }
 
     /// Hands a message that has come whole to its receiver's `events`.
-    pub fn hear(
+    pub fn deliver_message(
         &mut self,
         from: NodeId,
         to: NodeId,
@@ -127,25 +127,26 @@ impl Outside {
         if self.tracing {
             self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
         }
-        match (self.withheld.get_mut(&to), &message) {
+        match (self.withheld_configs.get_mut(&to), &message) {
             (Some(shapes), Message::ClusterConfig(_)) => {
                 return shapes.push((from, ConnectionEvent::Message(message)));
             }
             (Some(_), Message::Group { shard, .. }) if *shard == self.topology.catalog_shard() => return,
             _ => {}
         }
-        self.reports.note(from, to, &message);
-        let copy = (self.duplicating && matches!(message, Message::Propose(_))).then(|| message.clone());
+        self.reports.record_message(from, to, &message);
+        let copy =
+            (self.duplicates_proposals && matches!(message, Message::Propose(_))).then(|| message.clone());
         for message in copy.into_iter().chain([message]) {
-            self.wiretap.iter_mut().for_each(|wiretap| wiretap.push((from, to, message.clone())));
+            self.captured.iter_mut().for_each(|captured| captured.push((from, to, message.clone())));
             events.push((from, ConnectionEvent::Message(message)));
         }
     }
 
-    pub fn dial(&mut self, from: NodeId, to: NodeId) -> Connection {
-        let (connection, shaken_hands) = (self.connections.len(), self.now() + 2 * self.latency(from, to));
-        self.connections.push(Pipes { clear_at: [shaken_hands; 2], broken: false });
-        if !self.cuts.contains(&(from, to)) {
+    pub fn dial(&mut self, from: NodeId, to: NodeId) -> ConnectionId {
+        let (connection, handshake_ends) = (self.connections.len(), self.now() + 2 * self.latency(from, to));
+        self.connections.push(TcpConnection { last_arrival: [handshake_ends; 2], broken: false });
+        if !self.blocked_paths.contains(&(from, to)) {
             self.send(Packet { connection, from, to, payload: Payload::Hello });
         }
         connection
@@ -153,37 +154,38 @@ impl Outside {
 
     pub fn send(&mut self, packet: Packet) {
         let path = (packet.from, packet.to);
-        match self.cuts.contains(&path) {
-            true => self.held.entry(path).or_default().push((self.agenda.now(), packet)),
+        match self.blocked_paths.contains(&path) {
+            true => self.held.entry(path).or_default().push((self.queue.now(), packet)),
             false => self.transmit(packet, 0),
         }
     }
 
-    pub fn cut(&mut self, from: NodeId, to: NodeId) {
-        self.cuts.insert((from, to));
+    pub fn block_packets(&mut self, from: NodeId, to: NodeId) {
+        self.blocked_paths.insert((from, to));
     }
 
     /// The longer a packet was held, the longer its sender may have backed off.
     pub fn reconnect(&mut self, from: NodeId, to: NodeId) {
-        self.cuts.remove(&(from, to));
+        self.blocked_paths.remove(&(from, to));
         for (sent_at, packet) in self.held.remove(&(from, to)).unwrap_or_default() {
-            let backoff = self.dice.skewed((self.now() - sent_at).min(LONGEST_BACKOFF));
+            let backoff = self.random.skewed((self.now() - sent_at).min(LONGEST_BACKOFF));
             self.transmit(packet, backoff);
         }
     }
 
     /// Ends each cut, from a sender to a receiver, for which `is_wanted` is true.
     pub fn reconnect_where(&mut self, is_wanted: impl Fn(NodeId, NodeId) -> bool) {
-        let cuts: Vec<_> = self.cuts.iter().copied().filter(|&(from, to)| is_wanted(from, to)).collect();
-        cuts.into_iter().for_each(|(from, to)| self.reconnect(from, to));
+        let blocked_paths: Vec<_> =
+            self.blocked_paths.iter().copied().filter(|&(from, to)| is_wanted(from, to)).collect();
+        blocked_paths.into_iter().for_each(|(from, to)| self.reconnect(from, to));
     }
 
     /// Drops all that is on the connection. Each end is told at its own time, or left to notice the silence.
-    pub fn sever(&mut self, connection: Connection, one: NodeId, other: NodeId) {
+    pub fn break_connection(&mut self, connection: ConnectionId, one: NodeId, other: NodeId) {
         self.connections[connection].broken = true;
         for (from, to) in [(one, other), (other, one)] {
             let packet = Packet { connection, from, to, payload: Payload::Close };
-            self.agenda.after(self.dice.skewed(4 * SECOND), Event::Packet(packet));
+            self.queue.after(self.random.skewed(4 * SECOND), Event::Packet(packet));
         }
     }
 
@@ -193,15 +195,15 @@ impl Outside {
 
     fn transmit(&mut self, packet: Packet, backoff: Micros) {
         let latency = self.latency(packet.from, packet.to);
-        let mut delay = backoff + latency + self.dice.roll(..=latency / 16 + self.weather.jitter);
+        let mut delay = backoff + latency + self.random.in_range(..=latency / 16 + self.conditions.jitter);
         let mut timeout = RETRANSMISSION + 2 * latency;
-        while self.weather.loss_percent > 0 && self.dice.roll(..100) < self.weather.loss_percent {
+        while self.conditions.loss_percent > 0 && self.random.in_range(..100) < self.conditions.loss_percent {
             (delay, timeout) = (delay + timeout, (2 * timeout).min(LONGEST_BACKOFF));
         }
-        let clear_at =
-            &mut self.connections[packet.connection].clear_at[usize::from(packet.from < packet.to)];
-        *clear_at = (self.agenda.now() + delay).max(*clear_at);
-        self.agenda.at(*clear_at, Event::Packet(packet));
+        let last_arrival =
+            &mut self.connections[packet.connection].last_arrival[usize::from(packet.from < packet.to)];
+        *last_arrival = (self.queue.now() + delay).max(*last_arrival);
+        self.queue.at(*last_arrival, Event::Packet(packet));
     }
 
     fn latency(&self, from: NodeId, to: NodeId) -> Micros {

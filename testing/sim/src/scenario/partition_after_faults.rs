@@ -8,8 +8,8 @@ use liana_model::cluster::{Role, Survive};
 use liana_model::{NodeId, RegionId};
 
 use super::faults::Fault::{self, *};
-use super::stage::Stage;
-use super::storm;
+use super::random_faults;
+use super::state::Scenario;
 use crate::clients::{Expectations, Read};
 use crate::cluster::Cluster;
 use crate::time::{MS, Micros, SECOND};
@@ -18,45 +18,46 @@ use crate::violation::{Checked, Promise};
 /// Those that leave every region with a copy of every shard.
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[
-    Kill, PowerCut, SlowDisk, SlowNode, Pause, Partition, Partition, OneWayCut, BrokenConnections, Congestion, Loss,
+    Kill, PowerCut, SlowDisk, SlowNode, Pause, Partition, Partition, OneWayPartition, BrokenConnections, Congestion, PacketLoss,
 ];
-const VISITS: u64 = 16;
-const VISIT_EVERY: Micros = 300 * MS;
+const READS: u64 = 16;
+const READ_INTERVAL: Micros = 300 * MS;
 const ANSWER_WITHIN: Micros = 5 * SECOND;
 
-pub fn suffer(stage: &mut Stage) -> Checked {
-    let topology = stage.cluster.world.topology().clone();
+pub fn run(scenario: &mut Scenario) -> Checked {
+    let topology = scenario.cluster.world.topology().clone();
     if topology.spec().survive == Survive::Nothing || topology.regions().len() < 2 {
         return Ok(());
     }
-    storm::rage_with(FAULTS, stage)?;
-    stage.cluster.world.heal()?;
-    let respite = stage.dice.skewed(5 * SECOND);
-    stage.run_for(respite)?;
+    random_faults::run_with(FAULTS, scenario)?;
+    scenario.cluster.world.heal()?;
+    let healed_time = scenario.random.skewed(5 * SECOND);
+    scenario.run_for(healed_time)?;
 
-    let (leaders, followers) = cut_off(stage);
-    let power_cut_at = stage.dice.roll(..2 * VISITS);
-    for count in 0..if followers.is_empty() { 0 } else { VISITS } {
+    let (leaders, followers) = cut_off(scenario);
+    let power_cut_at = scenario.random.in_range(..2 * READS);
+    for count in 0..if followers.is_empty() { 0 } else { READS } {
         if count == power_cut_at {
-            let leader = stage.dice.pick(&leaders);
-            stage.cluster.world.cut_power(leader);
-            stage.cluster.world.start(leader)?;
-            stage.tally.count(PowerCut);
+            let leader = scenario.random.pick(&leaders);
+            scenario.cluster.world.cut_power(leader);
+            scenario.cluster.world.start(leader)?;
+            scenario.totals.count(PowerCut);
         }
-        visit(stage.dice.pick(&followers), &mut stage.cluster);
-        stage.run_for(VISIT_EVERY)?;
+        read_on_new_connection(scenario.random.pick(&followers), &mut scenario.cluster);
+        scenario.run_for(READ_INTERVAL)?;
     }
-    stage.run_for(ANSWER_WITHIN)
+    scenario.run_for(ANSWER_WITHIN)
 }
 
 /// Returns the leaders that were, and their followers. A region whose last leader was removed has no copy to answer from.
-fn cut_off(stage: &mut Stage) -> (Vec<NodeId>, Vec<NodeId>) {
-    let (world, dice) = (&mut stage.cluster.world, &mut stage.dice);
+fn cut_off(scenario: &mut Scenario) -> (Vec<NodeId>, Vec<NodeId>) {
+    let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
     let regions = world.topology().regions().len() as u64;
-    let count = dice.pick(&[1, 1, 2]).min(regions - 1);
-    let nodes: Vec<_> = (0..count).flat_map(|_| world.region(dice.roll(..regions) as RegionId)).collect();
+    let count = random.pick(&[1, 1, 2]).min(regions - 1);
+    let nodes: Vec<_> =
+        (0..count).flat_map(|_| world.region(random.in_range(..regions) as RegionId)).collect();
     world.isolate(&nodes);
-    stage.tally.count(Partition);
+    scenario.totals.count(Partition);
     let (mut leaders, mut followers) = (world.tier(Role::Leader), world.tier(Role::Follower));
     let (topology, region_of) = (world.topology(), |node| world.topology().region_of(node));
     leaders.retain(|&node| nodes.contains(&node) && !topology.is_removed(node));
@@ -65,7 +66,7 @@ fn cut_off(stage: &mut Stage) -> (Vec<NodeId>, Vec<NodeId>) {
 }
 
 /// A new connection reads objects, since a follower that has just started may not know the link types.
-fn visit(follower: NodeId, cluster: &mut Cluster) {
+fn read_on_new_connection(follower: NodeId, cluster: &mut Cluster) {
     let objects = cluster.model.items.keys().filter(|key| key.is_object());
     let items: Vec<_> = objects.flat_map(|key| Read::whole(key).items).take(100).collect();
     if !items.is_empty() {

@@ -10,9 +10,9 @@ pub const USERS: usize = 3;
 
 /// The least version of each item that a reader may be shown. A deleted object's is that of the delete.
 #[derive(Default)]
-pub struct Floors(Map<Key, Version>);
+pub struct MinVersions(Map<Key, Version>);
 
-impl Floors {
+impl MinVersions {
     pub fn of(&self, key: Key) -> Version {
         self.0.get(&key).copied().unwrap_or(0)
     }
@@ -29,7 +29,7 @@ pub struct Session {
     /// The tokens that no later one is known to cover, each with its number.
     tokens: Vec<(u64, String)>,
     received: u64,
-    pub floors: Floors,
+    pub min_versions: MinVersions,
 }
 
 impl Session {
@@ -47,17 +47,17 @@ impl Session {
 }
 
 #[derive(Default)]
-pub struct Knowledge {
+pub struct Observations {
     pub sessions: [Session; USERS],
     /// What has been acknowledged to anyone, or shown by a `FRESH` read.
-    pub fresh: Floors,
+    pub fresh: MinVersions,
     /// When each version of an item was acknowledged.
     acknowledged: Map<Key, Vec<(Micros, Version)>>,
     /// The items of the last write acknowledged.
     pub latest: Vec<(Key, Version)>,
 }
 
-impl Knowledge {
+impl Observations {
     pub fn acknowledge(&mut self, items: &[(Key, Version)], now: Micros) {
         self.fresh.raise(items);
         items
@@ -68,8 +68,10 @@ impl Knowledge {
 
     /// These items were lost, so reads owe them nothing. The sessions keep their tokens, which must still work.
     pub fn forget(&mut self, is_lost: impl Fn(Key) -> bool) {
-        for floors in self.sessions.iter_mut().map(|session| &mut session.floors).chain([&mut self.fresh]) {
-            floors.0.retain(|&key, _| !is_lost(key));
+        for min_versions in
+            self.sessions.iter_mut().map(|session| &mut session.min_versions).chain([&mut self.fresh])
+        {
+            min_versions.0.retain(|&key, _| !is_lost(key));
         }
         self.acknowledged.retain(|&key, _| !is_lost(key));
     }

@@ -4,11 +4,11 @@
 
 use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::{Id, NodeId};
-use liana_sim::world::{Pace, Plan};
-use liana_sim::{Checked, Cluster, MS, Operator, SECOND, newcomer};
+use liana_sim::world::{Latencies, Setup};
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
 use liana_store::Replica;
 
-use crate::cast::*;
+use crate::fixtures::*;
 
 const OLD: [NodeId; 3] = [0, 1, 2];
 const NEW: [NodeId; 3] = [4, 5, 6];
@@ -33,7 +33,7 @@ fn wait_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> Ch
 /// The operator walks away as soon as the shard is on its way, so no old replica is let go.
 fn begin_move(cluster: &mut Cluster) -> Checked {
     let mut operator = Operator::new(0, cluster);
-    operator.orders = vec![Edit::Home(SHARD, 1)];
+    operator.edits = vec![Edit::Home(SHARD, 1)];
     while !cluster.world.topology().placement(SHARD).is_moving() {
         operator.act(cluster)?;
         cluster.run_for(10 * MS)?;
@@ -43,9 +43,9 @@ fn begin_move(cluster: &mut Cluster) -> Checked {
 
 fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
     cluster.world.heal()?;
-    reshape(cluster, &[], 30 * SECOND)?;
-    cluster.await_well()?;
-    assert_eq!(gist(cluster.read(OLD_FOLLOWER, get_fresh(id))?), data);
+    reconfigure(cluster, &[], 30 * SECOND)?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(OLD_FOLLOWER, get_fresh(id))?), data);
     cluster.audit()
 }
 
@@ -53,29 +53,31 @@ fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
 #[test]
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in_the_old_group() -> Checked {
     for restarts in [false, true] {
-        let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
-        let (laggard, comrades) = (1, [0, 2]);
-        cluster.world.isolate(&[laggard]);
+        let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+        let (slow_voter, old_peers) = (1, [0, 2]);
+        cluster.world.isolate(&[slow_voter]);
         for number in 0..200 {
             save(&mut cluster, OLD_FOLLOWER, put(id, format!("{number:03}").repeat(20_000)))?;
         }
         begin_move(&mut cluster)?;
-        wait_until(&mut cluster, |cluster| comrades.iter().all(|&node| has_voters(cluster, node, NEW)))?;
-        cluster.world.isolate(&comrades);
+        wait_until(&mut cluster, |cluster| old_peers.iter().all(|&node| has_voters(cluster, node, NEW)))?;
+        cluster.world.isolate(&old_peers);
 
-        cluster.world.set_pace(laggard, Pace { turn: 100 * MS, ..cluster.world.plan().pace });
-        cluster.world.reconnect(&NEW, &[laggard]);
-        cluster.world.reconnect(&[laggard], &NEW);
+        cluster
+            .world
+            .set_latencies(slow_voter, Latencies { iteration: 100 * MS, ..cluster.world.setup().latencies });
+        cluster.world.reconnect(&NEW, &[slow_voter]);
+        cluster.world.reconnect(&[slow_voter], &NEW);
         let log_end = |cluster: &Cluster, node| replica(cluster, node).map(|it| it.log_span().end);
-        let longest = comrades.map(|node| log_end(&cluster, node)).into_iter().max().flatten();
-        wait_until(&mut cluster, |cluster| log_end(cluster, laggard) > longest)?;
-        assert!(has_voters(&cluster, laggard, OLD));
+        let longest = old_peers.map(|node| log_end(&cluster, node)).into_iter().max().flatten();
+        wait_until(&mut cluster, |cluster| log_end(cluster, slow_voter) > longest)?;
+        assert!(has_voters(&cluster, slow_voter, OLD));
 
         cluster.world.isolate(&OLD);
         cluster.world.reconnect(&OLD, &OLD);
         if restarts {
-            cluster.world.kill(laggard);
-            cluster.world.start(laggard)?;
+            cluster.world.kill(slow_voter);
+            cluster.world.start(slow_voter)?;
         }
         save(&mut cluster, NEW_FOLLOWER, put(id, "written by the new group"))?;
         cluster.run_for(30 * SECOND)?;
@@ -87,12 +89,12 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in
 /// Otherwise it would lead the group back to the old voters, just as the operator lets their replicas go.
 #[test]
 fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let (unaware, aware) = (4, [5, 6]);
     // With the first shape of all, no leader would touch its group.
-    let any_change = newcomer(cluster.world.topology(), 0, Role::Follower);
-    reshape(&mut cluster, &[any_change], 3 * SECOND)?;
-    cluster.world.withhold_shapes(unaware);
+    let any_change = add_node(cluster.world.topology(), 0, Role::Follower);
+    reconfigure(&mut cluster, &[any_change], 3 * SECOND)?;
+    cluster.world.withhold_configs(unaware);
     cluster.world.isolate(&[unaware]);
     begin_move(&mut cluster)?;
     wait_until(&mut cluster, |cluster| replica(cluster, 0).is_some_and(|it| it.members().arrived))?;
@@ -105,15 +107,16 @@ fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
     cluster.world.reconnect_all();
     wait_until(&mut cluster, |cluster| has_voters(cluster, unaware, NEW))?;
     cluster.run_for(2 * SECOND)?;
-    aware.into_iter().for_each(|node| cluster.world.warn(node));
-    wait_until(&mut cluster, |cluster| cluster.world.leader_of(SHARD) == Some(unaware))?;
-    cluster
-        .run_until(15 * SECOND, |cluster| cluster.world.leader_of(SHARD).is_some_and(|n| OLD.contains(&n)))?;
+    aware.into_iter().for_each(|node| cluster.world.begin_shutdown(node));
+    wait_until(&mut cluster, |cluster| cluster.world.primary_of(SHARD) == Some(unaware))?;
+    cluster.run_until(15 * SECOND, |cluster| {
+        cluster.world.primary_of(SHARD).is_some_and(|n| OLD.contains(&n))
+    })?;
     operator.act(&mut cluster)?;
     cluster.run_for(5 * SECOND)?;
     assert!(!cluster.world.topology().placement(SHARD).is_moving());
 
-    cluster.world.release_shapes(unaware);
+    cluster.world.release_configs(unaware);
     aware.into_iter().for_each(|node| cluster.world.kill(node));
     finish_and_find(&mut cluster, id, "saved")
 }
@@ -121,20 +124,20 @@ fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
 /// The shape that let them go comes late, when a later one has made them voters again.
 #[test]
 fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let (leader, unaware) = (0, [1, 2]);
     // With the other shard at home too, it is the leader's replica that stays as the region's copy. And with the
     // catalog abroad, shapes can be made without the other two.
-    reshape(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 1)], 30 * SECOND)?;
-    unaware.into_iter().for_each(|node| cluster.world.withhold_shapes(node));
-    reshape(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+    reconfigure(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 1)], 30 * SECOND)?;
+    unaware.into_iter().for_each(|node| cluster.world.withhold_configs(node));
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
     assert!(unaware.iter().all(|&node| !cluster.world.topology().group(SHARD).has(node)));
-    reshape(&mut cluster, &[Edit::Home(SHARD, 0)], 30 * SECOND)?;
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 0)], 30 * SECOND)?;
     assert!(has_voters(&cluster, leader, OLD));
     save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
 
     cluster.world.swap_disk(leader, Default::default());
-    unaware.into_iter().for_each(|node| cluster.world.release_shapes(node));
+    unaware.into_iter().for_each(|node| cluster.world.release_configs(node));
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, NEW_FOLLOWER, put(id, "saved by the two"))?;
     finish_and_find(&mut cluster, id, "saved by the two")
@@ -143,10 +146,10 @@ fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs
 /// The primary promotes them on what it last heard. The old voters still hold every entry, so nothing is lost.
 #[test]
 fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_promoted() -> Checked {
-    let (mut cluster, id) = begin(Plan::roomy(2, Survive::Node))?;
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let (primary, wiped) = (0, [4, 5]);
     // Otherwise they would be a majority of the other shard's voters.
-    reshape(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
+    reconfigure(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
     save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
     begin_move(&mut cluster)?;
     let is_joint =

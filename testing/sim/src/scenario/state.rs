@@ -1,38 +1,40 @@
 //! What every trial works with.
 
-use super::damage::decay::Decay;
+use super::damage::minority_damage::MinorityDamage;
 use super::operator::Operator;
-use super::tally::Tally;
+use super::totals::Totals;
 use super::traffic::Traffic;
 use crate::cluster::Cluster;
-use crate::dice::Dice;
+use crate::random::Random;
 use crate::time::{MS, Micros};
 use crate::violation::Checked;
 
 /// How often the operator acts, and damage may strike.
-const GLANCE: Micros = 9 * MS;
+const POLL_INTERVAL: Micros = 9 * MS;
 
-pub struct Stage {
+pub struct Scenario {
     pub cluster: Cluster,
     pub traffic: Traffic,
-    pub dice: Dice,
-    pub tally: Tally,
+    pub random: Random,
+    pub totals: Totals,
     pub operator: Option<Operator>,
-    pub decay: Option<Decay>,
+    pub minority_damage: Option<MinorityDamage>,
 }
 
-impl Stage {
+impl Scenario {
     /// With traffic.
     pub fn run_for(&mut self, time: Micros) -> Checked {
         let end = self.cluster.world.now() + time;
-        while (self.operator.is_some() || self.decay.is_some()) && self.cluster.world.now() + GLANCE < end {
+        while (self.operator.is_some() || self.minority_damage.is_some())
+            && self.cluster.world.now() + POLL_INTERVAL < end
+        {
             if let Some(operator) = &mut self.operator {
                 operator.act(&mut self.cluster)?;
             }
-            if let Some(decay) = &mut self.decay {
-                decay.act(&mut self.cluster, &mut self.tally)?;
+            if let Some(minority_damage) = &mut self.minority_damage {
+                minority_damage.act(&mut self.cluster, &mut self.totals)?;
             }
-            self.traffic.run_for(GLANCE, &mut self.cluster)?;
+            self.traffic.run_for(POLL_INTERVAL, &mut self.cluster)?;
         }
         self.traffic.run_for(end - self.cluster.world.now(), &mut self.cluster)
     }

@@ -10,48 +10,48 @@ use liana_store::engine::MemoryEngine;
 
 use crate::cluster::Cluster;
 
-pub struct Amnesia {
+pub struct DiskRollbacks {
     backups: BTreeMap<NodeId, MemoryEngine>,
-    forgetful: BTreeSet<NodeId>,
+    rolled_back: BTreeSet<NodeId>,
 }
 
-impl Amnesia {
+impl DiskRollbacks {
     /// Backs up every leader.
-    pub fn new(cluster: &Cluster) -> Amnesia {
+    pub fn new(cluster: &Cluster) -> DiskRollbacks {
         let leaders = cluster.world.tier(Role::Leader).into_iter();
         let backups = leaders.map(|node| (node, cluster.world.back_up(node))).collect();
-        Amnesia { backups, forgetful: BTreeSet::new() }
+        DiskRollbacks { backups, rolled_back: BTreeSet::new() }
     }
 
     /// The node loses power, and also its disk if that is allowed. Returns whether it was.
-    pub fn strike(&mut self, node: NodeId, empty: bool, cluster: &mut Cluster) -> bool {
-        if !self.may_forget(node, cluster) {
+    pub fn roll_back(&mut self, node: NodeId, empty: bool, cluster: &mut Cluster) -> bool {
+        if !self.may_roll_back(node, cluster) {
             cluster.world.cut_power(node);
             return false;
         }
         let old = self.backups.insert(node, cluster.world.back_up(node)).filter(|_| !empty);
         cluster.world.swap_disk(node, old.unwrap_or_default());
-        self.forgetful.insert(node);
+        self.rolled_back.insert(node);
         true
     }
 
-    fn may_forget(&mut self, node: NodeId, cluster: &Cluster) -> bool {
+    fn may_roll_back(&mut self, node: NodeId, cluster: &Cluster) -> bool {
         let (world, topology) = (&cluster.world, cluster.world.topology());
         let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
         // A former voter has caught up once it knows that it is one, and has deleted its replica.
-        let is_unsure = |node, shard| match cluster.health(node, shard) {
+        let has_not_caught_up = |node, shard| match cluster.health(node, shard) {
             Some(health) => health <= Health::Recovering,
             // A node with an empty disk that is also full runs without any replica.
             None if topology.group(shard).has(node) => true,
-            None => world.shape_at(node).is_none_or(|shape| shape.epoch() < topology.epoch()),
+            None => world.config_at(node).is_none_or(|config| config.epoch() < topology.epoch()),
         };
-        self.forgetful.retain(|&node| {
-            topology.shards().any(|shard| voters(shard).contains(&node) && is_unsure(node, shard))
+        self.rolled_back.retain(|&node| {
+            topology.shards().any(|shard| voters(shard).contains(&node) && has_not_caught_up(node, shard))
         });
         let is_safe = |shard| {
-            let forgetful =
-                voters(shard).iter().filter(|&&voter| voter == node || self.forgetful.contains(&voter));
-            2 * forgetful.count() < topology.group(shard).voters.len()
+            let rolled_back =
+                voters(shard).iter().filter(|&&voter| voter == node || self.rolled_back.contains(&voter));
+            2 * rolled_back.count() < topology.group(shard).voters.len()
         };
         self.backups.contains_key(&node) && topology.shards().all(is_safe)
     }

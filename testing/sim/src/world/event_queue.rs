@@ -5,21 +5,21 @@ use std::collections::BinaryHeap;
 
 use crate::time::Micros;
 
-pub struct Agenda<T> {
+pub struct EventQueue<T> {
     now: Micros,
-    appointments: BinaryHeap<Appointment<T>>,
-    made: u64,
+    heap: BinaryHeap<Scheduled<T>>,
+    scheduled_count: u64,
 }
 
-struct Appointment<T> {
+struct Scheduled<T> {
     /// The time, and then the order in which they were made.
     due: (Micros, u64),
     event: T,
 }
 
-impl<T> Agenda<T> {
+impl<T> EventQueue<T> {
     pub fn new() -> Self {
-        Agenda { now: 0, appointments: BinaryHeap::new(), made: 0 }
+        EventQueue { now: 0, heap: BinaryHeap::new(), scheduled_count: 0 }
     }
 
     pub fn now(&self) -> Micros {
@@ -27,8 +27,8 @@ impl<T> Agenda<T> {
     }
 
     pub fn at(&mut self, time: Micros, event: T) {
-        self.made += 1;
-        self.appointments.push(Appointment { due: (time, self.made), event });
+        self.scheduled_count += 1;
+        self.heap.push(Scheduled { due: (time, self.scheduled_count), event });
     }
 
     pub fn after(&mut self, delay: Micros, event: T) {
@@ -37,28 +37,28 @@ impl<T> Agenda<T> {
 
     /// Moves on to the next event, or to `limit` if that comes first.
     pub fn next(&mut self, limit: Micros) -> Option<T> {
-        let due = self.appointments.peek().map(|next| next.due.0).filter(|&due| due <= limit);
+        let due = self.heap.peek().map(|next| next.due.0).filter(|&due| due <= limit);
         self.now = self.now.max(due.unwrap_or(limit));
-        due.and_then(|_| self.appointments.pop()).map(|next| next.event)
+        due.and_then(|_| self.heap.pop()).map(|next| next.event)
     }
 }
 
-impl<T> Ord for Appointment<T> {
+impl<T> Ord for Scheduled<T> {
     fn cmp(&self, other: &Self) -> Ordering {
         other.due.cmp(&self.due)
     }
 }
 
-impl<T> PartialOrd for Appointment<T> {
+impl<T> PartialOrd for Scheduled<T> {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
 }
 
-impl<T> PartialEq for Appointment<T> {
+impl<T> PartialEq for Scheduled<T> {
     fn eq(&self, other: &Self) -> bool {
         self.due == other.due
     }
 }
 
-impl<T> Eq for Appointment<T> {}
+impl<T> Eq for Scheduled<T> {}

@@ -6,7 +6,7 @@ use liana_model::cluster::{ClusterSpec, Survive};
 use crate::time::{MS, Micros};
 
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct Setup {
     pub spec: ClusterSpec,
     pub leader: liana_leader::Settings,
     /// The most workers that a leader may have, and the most partitions of a follower.
@@ -17,22 +17,22 @@ pub struct Plan {
     pub interest: Interest,
     pub unsubscribe_policy: UnsubscribePolicy,
     /// That of a machine with nothing wrong.
-    pub pace: Pace,
+    pub latencies: Latencies,
 }
 
 /// The longest that a machine takes to begin a turn, to sync its disk, and to read from it.
 #[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    pub turn: Micros,
+pub struct Latencies {
+    pub iteration: Micros,
     pub sync: Micros,
     pub read: Micros,
 }
 
-impl Plan {
+impl Setup {
     /// Regions 40 ms apart, each with one follower and as few leaders as it needs, and limits that a short
     /// run does not reach.
-    pub fn roomy(regions: usize, survive: Survive) -> Plan {
-        Plan {
+    pub fn standard(regions: usize, survive: Survive) -> Setup {
+        Setup {
             spec: ClusterSpec::uniform(regions, survive.leaders_needed(1), 1, survive),
             leader: liana_leader::Settings {
                 cache_bytes: 1 << 20,
@@ -47,7 +47,7 @@ impl Plan {
             follower_page_bytes: 1 << 20,
             interest: Interest::Everything,
             unsubscribe_policy: UnsubscribePolicy::default(),
-            pace: Pace { turn: 0, sync: 2 * MS, read: MS },
+            latencies: Latencies { iteration: 0, sync: 2 * MS, read: MS },
         }
     }
 }

@@ -1,0 +1,171 @@
+//! Damage beyond promise 1: a majority of some shard's voters lose data at once.
+
+use std::collections::BTreeMap;
+
+use liana_model::cluster::Role;
+use liana_model::{NodeId, RegionId, ShardId};
+use liana_store::Members;
+use liana_store::engine::MemoryEngine;
+
+use super::disk_damage::{DiskDamage, draw_block_in};
+use super::loss_checks::{await_lost_shards, check_best_copies, check_forks, check_refusals, find_survivors};
+use super::repair::scrub_all;
+use crate::scenario::operator::Operator;
+use crate::scenario::random_faults;
+use crate::scenario::state::Scenario;
+use crate::time::SECOND;
+use crate::violation::Checked;
+
+pub struct Aftermath {
+    pub lost: Vec<ShardId>,
+    /// The nodes that have been cut off since before the disaster.
+    pub away: Vec<NodeId>,
+    /// Voters with old disks have forked a shard, and nothing that survives shows it.
+    pub is_undetectable: bool,
+}
+
+pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
+    let leaders = scenario.cluster.world.tier(Role::Leader);
+    let backups: BTreeMap<_, _> =
+        leaders.iter().map(|&node| (node, scenario.cluster.world.back_up(node))).collect();
+    let lost_period = scenario.random.in_range(SECOND..3 * SECOND);
+    scenario.run_for(lost_period)?;
+    scenario.read_everything()?;
+    scenario.traffic.retries_disabled = true;
+    scenario.cluster.clients.allow_failures();
+
+    let shard = if scenario.random.one_in(6) { begin_moves(scenario)? } else { None };
+    let shard = shard
+        .unwrap_or(scenario.random.pick(&scenario.cluster.world.topology().shards().collect::<Vec<_>>()));
+    let damages = draw_damages(shard, scenario);
+    let away = cut_off_some(&damages, scenario)?;
+    apply_damage(shard, &damages, &backups, scenario)?;
+    if scenario.random.one_in(3) {
+        restart_followers(&away, scenario)?;
+    }
+    let survivors = find_survivors(&scenario.cluster);
+    if away.is_empty() && scenario.random.one_in(3) {
+        random_faults::run_with(random_faults::NON_DESTRUCTIVE_FAULTS, scenario)?;
+    }
+    heal_except(&away, scenario)?;
+    let lost = await_lost_shards(&away, scenario)?;
+    let is_undetectable = check_forks(&lost, &survivors, scenario)?;
+    if !is_undetectable {
+        check_refusals(&lost, &away, scenario)?;
+        check_best_copies(&lost, &survivors, &scenario.cluster)?;
+    }
+    Ok(Aftermath { lost, away, is_undetectable })
+}
+
+/// Sets an operator to changing the cluster's shape. Returns a shard that is then on the move.
+fn begin_moves(scenario: &mut Scenario) -> Checked<Option<ShardId>> {
+    let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
+    operator.random_edits = scenario.random.in_range(1..=3);
+    scenario.operator = Some(operator);
+    for _ in 0..100 {
+        let time = scenario.random.in_range(..SECOND);
+        scenario.run_for(time)?;
+        if let Some(shard) = scenario.cluster.world.topology().moving().next() {
+            return Ok(Some(shard));
+        }
+    }
+    Ok(None)
+}
+
+/// Injures a majority of the shard's voters or more, and sometimes a learner too.
+fn draw_damages(shard: ShardId, scenario: &mut Scenario) -> BTreeMap<NodeId, DiskDamage> {
+    use DiskDamage::*;
+    let (world, random) = (&scenario.cluster.world, &mut scenario.random);
+    let primary = world.primary_of(shard).and_then(|node| world.store(node)?.replica(shard));
+    let group = primary.map_or(Members::first(world.topology().group(shard)), |it| it.members().clone());
+    let mut victims = group.voters.clone();
+    let mixes: &[&[_]] = &[
+        &[OldDisk],
+        &[OldDisk, OldDisk, OldDisk, BadBlock, EmptyDisk, LostWrites],
+        &[BadBlock],
+        &[BadBlock, LostManifest],
+        &[EmptyDisk, LostWrites],
+        &[BadBlock, LostWrites, LostManifest, EmptyDisk],
+    ];
+    // While the voters change, the scenario cannot tell which old disks would allow a fork.
+    let kinds = random.pick(if scenario.operator.is_some() { &mixes[2..] } else { mixes });
+    if !kinds.contains(&OldDisk) || random.one_in(8) {
+        for _ in 0..random.in_range(..=victims.len() as u64 / 2) {
+            victims.swap_remove(random.in_range(..victims.len() as u64) as usize);
+        }
+    }
+    victims.extend(group.learners.iter().filter(|_| random.one_in(4)));
+    victims.into_iter().map(|node| (node, random.pick(kinds))).collect()
+}
+
+/// Sometimes cuts off a node or a region first, so that the copies differ. Returns the nodes that will stay away.
+fn cut_off_some(damages: &BTreeMap<NodeId, DiskDamage>, scenario: &mut Scenario) -> Checked<Vec<NodeId>> {
+    let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
+    let mut nodes = match random.in_range(..4) {
+        0 => vec![random.pick(&world.nodes())],
+        1 => world.region(random.in_range(..world.topology().regions().len() as u64) as RegionId),
+        _ => return Ok(Vec::new()),
+    };
+    world.isolate(&nodes);
+    scenario.traffic.surge(&scenario.cluster);
+    let time = scenario.random.skewed(4 * SECOND);
+    scenario.run_for(time)?;
+    // Voters with old disks elect nobody while one is away, and so the loss would not come to light.
+    let may_stay = !damages
+        .iter()
+        .any(|(node, &disk_damage)| nodes.contains(node) || disk_damage == DiskDamage::OldDisk);
+    if !may_stay || scenario.random.one_in(3) {
+        nodes.clear();
+    }
+    Ok(nodes)
+}
+
+fn apply_damage(
+    shard: ShardId,
+    damages: &BTreeMap<NodeId, DiskDamage>,
+    backups: &BTreeMap<NodeId, MemoryEngine>,
+    scenario: &mut Scenario,
+) -> Checked {
+    let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
+    for (&node, &disk_damage) in damages {
+        scenario.totals.count(disk_damage);
+        if disk_damage != DiskDamage::BadBlock {
+            disk_damage.inject(
+                node,
+                backups.get(&node).unwrap_or(&MemoryEngine::default()),
+                world,
+                random,
+            )?;
+            continue;
+        }
+        for _ in 0..random.pick(&[1, 1, 3]) {
+            draw_block_in(shard, node, world, random).into_iter().for_each(|block| world.damage(node, block));
+        }
+        if !random.one_in(4) {
+            world.scrub(node);
+        }
+    }
+    for shard in world.topology().shards() {
+        let voters = &world.topology().group(shard).voters;
+        let damages: Vec<_> = voters.iter().filter_map(|voter| damages.get(voter)).collect();
+        if 2 * damages.len() > voters.len() && damages.contains(&&DiskDamage::OldDisk) {
+            scenario.cluster.model.data_loss.may_fork.insert(shard);
+        }
+    }
+    Ok(())
+}
+
+/// Leaves only the disks to show what was lost.
+fn restart_followers(except: &[NodeId], scenario: &mut Scenario) -> Checked {
+    let world = &mut scenario.cluster.world;
+    for follower in world.tier(Role::Follower).into_iter().filter(|node| !except.contains(node)) {
+        world.cut_power(follower);
+        world.start(follower)?;
+    }
+    Ok(())
+}
+
+pub fn heal_except(away: &[NodeId], scenario: &mut Scenario) -> Checked {
+    scrub_all(&mut scenario.cluster);
+    scenario.cluster.world.heal_apart_from(away)
+}

@@ -1,0 +1,145 @@
+//! An operator recovers the lost shards, from any copy and not only the best, while faults may go on.
+
+use liana_model::cluster::Role;
+use liana_model::recovery::{CopyReport, CopyState};
+use liana_model::{NodeId, ShardId};
+use liana_store::engine::keys_of_replica;
+
+use super::disk_damage::draw_block;
+use super::majority_damage::{Aftermath, heal_except};
+use super::repair::{check_repaired, discard_left_behind};
+use crate::history::DataLoss;
+use crate::scenario::faults::Fault::{self, *};
+use crate::scenario::state::Scenario;
+use crate::scenario::{random_faults, reconfiguration};
+use crate::time::{Micros, SECOND};
+use crate::violation::{Checked, Promise, check};
+
+#[rustfmt::skip]
+const FAULTS: &[Fault] = &[
+    Kill, PowerCut, TotalPowerCut, FullDisk, SlowDisk, SlowNode, Pause, Partition, OneWayPartition, BrokenConnections, PacketLoss,
+];
+/// With no fault, a recovered shard has its voters back within this time.
+const REJOIN_WITHIN: Micros = 10 * SECOND;
+
+/// Returns false if the run cannot go on, because the model no longer knows what the cluster should hold.
+pub fn recover_lost_shards(
+    Aftermath { mut lost, mut away, is_undetectable }: Aftermath,
+    scenario: &mut Scenario,
+) -> Checked<bool> {
+    if is_undetectable {
+        return Ok(false);
+    }
+    let mut has_faults = scenario.random.one_in(2);
+    // A restart of the chosen node undoes an unfinished recovery, and a node that returns may reveal a loss.
+    while !(lost.is_empty() && away.is_empty()) {
+        for &shard in &lost {
+            if !recover(shard, &scenario.cluster.world.others(&away), has_faults, scenario)? {
+                return Ok(false);
+            }
+        }
+        let had_faults = std::mem::take(&mut has_faults);
+        if had_faults {
+            let delay = scenario.random.skewed(2 * SECOND);
+            scenario.run_for(delay)?;
+            random_faults::run_with(FAULTS, scenario)?;
+        }
+        if lost.is_empty() || scenario.random.one_in(2) {
+            away.clear();
+        }
+        heal_except(&away, scenario)?;
+        scenario.run_for(REJOIN_WITHIN)?;
+        let ordered =
+            std::mem::replace(&mut lost, scenario.cluster.lost_shards(&scenario.cluster.world.others(&away)));
+        let again = lost.iter().find(|shard| ordered.contains(shard));
+        check!(
+            had_faults || again.is_none(),
+            Promise::NoSilentLoss,
+            "shard {again:?} is lost despite a recovery"
+        );
+        if !had_faults {
+            ordered.into_iter().try_for_each(|shard| check_writable(shard, &away, scenario))?;
+        }
+    }
+    let cluster = &mut scenario.cluster;
+    cluster.clients.disconnect_all(&mut cluster.world);
+    cluster.model.data_loss = DataLoss::default();
+    scenario.traffic.retries_disabled = false;
+    let has_reconfigured = scenario.operator.is_some();
+    if has_reconfigured {
+        reconfiguration::finish(scenario)?;
+    }
+    scenario.check_convergence()?;
+    discard_superseded(scenario)?;
+    discard_left_behind(&mut scenario.cluster)?;
+    if has_reconfigured {
+        reconfiguration::check_members(scenario)?;
+    }
+    check_repaired(&scenario.cluster).map(|()| true)
+}
+
+/// Returns false if the link types are gone, without which the traffic makes no sense.
+fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mut Scenario) -> Checked<bool> {
+    let mut copies = scenario.cluster.list_copies(shard, reachable)?;
+    let is_catalog = shard == scenario.cluster.world.topology().catalog_shard();
+    if is_catalog || scenario.random.one_in(3) {
+        let rank = |copy: &CopyReport| (!is_catalog || copy.unreadable.is_empty(), copy.position.version);
+        copies.sort_by_key(|(_, copy)| (copy.position.version > 0, rank(copy)));
+        copies.drain(..copies.len() - 1);
+    } else if copies.iter().any(|(_, copy)| copy.state != CopyState::Rebuilding) && !scenario.random.one_in(8)
+    {
+        copies.retain(|(_, copy)| copy.state != CopyState::Rebuilding || copy.position.version > 0);
+    }
+    let (node, copy) = copies.swap_remove(scenario.random.in_range(..copies.len() as u64) as usize);
+    let is_voter = scenario.cluster.world.topology().group(shard).voters.contains(&node);
+    scenario.totals.count_outcome(match copy.state {
+        CopyState::Damaged => "recoveries from a damaged copy",
+        CopyState::Superseded => "recoveries from a superseded copy",
+        CopyState::Rebuilding => "recoveries from a rolled-back or empty copy",
+        CopyState::Live if is_voter => "recoveries from a voter's live copy",
+        CopyState::Live => "recoveries from a learner's live copy",
+    });
+    if has_faults && !is_catalog && scenario.random.one_in(3) {
+        let keys = keys_of_replica(shard);
+        let unknown_damage =
+            draw_block(scenario.cluster.world.disk(node), |key| keys.contains(key), &mut scenario.random);
+        unknown_damage.into_iter().for_each(|block| scenario.cluster.world.damage(node, block.within(&keys)));
+    }
+    scenario.cluster.recover(shard, (node, copy.number), reachable)?;
+    if is_catalog && !scenario.cluster.has_link_types(node) {
+        scenario.totals.count_outcome("runs ended with a catalog that had lost its link types");
+        return Ok(false);
+    }
+    Ok(true)
+}
+
+/// A recovered shard takes writes even while a minority of its voters is away, since they may be gone for good.
+fn check_writable(shard: ShardId, away: &[NodeId], scenario: &mut Scenario) -> Checked {
+    let (followers, cluster) = (scenario.cluster.world.tier(Role::Follower), &mut scenario.cluster);
+    let follower = followers.into_iter().find(|follower| !away.contains(follower));
+    let (config, voters) = (cluster.world.topology(), &cluster.world.topology().group(shard).voters);
+    let has_majority = 2 * voters.iter().filter(|voter| away.contains(voter)).count() < voters.len();
+    let Some(follower) = follower.filter(|_| has_majority && shard != config.catalog_shard()) else {
+        return Ok(());
+    };
+    let put = scenario.traffic.commands.put(cluster.ids_on(shard).next().expect("ids do not run out"));
+    let reply = cluster.write(follower, put)?;
+    check!(
+        reply.code().is_none(),
+        Promise::WritesResume,
+        "shard {shard} answers {reply:?} after its recovery"
+    );
+    Ok(())
+}
+
+fn discard_superseded(scenario: &mut Scenario) -> Checked {
+    let cluster = &mut scenario.cluster;
+    for shard in cluster.world.topology().shards() {
+        for (node, copy) in cluster.list_copies(shard, &cluster.world.tier(Role::Leader))? {
+            if copy.state == CopyState::Superseded {
+                cluster.discard(node, &copy)?;
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! Changes of shape: in a calm, when nothing may fail; in a storm; and to replace a leader that is gone for good.
+
+use liana_model::cluster::{Edit, Role, Survive};
+
+use super::operator::{Operator, add_node};
+use super::random_faults;
+use super::state::Scenario;
+use crate::clients::Expectations;
+use crate::time::{MS, Micros, SECOND};
+use crate::violation::{Checked, Promise, check};
+
+const DONE_WITHIN: Micros = 180 * SECOND;
+/// By then, a shape that the operator has offered is committed, or never will be.
+const QUIET: Micros = 6 * SECOND;
+
+pub fn run(scenario: &mut Scenario) -> Checked {
+    let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
+    let (config, trial) = (scenario.cluster.world.topology().clone(), scenario.random.in_range(..6));
+    if trial == 0 && config.spec().survive != Survive::Nothing {
+        let lost = scenario.random.pick(&scenario.cluster.world.tier(Role::Leader));
+        scenario.cluster.clients.allow_failures();
+        scenario.cluster.world.destroy(lost);
+        scenario
+            .cluster
+            .clients
+            .expect(Expectations { reads: Some(Promise::Answers), ..Expectations::default() });
+        operator.edits = vec![add_node(&config, config.region_of(lost), Role::Leader), Edit::Remove(lost)];
+    } else {
+        operator.random_edits = scenario.random.in_range(1..=6);
+    }
+    scenario.operator = Some(operator);
+    if trial > 1 {
+        let head_start = scenario.random.in_range(..3 * SECOND);
+        scenario.run_for(head_start)?;
+        random_faults::run(scenario)?;
+        scenario.cluster.world.heal()?;
+    }
+    finish(scenario)?;
+    scenario.check_convergence()?;
+    check_members(scenario)
+}
+
+pub(super) fn finish(scenario: &mut Scenario) -> Checked {
+    let (end, mut quiet_since) = (scenario.cluster.world.now() + DONE_WITHIN, scenario.cluster.world.now());
+    while scenario.cluster.world.now() < quiet_since + QUIET {
+        if scenario
+            .operator
+            .as_ref()
+            .is_some_and(|operator| !operator.is_done(scenario.cluster.world.topology()))
+        {
+            quiet_since = scenario.cluster.world.now();
+        }
+        let changes = scenario.cluster.world.topology().changes();
+        check!(scenario.cluster.world.now() < end, Promise::Convergence, "the shape is stuck at {changes:?}");
+        scenario.run_for(200 * MS)?;
+    }
+    scenario.operator = None;
+    scenario.totals.config_changes += scenario.cluster.world.topology().epoch();
+    Ok(())
+}
+
+/// Every group is its target, and no node keeps a replica besides.
+pub(super) fn check_members(scenario: &Scenario) -> Checked {
+    let (world, config) = (&scenario.cluster.world, scenario.cluster.world.topology());
+    for node in world.tier(Role::Leader) {
+        for replica in world.store(node).into_iter().flat_map(|store| store.replicas()) {
+            let (target, members) = (config.group(replica.shard()), replica.members());
+            let right = target.has(node)
+                && members.all().count() == target.replicas().count()
+                && target.replicas().all(|member| {
+                    members.has(member) && members.is_voter(member) == target.rank(member).is_some()
+                });
+            check!(
+                right,
+                Promise::Convergence,
+                "{node} is left with {members:?}, and the target is {target:?}"
+            );
+        }
+    }
+    Ok(())
+}

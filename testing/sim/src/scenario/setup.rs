@@ -1,0 +1,67 @@
+//! Draws a cluster. Limits are tiny, so that a few seconds reach what takes a real node hours.
+
+use liana_follower::{Interest, UnsubscribePolicy};
+use liana_model::cluster::{ClusterSpec, Survive};
+
+use crate::random::Random;
+use crate::time::MS;
+use crate::world::{Latencies, Setup};
+
+pub fn draw(random: &mut Random) -> Setup {
+    let mut setup = Setup { spec: spec(random), ..Setup::standard(1, Survive::Nothing) };
+    let mut size = |sizes: &[usize]| random.pick(sizes);
+    setup.follower_cache_bytes = size(&[1 << 10, 4 << 10, 32 << 10, 4 << 20]);
+    setup.leader.cache_bytes = size(&[1 << 10, 4 << 10, 32 << 10, 4 << 20]);
+    setup.leader.replay_bytes = size(&[0, 2 << 10, 32 << 10, 1 << 20]);
+    setup.leader.store.log_entries = size(&[2, 8, 32, 20_000]);
+    setup.leader.store.snapshot_chunk_bytes = size(&[1 << 10, 4 << 10, 256 << 10]);
+    setup.leader.store.snapshot_table_bytes = setup.leader.store.snapshot_chunk_bytes * 3 / 2;
+    setup.leader.store.append_bytes = setup.leader.store.snapshot_chunk_bytes;
+    setup.leader.store.snapshot_bytes_per_second = size(&[1 << 20, 32 << 20]);
+    setup.latencies = Latencies {
+        iteration: random.pick(&[0, 0, 300, 3 * MS]),
+        sync: random.pick(&[200, 5 * MS, 30 * MS]),
+        read: random.pick(&[100, 5 * MS, 60 * MS]),
+    };
+    setup.leader.hot_threshold = random.pick(&[1, 1, 2, 64]);
+    setup.workers = random.clone().fork().fork().pick(&[1, 2, 2, 3, 4]);
+    let log_random = &mut random.clone().fork().fork().fork();
+    setup.leader.store.log_tail_bytes = log_random.pick(&[0, 256, 4 << 10, 128 << 10]);
+    setup.leader.store.log_summary_entries = log_random.pick(&[1, 4, 1024]);
+    setup.leader.store.log_age = log_random.pick(&[3000, 3_600_000, 3_600_000]);
+    if random.one_in(3) {
+        setup.interest = Interest::OnDemand { linger: 5000 };
+    }
+    // With dice of their own, so that the rest of each seed's run is drawn as it was without them.
+    let random = &mut random.clone().fork();
+    if setup.interest == Interest::Everything && random.one_in(4) {
+        setup.interest = Interest::Sparing;
+    }
+    setup.unsubscribe_policy = unsubscribe_policy(random);
+    setup.leader.store.prefetch_bytes = random.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
+    setup.follower_page_bytes = random.pick(&[400, 4000, 1 << 20]);
+    setup
+}
+
+fn unsubscribe_policy(random: &mut Random) -> UnsubscribePolicy {
+    let (items_per_slot, grace) = (random.pick(&[0, 1, 2, 32]), random.pick(&[0, 0, 300]));
+    UnsubscribePolicy { items_per_slot, grace, few_followers: random.pick(&[0, 4]) }
+}
+
+fn spec(random: &mut Random) -> ClusterSpec {
+    let (survive, regions) = match random.in_range(..16) {
+        0 => (Survive::Nothing, random.pick(&[1, 2])),
+        1..=5 => (Survive::Node, random.pick(&[1, 1, 1, 2, 2, 3])),
+        _ => (Survive::Region, random.pick(&[3, 3, 3, 3, 4, 5, 5])),
+    };
+    let copies = if random.one_in(if regions > 3 { 12 } else { 5 }) { 2 } else { 1 };
+    let leaders = survive.leaders_needed(copies) + usize::from(random.one_in(6));
+    let followers = if regions == 1 || random.one_in(5) { 2 } else { 1 };
+    let mut spec = ClusterSpec::uniform(regions, leaders, followers, survive);
+    let longest = random.pick(&[20, 100, 280]);
+    for (one, other) in (0..regions).flat_map(|one| (0..one).map(move |other| (one, other))) {
+        let trip = random.in_range(longest / 5..=longest) as f64;
+        (spec.rtt_ms[one][other], spec.rtt_ms[other][one]) = (trip, trip);
+    }
+    ClusterSpec { copies, shards: regions.max(2) as u16 + u16::from(random.one_in(4)), ..spec }
+}

@@ -113,7 +113,7 @@ That is little slack, and a region that was cut off while it waited for a snapsh
 ## Timing the power cut of a tenth
 
 `liana verify` gave no failover time for it, so the history (421 MB, not kept here) was read with a throwaway script. That applied `verify`'s own rule
-([one_leader.rs](../tools/verify/src/promises/one_leader.rs)): for each probed shard and surviving follower, the longest pause between two acknowledgments while the fault lasted.
+([one_leader.rs](../tools/verify/src/checkers/one_leader.rs)): for each probed shard and surviving follower, the longest pause between two acknowledgments while the fault lasted.
 For the run's other two faults it gave `verify`'s own 2.973 and 2.002 s. For this one it gave 2.268 s, the worst of 37 such pairs.
 
 That would have flattered us. Only four pairs paused at all, and each was a follower whose own region's replica had died. Working out [the placement](../core/model/src/cluster/placement.rs) showed

@@ -19,7 +19,7 @@ fn keeps_every_promise_on(regions: &[&str], cluster: &str, flags: &str) {
     let _dev = Dev::start(&site, regions, 40, &format!("{cluster} {CLUSTER}"));
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
     let mut verify =
-        site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all {flags}"));
+        site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --require-all {flags}"));
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     println!("{}", verify.output());
 }
@@ -49,8 +49,8 @@ fn a_region_that_is_cut_off_after_another_fault_or_restarts_meanwhile_keeps_ever
     let site = Site::new();
     let _dev = Dev::start(&site, &["a", "b", "c"], 40, CLUSTER);
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
-    let mut verify =
-        site.spawn(&format!("verify {target} {LOAD} --scenarios cut-after-fault,restart-in-cut"));
+    let mut verify = site
+        .spawn(&format!("verify {target} {LOAD} --scenarios partition-after-fault,restart-during-partition"));
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     println!("{}", verify.output());
 }
@@ -60,7 +60,7 @@ fn the_rust_client_keeps_every_promise_while_it_hedges_reads_to_a_stale_follower
     let site = Site::new();
     let _dev = Dev::start(&site, &["a", "b", "c"], 40, CLUSTER);
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
-    let scenarios = "pause-beside-stale,pause-follower,kill-follower";
+    let scenarios = "hedge-to-stale-follower,pause-follower,kill-follower";
     let mut verify = site.spawn(&format!("verify {target} {LOAD} --hedging --scenarios {scenarios}"));
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     let output = verify.output();
@@ -87,7 +87,7 @@ fn followers_with_several_partitions_keep_every_promise() {
     let _dev =
         Dev::start(&site, &["a", "b", "c"], 40, "--threads 4 --leader-threads 1 --follower-memory 64MiB");
     let target = format!("--dir {} --connect {}", Dev::DIR, site.address());
-    let mut verify = site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --demand-all"));
+    let mut verify = site.spawn(&format!("verify {target} {LOAD} --scenarios {SCENARIOS} --require-all"));
     assert!(verify.wait_up_to(Duration::from_secs(240)).success());
     println!("{}", verify.output());
 }

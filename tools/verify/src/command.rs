@@ -1,13 +1,14 @@
-//! `liana verify`, and `liana verify check`.
+//! The command line of `liana verify`, which records a history and checks it, and of `liana verify check`.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 
+use crate::checkers::{self, Tolerances};
 use crate::history::{Fault, History, MILLISECOND};
-use crate::promises::{self, Allowances};
 use crate::record::{self, Options, Recording};
 
+/// The arguments of `liana verify`.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -15,71 +16,77 @@ pub struct Args {
     command: Option<Command>,
     #[command(flatten)]
     options: Options,
-    /// Where the history is saved.
+    /// The file in which to save the recorded history.
     #[arg(long, value_name = "FILE", default_value = "history.jsonl")]
     history: PathBuf,
     #[command(flatten)]
-    judging: Judging,
+    check_options: CheckOptions,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Check a saved history again
+    /// Check a saved history again, without a cluster
     Check {
+        /// A history file that `liana verify` saved.
         history: PathBuf,
         #[command(flatten)]
-        judging: Judging,
+        check_options: CheckOptions,
     },
 }
 
 #[derive(clap::Args)]
-struct Judging {
-    /// Faults that someone else injected, read when the recording is over. One on each line:
-    /// `START END KIND TARGET[,TARGET...]`, in Unix seconds. KIND is kill (also for a power cut),
-    /// pause, isolate, mute, deafen, cut or degrade; a TARGET is a node or a region.
+struct CheckOptions {
+    /// A file that lists faults which you injected yourself. It is read after the recording ends. Each line
+    /// is `START END KIND TARGET[,TARGET...]`, with times in Unix seconds. KIND is kill (also for a power
+    /// loss), pause, isolate, mute, deafen, cut or degrade. A TARGET is a node or a region.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
-    /// How far the times in that file may be off.
+    /// The largest error of the times in the --faults file.
     #[arg(long, default_value_t = 500)]
     fault_slack_ms: u32,
-    /// How far the nodes' clocks may differ, for MAXAGE.
+    /// The largest difference between the nodes' clocks. The MAXAGE check allows for it.
     #[arg(long, default_value_t = 10)]
     clock_skew_ms: u32,
-    /// How long after a fault its nodes count as caught up. A loss that comes sooner is not timed.
+    /// How long nodes need to catch up after a fault heals. The checker does not time a failover that starts
+    /// sooner than this after another fault.
     #[arg(long, default_value_t = 6000)]
     catch_up_ms: u32,
-    /// Fail also if some promise was not tested.
+    /// Also fail if the run did not test some promise.
     #[arg(long)]
-    demand_all: bool,
+    require_all: bool,
 }
 
+/// Records a history or loads a saved history, checks it, and prints the report. Returns an error if a
+/// promise was violated.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    if let Some(Command::Check { history, judging }) = args.command {
-        return judge(History::load(&history)?, &judging);
+    if let Some(Command::Check { history, check_options }) = args.command {
+        return check_and_report(History::load(&history)?, &check_options);
     }
-    // Better to find out now than after the run.
+    // Create the file first, so that a wrong path fails now and not after a long run.
     std::fs::write(&args.history, "").with_context(|| format!("cannot write {}", args.history.display()))?;
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let Recording { history, outcome } = runtime.block_on(record::record(&args.options))?;
     history.save(&args.history)?;
-    eprintln!("saved {} calls in {}", history.calls.len(), args.history.display());
-    let judgment = judge(history, &args.judging);
-    outcome.context("the recording could not be carried through").and(judgment)
+    eprintln!("saved {} operations in {}", history.operations.len(), args.history.display());
+    let check_result = check_and_report(history, &args.check_options);
+    outcome.context("the recording did not finish").and(check_result)
 }
 
-fn judge(mut history: History, judging: &Judging) -> anyhow::Result<()> {
+fn check_and_report(mut history: History, check_options: &CheckOptions) -> anyhow::Result<()> {
     let micros = |ms: u32| u64::from(ms) * MILLISECOND;
-    if let Some(path) = &judging.faults {
+    if let Some(path) = &check_options.faults {
         let text =
             std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-        history.faults.extend(Fault::parse_all(&text, &history.setup, micros(judging.fault_slack_ms))?);
+        history.faults.extend(Fault::parse_all(&text, &history.setup, micros(check_options.fault_slack_ms))?);
     }
-    let allowances =
-        Allowances { clock_skew: micros(judging.clock_skew_ms), catch_up: micros(judging.catch_up_ms) };
-    let report = promises::check(&history, allowances);
+    let tolerances = Tolerances {
+        clock_skew: micros(check_options.clock_skew_ms),
+        catch_up: micros(check_options.catch_up_ms),
+    };
+    let report = checkers::check(&history, tolerances);
     println!("{report}");
     let (violated, untested) = (report.violated(), report.untested());
     ensure!(violated.is_empty(), "violated: {}", violated.join("; "));
-    ensure!(untested.is_empty() || !judging.demand_all, "untested: {}", untested.join("; "));
+    ensure!(untested.is_empty() || !check_options.require_all, "untested: {}", untested.join("; "));
     Ok(())
 }

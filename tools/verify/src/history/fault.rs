@@ -1,4 +1,4 @@
-//! Faults, and the text that tells of those that someone else injected.
+//! Faults as a history records them, and the parser for the `--faults` file.
 
 use std::fmt;
 
@@ -8,68 +8,86 @@ use serde::{Deserialize, Serialize};
 
 use super::{Micros, SECOND, Setup, seconds};
 
-/// A fault is certainly in force from `in_force` to `healing`, and certainly not outside `begun`
-/// to `healed`. Each check takes the reading that favours the cluster.
+/// One fault, and when it was active.
+///
+/// Injecting and healing a fault both take time, so a fault has four timestamps. Each checker uses the
+/// timestamps that favour the cluster.
+///
+/// ```text
+///  inject_started     injected         heal_started     healed
+///        |--- maybe ---|--- certainly active ---|--- maybe ---|
+/// ```
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
+    /// What was done to the targets.
     pub kind: FaultKind,
-    /// Nodes and regions.
+    /// The names of the affected nodes and regions.
     pub targets: Vec<String>,
-    pub begun: Micros,
-    pub in_force: Micros,
-    pub healing: Micros,
+    /// The fault was certainly not active before this time.
+    pub inject_started: Micros,
+    /// The fault was certainly active from this time on.
+    pub injected: Micros,
+    /// The fault was certainly active until this time.
+    pub heal_started: Micros,
+    /// The fault was certainly not active after this time.
     pub healed: Micros,
 }
 
+/// The ways in which a node or a region can fail.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
-    /// Also a power cut.
+    /// The target was killed, or lost power.
     Kill,
+    /// The target's processes were suspended.
     Pause,
+    /// A network partition separated the target from all other nodes. Clients could still reach it.
     Isolate,
     /// Nothing that the target sends to other nodes arrives.
     Mute,
     /// Nothing that other nodes send to the target arrives.
     Deafen,
-    /// Any other broken link.
+    /// Any other network partition.
     Cut,
-    /// Slow or lossy links, or slow disks.
+    /// The network was slow or lost packets, or the disks were slow.
     Degrade,
-    /// Killed, and started with no data.
+    /// The target was killed and restarted with no data.
     EmptyDisk,
-    /// Killed, and started with an earlier copy of its data.
+    /// The target was killed and restarted with an earlier copy of its data.
     OldDisk,
-    /// Killed, and started with damaged data.
+    /// The target was killed and restarted with damaged data.
     CorruptDisk,
-    /// The node was found dead, though nobody had struck it.
+    /// The node was found dead, although no fault had been injected into it.
     Crash,
-    /// A follower left the cluster, and stopped for good.
+    /// A follower was removed from the cluster and stopped permanently.
     Removal,
 }
 
 impl FaultKind {
-    /// Whether the target's processes do not run.
-    pub fn stops(self) -> bool {
+    /// Whether the target's processes stop running.
+    pub fn stops_process(self) -> bool {
         !matches!(self, Self::Isolate | Self::Mute | Self::Deafen | Self::Cut | Self::Degrade)
     }
 
-    /// Whether the target is lost to the rest of the cluster.
-    pub fn loses(self) -> bool {
+    /// Whether the rest of the cluster loses the target completely, so that promise 6 requires a failover.
+    pub fn requires_failover(self) -> bool {
         !matches!(self, Self::Cut | Self::Degrade | Self::Crash | Self::Removal)
     }
 }
 
 impl Fault {
-    pub fn touches(&self, from: Micros, to: Micros) -> bool {
-        self.begun <= to && from <= self.healed
+    /// Whether the fault may have been active at some moment between the two times.
+    pub fn may_overlap(&self, from: Micros, to: Micros) -> bool {
+        self.inject_started <= to && from <= self.healed
     }
 
-    pub fn holds_throughout(&self, from: Micros, to: Micros) -> bool {
-        self.in_force <= from && to <= self.healing
+    /// Whether the fault was certainly active at every moment between the two times.
+    pub fn is_active_throughout(&self, from: Micros, to: Micros) -> bool {
+        self.injected <= from && to <= self.heal_started
     }
 
-    /// Reads lines of `START END KIND TARGET[,TARGET...]`, in Unix seconds that may be off by `slack`.
+    /// Parses lines of `START END KIND TARGET[,TARGET...]`. The times are Unix seconds, accurate to within
+    /// `slack`.
     pub fn parse_all(text: &str, setup: &Setup, slack: Micros) -> anyhow::Result<Vec<Self>> {
         let lines = text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
         lines.map(|line| Self::parse(line, setup, slack).with_context(|| format!("in `{line}`"))).collect()
@@ -79,22 +97,23 @@ impl Fault {
         let [start, end, kind, targets] = line.split_whitespace().collect::<Vec<_>>()[..] else {
             bail!("expected START END KIND TARGET[,TARGET...]");
         };
-        let since_began = |unix: &str| {
-            unix.parse::<f64>().map(|unix| ((unix * SECOND as f64) as u64).saturating_sub(setup.began))
+        let since_start = |unix: &str| {
+            unix.parse::<f64>().map(|unix| ((unix * SECOND as f64) as u64).saturating_sub(setup.started_at))
         };
-        let (start, end) = (since_began(start)?, since_began(end)?);
+        let start = since_start(start)?;
+        let end = since_start(end)?;
         ensure!(start <= end, "the fault ends before it starts");
         let targets: Vec<String> = targets.split(',').map(String::from).collect();
         for target in &targets {
             let known = setup.is_region(target) || setup.nodes.iter().any(|node| node.name == *target);
-            ensure!(known, "`{target}` is not a region, a leader, or a follower that was watched");
+            ensure!(known, "`{target}` is not a region, a leader, or one of the recorded followers");
         }
         Ok(Self {
             kind: FaultKind::from_str(kind, true).map_err(|error| anyhow!(error))?,
             targets,
-            begun: start.saturating_sub(slack),
-            in_force: start.saturating_add(slack),
-            healing: end.saturating_sub(slack).max(start),
+            inject_started: start.saturating_sub(slack),
+            injected: start.saturating_add(slack),
+            heal_started: end.saturating_sub(slack).max(start),
             healed: end.saturating_add(slack),
         })
     }
@@ -102,7 +121,7 @@ impl Fault {
 
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (from, to) = (seconds(self.in_force), seconds(self.healed));
+        let (from, to) = (seconds(self.injected), seconds(self.healed));
         write!(f, "{:?} of {} ({from} to {to})", self.kind, self.targets.join(", "))
     }
 }

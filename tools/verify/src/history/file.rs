@@ -1,4 +1,4 @@
-//! A history as JSON lines: the setup, then the faults, then the calls.
+//! The history file. It holds JSON lines: first the setup, then the faults, then the operations.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -7,44 +7,49 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Fault, History, Setup};
+use super::{Fault, History, Operation, Setup};
 
-/// Generic so that saving borrows what loading owns.
+/// One line of the file. It is generic so that saving can borrow the values, while loading owns them.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Line<S, F, C> {
     Setup(S),
     Fault(F),
-    Call(C),
+    Operation(C),
 }
 
 impl History {
+    /// Writes the history to a file, replacing any existing file.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let mut file = BufWriter::new(file);
         let faults = self.faults.iter().map(Line::Fault);
-        let calls = self.calls.iter().map(Line::Call);
-        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(calls) {
+        let operations = self.operations.iter().map(Line::Operation);
+        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(operations) {
             serde_json::to_writer(&mut file, &line)?;
             file.write_all(b"\n")?;
         }
         Ok(file.flush()?)
     }
 
+    /// Reads a file that [`History::save`] wrote.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-        let (mut setup, mut faults, mut calls) = (None, Vec::new(), Vec::new());
+        let mut setup = None;
+        let mut faults = Vec::new();
+        let mut operations = Vec::new();
         for (index, line) in BufReader::new(file).lines().enumerate() {
-            let line: Line<Setup, Fault, Call> = serde_json::from_str(&line?)
-                .with_context(|| format!("line {} of {} is not history", index + 1, path.display()))?;
+            let line: Line<Setup, Fault, Operation> = serde_json::from_str(&line?).with_context(|| {
+                format!("line {} of {} is not a history record", index + 1, path.display())
+            })?;
             match line {
                 Line::Setup(found) => setup = Some(found),
                 Line::Fault(fault) => faults.push(fault),
-                Line::Call(call) => calls.push(call),
+                Line::Operation(operation) => operations.push(operation),
             }
         }
         let Some(setup) = setup else { bail!("{} has no setup line", path.display()) };
-        calls.sort_by_key(|call| call.id);
-        Ok(Self { setup, faults, calls })
+        operations.sort_by_key(|operation| operation.id);
+        Ok(Self { setup, faults, operations })
     }
 }

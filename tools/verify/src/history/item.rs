@@ -1,21 +1,27 @@
-//! Objects and lists, the ways to ask for them, and what comes back.
+//! Objects and lists, the queries that read them, and the results of those queries.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// The link types that the recorder defines: two plain, a pair of inverses, and a symmetric one.
+/// The link types that the workload defines.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LinkType {
+    /// A type without an inverse.
     Likes,
+    /// A second type without an inverse, so that links can be retyped.
     Saved,
+    /// The inverse of `FollowedBy`.
     Follows,
+    /// The inverse of `Follows`.
     FollowedBy,
+    /// A symmetric type, which is its own inverse.
     Friend,
 }
 
 impl LinkType {
+    /// The type's name in the cluster. The prefix keeps it apart from an application's types.
     pub fn name(self) -> &'static str {
         match self {
             Self::Likes => "verify-likes",
@@ -26,6 +32,7 @@ impl LinkType {
         }
     }
 
+    /// The type of the links that Liana maintains in the opposite direction, if there is such a type.
     pub fn inverse(self) -> Option<Self> {
         match self {
             Self::Likes | Self::Saved => None,
@@ -36,15 +43,18 @@ impl LinkType {
     }
 }
 
-/// A thing with a version and a write order of its own.
+/// An object or a list. Each item has its own version and its own write order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Item {
+    /// The object with this id.
     Object(u64),
+    /// All links with this id1 and type.
     List(u64, LinkType),
 }
 
 impl Item {
+    /// Whether this is a list whose link type has an inverse.
     pub fn has_inverse(self) -> bool {
         matches!(self, Self::List(_, kind) if kind.inverse().is_some())
     }
@@ -59,102 +69,133 @@ impl fmt::Display for Item {
     }
 }
 
-/// The name of a link.
+/// The key that identifies a link, without the link's time and data.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Edge {
+    /// The id at which the link starts.
     pub id1: u64,
+    /// The link's type.
     pub kind: LinkType,
+    /// The id to which the link points.
     pub id2: u64,
 }
 
 impl Edge {
+    /// The list that holds this link.
     pub fn list(self) -> Item {
         Item::List(self.id1, self.kind)
     }
 
-    /// The other side, unless there is none or the link is its own.
-    pub fn mirror(self) -> Option<Self> {
-        let mirror = Self { id1: self.id2, kind: self.kind.inverse()?, id2: self.id1 };
-        (mirror != self).then_some(mirror)
+    /// The inverse link. Returns `None` if the type has no inverse, or if the link is its own inverse.
+    pub fn inverse(self) -> Option<Self> {
+        let inverse = Self { id1: self.id2, kind: self.kind.inverse()?, id2: self.id1 };
+        if inverse == self { None } else { Some(inverse) }
     }
 }
 
-/// An object is recorded as a list of up to two links, so that one model serves both. This one
-/// holds the mark of the write that last replaced its data.
+/// The id2 of the pseudo-link that holds the id of the last write to replace an object's data.
+///
+/// An object is recorded as a list of up to two pseudo-links, so that one model checks objects and lists.
 pub const BODY: u64 = 1;
-/// And this one the mark of the last `OBJ.MERGE` since.
+/// The id2 of the pseudo-link that holds the id of the last `OBJ.MERGE` since the object's data was replaced.
 pub const MERGED: u64 = 0;
 
-/// A link, whose data is reduced to the mark of the one write that sent those bytes.
+/// A link as a read returned it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "[u64; 3]", into = "[u64; 3]")]
 pub struct Link {
+    /// The id to which the link points.
     pub id2: u64,
+    /// The link's time, which decides its position in the list.
     pub time: u64,
-    pub mark: u64,
+    /// The id of the write that sent the link's data. It stands in for the data itself.
+    pub write_id: u64,
 }
 
 impl Link {
-    /// Lists run from the highest position to the lowest.
+    /// The link's sort key. A list is ordered from the highest position to the lowest.
     pub fn position(self) -> (u64, u64) {
         (self.time, self.id2)
     }
 }
 
 impl From<[u64; 3]> for Link {
-    fn from([id2, time, mark]: [u64; 3]) -> Self {
-        Self { id2, time, mark }
+    fn from([id2, time, write_id]: [u64; 3]) -> Self {
+        Self { id2, time, write_id }
     }
 }
 
 impl From<Link> for [u64; 3] {
     fn from(link: Link) -> Self {
-        [link.id2, link.time, link.mark]
+        [link.id2, link.time, link.write_id]
     }
 }
 
+/// The part of an item that a query selects.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Part {
-    /// An object, or a list from its top with the highest limit.
+pub enum Selection {
+    /// An object, or a list from its first link with the highest limit.
     Whole,
+    /// `LINK.COUNT`: only the list's length.
     Count,
+    /// `LINK.RANGE`: links by their index in the list.
     Range {
+        /// How many links to skip.
         offset: u64,
+        /// The most links to return.
         limit: u64,
     },
+    /// `LINK.TIMERANGE`: links by their time.
     TimeRange {
+        /// The highest time to include.
         high: u64,
+        /// The lowest time to include.
         low: u64,
+        /// The most links to return.
         limit: u64,
     },
+    /// `LINK.PAGE`: the links that follow a position.
     Page {
+        /// The time of the last link on the previous page.
         time: u64,
+        /// The id2 of the last link on the previous page.
         id2: u64,
+        /// The most links to return.
         limit: u64,
     },
+    /// `LINK.GET`: the links with these id2s.
     Get(Vec<u64>),
 }
 
-impl Part {
+impl Selection {
+    /// The highest limit that the protocol accepts.
     pub const HIGHEST_LIMIT: u64 = 10_000;
 }
 
+/// A request for one part of one item.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Ask {
+pub struct Query {
+    /// The object or list to read.
     pub item: Item,
-    pub part: Part,
+    /// The part of the item to return.
+    pub selection: Selection,
 }
 
-impl Ask {
+impl Query {
+    /// The query that returns all of an item.
     pub fn whole(item: Item) -> Self {
-        Self { item, part: Part::Whole }
+        Self { item, selection: Selection::Whole }
     }
 }
 
+/// What a successful query returned.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct View {
+pub struct ReadResult {
+    /// The version of the item that the reply claims to show.
     pub version: u64,
+    /// The length of the whole list, which may be more than the number of links returned.
     pub count: u64,
+    /// The selected links, in the order of the reply.
     pub links: Vec<Link>,
 }

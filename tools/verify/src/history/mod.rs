@@ -1,87 +1,114 @@
-//! What clients sent and got, and what was done to the cluster meanwhile.
+//! The history of a run: what the clients sent and received, and which faults were active meanwhile.
 
-mod call;
 mod clock;
 mod fault;
 mod file;
 mod item;
+mod operation;
 
 use serde::{Deserialize, Serialize};
 
-pub use call::{
-    Ack, Answer, Call, CallId, Change, Code, Exchange, Failure, Freshness, Placement, Purpose, Read, Write,
-};
 pub use clock::Clock;
 pub use fault::{Fault, FaultKind};
-pub use item::{Ask, BODY, Edge, Item, Link, LinkType, MERGED, Part, View};
+pub use item::{BODY, Edge, Item, Link, LinkType, MERGED, Query, ReadResult, Selection};
+pub use operation::{
+    Ack, Answer, Change, Exchange, Failure, FailureCode, Freshness, Operation, OperationId, Placement,
+    Purpose, Read, Write,
+};
 
-/// Microseconds since the recording began, on the recorder's one monotonic clock.
+/// A duration in microseconds, or a time in microseconds since the recording began.
 pub type Micros = u64;
 
+/// One millisecond, in [`Micros`].
 pub const MILLISECOND: Micros = 1_000;
+/// One second, in [`Micros`].
 pub const SECOND: Micros = 1_000_000;
 
-/// A time or a duration as people read it.
+/// Formats a time or a duration as seconds, for reports.
 pub fn seconds(time: Micros) -> String {
     format!("{:.3} s", time as f64 / SECOND as f64)
 }
 
+/// Everything that was recorded in one run. The checkers need no other input.
 #[derive(Debug, Clone, PartialEq)]
 pub struct History {
+    /// The cluster and the workload's settings.
     pub setup: Setup,
+    /// The faults that were injected or detected.
     pub faults: Vec<Fault>,
-    /// In the order of their ids, which on each connection is the order of sending.
-    pub calls: Vec<Call>,
+    /// Every operation, sorted by id. On each connection, that is the order of sending.
+    pub operations: Vec<Operation>,
 }
 
+/// The facts about a run that are fixed before the load starts.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Setup {
     /// The Unix time, in microseconds, that all other times count from.
-    pub began: u64,
+    pub started_at: u64,
+    /// The seed from which the workload and the faults were drawn.
     pub seed: u64,
+    /// The failure that the cluster is configured to survive.
     pub survive: Survive,
-    /// Whether about half of the connections take tickets.
+    /// Whether about half of the connections use tickets.
     #[serde(default)]
-    pub takes_tickets: bool,
+    pub uses_tickets: bool,
+    /// All leaders, and the followers that received load.
     pub nodes: Vec<Node>,
-    pub lanes: Vec<Lane>,
+    /// The probes that time failovers.
+    pub probes: Vec<Probe>,
 }
 
+/// The largest failure after which a cluster promises to resume writes.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Survive {
+    /// The loss of any one region or node.
     Region,
+    /// The loss of any one node.
     Node,
+    /// No loss, as with a single server.
     Nothing,
 }
 
+/// One node, as the `TOPOLOGY` command describes it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Node {
+    /// The name by which faults and operations refer to the node.
     pub name: String,
+    /// The name of the node's region.
     pub region: String,
-    /// Only followers take clients.
+    /// The address for clients. A leader has none.
     pub client_address: Option<String>,
+    /// The address at which the node serves `/ready`.
     pub http_address: String,
 }
 
-/// An object that one follower is asked to write at a steady beat, to time its shard's failover.
+/// An object that is written periodically through one follower, to measure how long its shard's failover
+/// takes.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Lane {
+pub struct Probe {
+    /// The id of the object. No other client writes it.
     pub object: u64,
+    /// The shard that holds the object.
     pub shard: u64,
+    /// That shard's home region.
     pub home: String,
+    /// The name of the follower that receives the writes.
     pub follower: String,
 }
 
 impl Setup {
+    /// The nodes that accept clients.
     pub fn followers(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.client_address.is_some())
     }
 
+    /// The nodes that store replicas and accept no clients.
     pub fn leaders(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.client_address.is_none())
     }
 
+    /// The names of the regions, sorted.
     pub fn regions(&self) -> Vec<&str> {
         let mut regions: Vec<&str> = self.nodes.iter().map(|node| node.region.as_str()).collect();
         regions.sort_unstable();
@@ -89,12 +116,13 @@ impl Setup {
         regions
     }
 
+    /// Whether a fault's target names a region, and not a node.
     pub fn is_region(&self, target: &str) -> bool {
         self.nodes.iter().any(|node| node.region == target)
     }
 
-    /// Whether the fault struck this node, by name or with its region.
-    pub fn struck(&self, fault: &Fault, node: &str) -> bool {
+    /// Whether the fault's targets include this node or its region.
+    pub fn affects(&self, fault: &Fault, node: &str) -> bool {
         let region = self.nodes.iter().find(|known| known.name == node).map(|known| &known.region);
         fault.targets.iter().any(|target| target == node || Some(target) == region)
     }
@@ -102,17 +130,19 @@ impl Setup {
 
 impl History {
     /// Whether no fault can have been in force at any moment between the two times.
-    pub fn is_calm(&self, from: Micros, to: Micros) -> bool {
-        !self.faults.iter().any(|fault| fault.touches(from, to))
+    pub fn is_fault_free(&self, from: Micros, to: Micros) -> bool {
+        !self.faults.iter().any(|fault| fault.may_overlap(from, to))
     }
 
-    /// The faults that struck one target alone, in a cluster that had been whole for `rest`.
-    pub fn lone_faults(&self, rest: Micros) -> impl Iterator<Item = (&Fault, &str)> {
+    /// The faults that had one target and overlapped no other fault, and before which the cluster had been
+    /// free of faults for `quiet_period`. Each fault is returned with its target.
+    pub fn single_faults(&self, quiet_period: Micros) -> impl Iterator<Item = (&Fault, &str)> {
         self.faults.iter().filter_map(move |fault| {
-            let from = fault.begun.saturating_sub(rest);
-            let company = self.faults.iter().filter(|other| other.touches(from, fault.healing)).count();
+            let from = fault.inject_started.saturating_sub(quiet_period);
+            let overlapping =
+                self.faults.iter().filter(|other| other.may_overlap(from, fault.heal_started)).count();
             match &fault.targets[..] {
-                [target] if company == 1 => Some((fault, target.as_str())),
+                [target] if overlapping == 1 => Some((fault, target.as_str())),
                 _ => None,
             }
         })

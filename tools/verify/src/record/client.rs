@@ -1,4 +1,4 @@
-//! What every simulated client has: its own dice, and a line to each follower.
+//! The state that every reader and writer has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,40 +6,43 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use super::board::Board;
 use super::connection::Connection;
 use super::keys::Keys;
+use super::recent_writes::RecentWrites;
 use super::recorder::Recorder;
-use crate::history::{Ask, Item};
+use crate::history::{Item, Query};
 
+/// One client of the workload. It has its own random number generator and its own connection to each
+/// follower.
 pub struct Client {
     pub recorder: Arc<Recorder>,
-    pub board: Arc<Board>,
+    pub recent_writes: Arc<RecentWrites>,
     pub keys: Keys,
     pub rng: StdRng,
-    pub lines: Vec<Connection>,
-    /// The follower that it mostly uses.
-    pub home: usize,
+    pub connections: Vec<Connection>,
+    /// The index of the follower that receives most of this client's commands.
+    pub home_follower: usize,
     /// The mean wait between two steps.
     pub pause: Duration,
 }
 
 impl Client {
-    /// Waits a little, and says whether the load goes on.
-    pub async fn rests(&mut self) -> bool {
+    /// Waits for a random time, and returns whether the load is still running.
+    pub async fn pause_and_continue(&mut self) -> bool {
         tokio::time::sleep(self.pause.mul_f64(self.rng.random_range(0.0..2.0))).await;
         self.recorder.is_loading()
     }
 
     pub fn any_follower(&mut self) -> usize {
-        self.rng.random_range(0..self.lines.len())
+        self.rng.random_range(0..self.connections.len())
     }
 
-    /// One ask for a single item, half of the time; otherwise two for each, to go in one `READ`.
-    pub fn asks(&mut self, items: &[Item]) -> Vec<Ask> {
+    /// Draws the queries for one read. A single item gets one query half of the time. Otherwise each item
+    /// gets two queries in one `READ`, which tests that their answers belong to one version.
+    pub fn queries(&mut self, items: &[Item]) -> Vec<Query> {
         match items {
-            &[item] if self.rng.random() => vec![self.keys.ask(item, true, &mut self.rng)],
-            _ => items.iter().chain(items).map(|&item| self.keys.ask(item, false, &mut self.rng)).collect(),
+            &[item] if self.rng.random() => vec![self.keys.query(item, true, &mut self.rng)],
+            _ => items.iter().chain(items).map(|&item| self.keys.query(item, false, &mut self.rng)).collect(),
         }
     }
 }

@@ -1,88 +1,91 @@
-//! Reads and writes as the words of commands.
+//! Turns reads and writes into the arguments of RESP commands.
 
 use super::payload::{self, OBJECT_TYPE};
-use crate::history::{Ask, Change, Edge, Freshness, Item, Part, Placement, Read, Write};
+use crate::history::{Change, Edge, Freshness, Item, Placement, Query, Read, Selection, Write};
 
-macro_rules! words {
+/// Builds a command's arguments from values of any printable type.
+macro_rules! args {
     ($($word:expr),*) => { vec![$($word.to_string()),*] };
 }
-pub(super) use words;
+pub(super) use args;
 
+/// One query is sent as its own command, such as `OBJ.GET`. Several queries are sent as one `READ`.
 pub fn read(read: &Read) -> Vec<String> {
-    let mut words = match &read.asks[..] {
-        [ask] => {
-            let mut words = item(ask);
-            words[0] = match &*words[0] {
+    let mut args = match &read.queries[..] {
+        [query] => {
+            let mut args = item(query);
+            args[0] = match &*args[0] {
                 "OBJ" => "OBJ.GET".into(),
                 "LINK" => "LINK.GET".into(),
                 other => format!("LINK.{other}"),
             };
-            words
+            args
         }
-        asks => words!["READ"].into_iter().chain(asks.iter().flat_map(item)).collect(),
+        queries => args!["READ"].into_iter().chain(queries.iter().flat_map(item)).collect(),
     };
     match read.freshness {
         Freshness::Any => {}
-        Freshness::MaxAgeMs(age) => words.extend(words!["MAXAGE", age]),
-        Freshness::Fresh => words.push("FRESH".into()),
+        Freshness::MaxAgeMs(age) => args.extend(args!["MAXAGE", age]),
+        Freshness::Fresh => args.push("FRESH".into()),
     }
-    words
+    args
 }
 
-/// In a `READ`, a `Part::Get` may name only one id.
-fn item(ask: &Ask) -> Vec<String> {
-    let (id1, kind) = match ask.item {
-        Item::Object(id) => return words!["OBJ", id],
+/// The arguments of one query within a `READ`. In a `READ`, a `Part::Get` may name only one id.
+fn item(query: &Query) -> Vec<String> {
+    let (id1, kind) = match query.item {
+        Item::Object(id) => return args!["OBJ", id],
         Item::List(id1, kind) => (id1, kind.name()),
     };
-    match &ask.part {
-        Part::Whole => words!["RANGE", id1, kind, 0, Part::HIGHEST_LIMIT],
-        Part::Count => words!["COUNT", id1, kind],
-        Part::Range { offset, limit } => words!["RANGE", id1, kind, offset, limit],
-        Part::TimeRange { high, low, limit } => words!["TIMERANGE", id1, kind, high, low, limit],
-        Part::Page { time, id2, limit } => words!["PAGE", id1, kind, time, id2, limit],
-        Part::Get(ids) => {
-            words!["LINK", id1, kind].into_iter().chain(ids.iter().map(u64::to_string)).collect()
+    match &query.selection {
+        Selection::Whole => args!["RANGE", id1, kind, 0, Selection::HIGHEST_LIMIT],
+        Selection::Count => args!["COUNT", id1, kind],
+        Selection::Range { offset, limit } => args!["RANGE", id1, kind, offset, limit],
+        Selection::TimeRange { high, low, limit } => args!["TIMERANGE", id1, kind, high, low, limit],
+        Selection::Page { time, id2, limit } => args!["PAGE", id1, kind, time, id2, limit],
+        Selection::Get(ids) => {
+            args!["LINK", id1, kind].into_iter().chain(ids.iter().map(u64::to_string)).collect()
         }
     }
 }
 
-/// `run` keeps the `ONCE` keys of different recordings apart.
+/// `run` identifies the recording, so that different recordings never use the same `ONCE` key.
 pub fn write(write: &Write, run: u64) -> Vec<String> {
-    let mut words = change(&write.change, write.mark);
+    let mut args = change(&write.change, write.write_id);
     if let Some(version) = write.if_version {
-        words.extend(words!["IFVERSION", version]);
+        args.extend(args!["IFVERSION", version]);
     }
     if write.once {
-        // Commands that carry their mark all differ, so some share a key, which must not matter.
-        let is_marked =
+        // The contract identifies a retry by its key and its command together. Commands that contain their
+        // write id all differ, so a quarter of them share one key to test that rule.
+        let contains_write_id =
             !matches!(write.change, Change::Delete(_) | Change::Unlink(_) | Change::Retype { .. });
-        let key = if is_marked && write.mark.is_multiple_of(4) { 0 } else { write.mark };
-        words.extend(words!["ONCE", format!("{run}-{key}")]);
+        let key = if contains_write_id && write.write_id.is_multiple_of(4) { 0 } else { write.write_id };
+        args.extend(args!["ONCE", format!("{run}-{key}")]);
     }
-    words
+    args
 }
 
-fn change(change: &Change, mark: u64) -> Vec<String> {
+fn change(change: &Change, write_id: u64) -> Vec<String> {
     let link =
-        |name: &str, edge: &Edge, rest| [words![name, edge.id1, edge.kind.name(), edge.id2], rest].concat();
+        |name: &str, edge: &Edge, rest| [args![name, edge.id1, edge.kind.name(), edge.id2], rest].concat();
     match change {
         Change::Add(placement) => {
             let options = match placement {
                 Placement::Here => Vec::new(),
-                Placement::Home(region) => words!["HOME", region],
-                Placement::Near(id) => words!["NEAR", id],
+                Placement::Home(region) => args!["HOME", region],
+                Placement::Near(id) => args!["NEAR", id],
             };
-            [words!["OBJ.ADD", OBJECT_TYPE, payload::object(mark)], options].concat()
+            [args!["OBJ.ADD", OBJECT_TYPE, payload::object(write_id)], options].concat()
         }
-        Change::Put(id) => words!["OBJ.PUT", id, OBJECT_TYPE, payload::object(mark)],
-        Change::Update(id) => words!["OBJ.UPDATE", id, payload::object(mark)],
-        Change::Merge(id) => words!["OBJ.MERGE", id, payload::patch(mark)],
-        Change::Delete(id) => words!["OBJ.DEL", id],
+        Change::Put(id) => args!["OBJ.PUT", id, OBJECT_TYPE, payload::object(write_id)],
+        Change::Update(id) => args!["OBJ.UPDATE", id, payload::object(write_id)],
+        Change::Merge(id) => args!["OBJ.MERGE", id, payload::patch(write_id)],
+        Change::Delete(id) => args!["OBJ.DEL", id],
         Change::Link { edge, time } => {
-            link("LINK.ADD", edge, words!["TIME", time, "DATA", payload::link(mark)])
+            link("LINK.ADD", edge, args!["TIME", time, "DATA", payload::link(write_id)])
         }
         Change::Unlink(edge) => link("LINK.DEL", edge, Vec::new()),
-        Change::Retype { edge, to, .. } => link("LINK.RETYPE", edge, words![to.name()]),
+        Change::Retype { edge, to, .. } => link("LINK.RETYPE", edge, args![to.name()]),
     }
 }

@@ -1,4 +1,5 @@
-//! Learns the cluster's shape through one follower, and defines the link types.
+//! Prepares a run: finds the cluster's nodes through one follower, defines the link types, and chooses the
+//! probes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,50 +7,73 @@ use anyhow::{Context, anyhow, bail, ensure};
 use clap::ValueEnum;
 
 use super::Options;
-use super::commands::words;
+use super::commands::args;
 use super::keys::Keys;
 use super::replies::fields;
 use super::resp::Value::{self, Number, Text};
 use super::socket::Socket;
-use crate::history::{Clock, Lane, LinkType, Node, Setup, Survive};
+use crate::history::{Clock, LinkType, Node, Probe, Setup, Survive};
 
-/// The ids that are located in search of different shards.
-const SAMPLE: u64 = 200;
+/// How many ids are located in one pipeline, while searching for objects in different shards.
+const LOCATE_BATCH: usize = 200;
+/// The search gives up after locating this many ids.
+const MAX_LOCATED_IDS: u64 = 10_000;
+
+/// A shard's home region and its number.
+type ShardKey = (String, u64);
 
 pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Result<Setup> {
     let address = &options.connect;
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
     let mut nodes = nodes(&mut socket).await?;
-    let mut taken = BTreeMap::new();
-    nodes.retain(|node| {
-        let count = taken.entry(node.region.clone()).or_insert(0);
-        *count += u64::from(node.client_address.is_some());
-        node.client_address.is_none() || options.followers.is_none_or(|most| *count <= most)
-    });
+    if let Some(limit) = options.followers {
+        limit_followers_per_region(&mut nodes, limit);
+    }
     let survive = match options.survive {
         Some(survive) => survive,
-        None => survive(&ask(&mut socket, words!["INFO"]).await?)?,
+        None => survive(&request(&mut socket, args!["INFO"]).await?)?,
     };
     for kind in [LinkType::Likes, LinkType::Saved, LinkType::Follows, LinkType::Friend] {
-        let inverse = kind.inverse().map(|inverse| words!["INVERSE", inverse.name()]);
-        ask(&mut socket, [words!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat()).await?;
+        let inverse = kind.inverse().map(|inverse| args!["INVERSE", inverse.name()]);
+        request(&mut socket, [args!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat())
+            .await?;
     }
-    let (seed, takes_tickets) = (options.seed, options.tickets);
-    let mut setup = Setup { began: clock.unix, seed, survive, takes_tickets, nodes, lanes: Vec::new() };
+    let mut setup = Setup {
+        started_at: clock.unix,
+        seed: options.seed,
+        survive,
+        uses_tickets: options.tickets,
+        nodes,
+        probes: Vec::new(),
+    };
     ensure!(setup.followers().next().is_some(), "TOPOLOGY names no follower");
-    setup.lanes = lanes(&mut socket, &setup, keys, options.probed_shards).await?;
+    setup.probes = choose_probes(&mut socket, &setup, keys, options.probed_shards).await?;
     Ok(setup)
 }
 
-pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
-    fields(&ask(socket, words!["TOPOLOGY"]).await?).iter().map(node).collect()
+/// Keeps every leader, and the first `limit` followers of each region.
+fn limit_followers_per_region(nodes: &mut Vec<Node>, limit: u64) {
+    let mut followers_seen = BTreeMap::new();
+    nodes.retain(|node| {
+        if node.client_address.is_none() {
+            return true;
+        }
+        let count = followers_seen.entry(node.region.clone()).or_insert(0);
+        *count += 1;
+        *count <= limit
+    });
 }
 
-async fn ask(socket: &mut Socket, words: Vec<String>) -> anyhow::Result<Value> {
-    socket.send(std::slice::from_ref(&words)).await;
+/// The nodes that the `TOPOLOGY` command lists.
+pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
+    fields(&request(socket, args!["TOPOLOGY"]).await?).iter().map(node).collect()
+}
+
+async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
+    socket.send(std::slice::from_ref(&args)).await;
     match socket.receive().await.map_err(|failure| failure.text) {
-        Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", words.join(" ")),
+        Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", args.join(" ")),
         Ok(value) => Ok(value),
     }
 }
@@ -69,13 +93,17 @@ fn survive(info: &Value) -> anyhow::Result<Survive> {
     Survive::from_str(mode.trim(), true).map_err(|error| anyhow!(error))
 }
 
-/// One lane from every region to each of some shards, which are taken from all homes in turn.
-async fn lanes(socket: &mut Socket, setup: &Setup, keys: Keys, shards: usize) -> anyhow::Result<Vec<Lane>> {
-    let regions = setup.regions();
-    let mut objects: BTreeMap<(String, u64), Vec<u64>> = BTreeMap::new();
-    let ids: Vec<u64> = (0..SAMPLE * 50).map(|index| keys.probe(index)).collect();
-    for ids in ids.chunks(SAMPLE as usize) {
-        socket.send(&ids.iter().map(|id| words!["LOCATE", id]).collect::<Vec<_>>()).await;
+/// Finds ids in different shards, until twice `shards` shards have `ids_per_shard` ids each.
+async fn locate_objects(
+    socket: &mut Socket,
+    keys: Keys,
+    shards: usize,
+    ids_per_shard: usize,
+) -> anyhow::Result<BTreeMap<ShardKey, Vec<u64>>> {
+    let mut objects: BTreeMap<ShardKey, Vec<u64>> = BTreeMap::new();
+    let ids: Vec<u64> = (0..MAX_LOCATED_IDS).map(|index| keys.probe(index)).collect();
+    for ids in ids.chunks(LOCATE_BATCH) {
+        socket.send(&ids.iter().map(|id| args!["LOCATE", id]).collect::<Vec<_>>()).await;
         for &id in ids {
             let reply = socket.receive().await.map_err(|failure| anyhow!(failure.text))?;
             let &[Number(shard), Text(ref home), _] = fields(&reply) else {
@@ -83,27 +111,38 @@ async fn lanes(socket: &mut Socket, setup: &Setup, keys: Keys, shards: usize) ->
             };
             objects.entry((home.clone(), shard)).or_default().push(id);
         }
-        if objects.values().filter(|ids| ids.len() >= regions.len()).count() >= shards * 2 {
+        if objects.values().filter(|ids| ids.len() >= ids_per_shard).count() >= shards * 2 {
             break;
         }
     }
-    objects.retain(|_, ids| ids.len() >= regions.len());
-    let rank =
-        |(home, shard): &(String, u64)| objects.keys().filter(|key| key.0 == *home && key.1 < *shard).count();
-    let in_turn: BTreeSet<_> = objects.keys().map(|key| (rank(key), key)).collect();
+    objects.retain(|_, ids| ids.len() >= ids_per_shard);
+    Ok(objects)
+}
 
-    let mut lanes = Vec::new();
-    for (turn, (_, key)) in in_turn.into_iter().take(shards).enumerate() {
+/// Chooses `shards` shards, round-robin over their home regions, and gives each a probe from every region.
+async fn choose_probes(
+    socket: &mut Socket,
+    setup: &Setup,
+    keys: Keys,
+    shards: usize,
+) -> anyhow::Result<Vec<Probe>> {
+    let regions = setup.regions();
+    let objects = locate_objects(socket, keys, shards, regions.len()).await?;
+    let rank_in_home =
+        |(home, shard): &ShardKey| objects.keys().filter(|key| key.0 == *home && key.1 < *shard).count();
+    let round_robin: BTreeSet<_> = objects.keys().map(|key| (rank_in_home(key), key)).collect();
+
+    let mut probes = Vec::new();
+    for (index, (_, key)) in round_robin.into_iter().take(shards).enumerate() {
+        let (home, shard) = key;
         for (region, &object) in regions.iter().zip(&objects[key]) {
             let followers: Vec<&Node> = setup.followers().filter(|node| node.region == *region).collect();
-            let follower = followers.get(turn % followers.len().max(1)).map(|node| node.name.clone());
-            lanes.extend(follower.map(|follower| Lane {
-                object,
-                shard: key.1,
-                home: key.0.clone(),
-                follower,
-            }));
+            if followers.is_empty() {
+                continue;
+            }
+            let follower = followers[index % followers.len()].name.clone();
+            probes.push(Probe { object, shard: *shard, home: home.clone(), follower });
         }
     }
-    Ok(lanes)
+    Ok(probes)
 }

@@ -1,4 +1,5 @@
-//! Readers that share one Rust client, which hedges. Only its answers are recorded, since it retries through failures.
+//! Readers that share one Rust client, to test its hedged reads. The client retries failed reads by itself,
+//! so only successful reads are recorded.
 
 use liana_client::{Config, Session, item};
 use rand::Rng;
@@ -6,19 +7,21 @@ use tokio::task::JoinSet;
 
 use super::client::Client;
 use super::connection::Token;
-use super::reader::interesting;
+use super::reader::choose_item;
 use super::replies;
 use super::resp::Value::{self, Array, Nil, Number, Text};
-use crate::history::{Ask, Call, Exchange, Freshness, Item, Part, Purpose, Read};
+use crate::history::{Exchange, Freshness, Item, Operation, Purpose, Query, Read, Selection};
 
-/// Enough that some go on reading while others wait for a follower that is paused.
+/// There are enough readers that some keep reading while others wait for a paused follower.
 const READERS: usize = 16;
 const LINKS: u64 = 10;
 
+/// Runs the readers of one region until the load ends, and prints how many reads the client hedged.
 pub async fn read(readers: [Client; READERS]) {
-    let (recorder, home) = (readers[0].recorder.clone(), readers[0].home);
-    let region = &recorder.followers[home].region;
-    let client = match connect(recorder.followers[home].client_address.as_deref().unwrap_or_default()).await {
+    let recorder = readers[0].recorder.clone();
+    let follower = &recorder.followers[readers[0].home_follower];
+    let region = &follower.region;
+    let client = match connect(follower.client_address.as_deref().unwrap_or_default()).await {
         Ok(client) => client,
         Err(error) => return println!("the Rust client cannot start in {region}: {error:#}"),
     };
@@ -46,18 +49,21 @@ async fn connect(address: &str) -> anyhow::Result<liana_client::Client> {
 
 async fn keep_reading(mut reader: Client, client: liana_client::Client, connection: u64) {
     let recorder = reader.recorder.clone();
-    while reader.rests().await {
-        let note = reader.board.tokens.pick(&mut reader.rng).filter(|_| reader.rng.random_ratio(1, 50));
-        let (item, token) =
-            note.map_or_else(|| (interesting(&mut reader), None), |(item, token)| (item, Some(token)));
-        let (id, sent) = (recorder.unique(), recorder.clock.now());
-        let Ok((ask, reply)) = ask(&client, item, token.as_ref()).await else { continue };
-        let read = Read { asks: vec![ask], freshness: Freshness::Any };
+    while reader.pause_and_continue().await {
+        let recent = reader.recent_writes.tokens.pick(&mut reader.rng);
+        let (item, token) = match recent {
+            Some((item, token)) if reader.rng.random_ratio(1, 50) => (item, Some(token)),
+            _ => (choose_item(&mut reader), None),
+        };
+        let id = recorder.unique();
+        let sent = recorder.clock.now();
+        let Ok((query, reply)) = read_item(&client, item, token.as_ref()).await else { continue };
+        let read = Read { queries: vec![query], freshness: Freshness::Any };
         let answers = replies::answers(&read, Ok(reply));
-        recorder.calls().push_back(Call {
+        recorder.operations().push_back(Operation {
             id,
             connection,
-            follower: format!("a Rust client in {}", recorder.followers[reader.home].region),
+            follower: format!("a Rust client in {}", recorder.followers[reader.home_follower].region),
             purpose: Purpose::Hedged,
             sent,
             answered: recorder.clock.now(),
@@ -68,12 +74,13 @@ async fn keep_reading(mut reader: Client, client: liana_client::Client, connecti
     }
 }
 
-/// Gives what it asked, and the answer in the form that it had on the wire.
-async fn ask(
+/// Returns the query that was sent, and the answer converted back to RESP so that the usual parser can check
+/// it.
+async fn read_item(
     client: &liana_client::Client,
     item: Item,
     token: Option<&Token>,
-) -> liana_client::Result<(Ask, Value)> {
+) -> liana_client::Result<(Query, Value)> {
     let session: Session = token.map_or("", |token| &token.text).parse()?;
     let text = |bytes: &[u8]| Text(String::from_utf8_lossy(bytes).into());
     match item {
@@ -81,7 +88,7 @@ async fn ask(
             let object = client.read(item::object(id)).session(&session).await?;
             let reply =
                 object.map_or(Nil, |it| Array(vec![Number(it.version), Text(it.kind), text(&it.data)]));
-            Ok((Ask::whole(item), reply))
+            Ok((Query::whole(item), reply))
         }
         Item::List(id1, kind) => {
             let page = client.read(item::range(id1, kind.name(), 0, LINKS)).session(&session).await?;
@@ -90,7 +97,7 @@ async fn ask(
                 .iter()
                 .map(|link| Array(vec![Number(link.id2), Number(link.time), text(&link.data)]));
             let reply = Array(vec![Number(page.version), Number(page.count), Array(links.collect())]);
-            Ok((Ask { item, part: Part::Range { offset: 0, limit: LINKS } }, reply))
+            Ok((Query { item, selection: Selection::Range { offset: 0, limit: LINKS } }, reply))
         }
     }
 }

@@ -1,27 +1,28 @@
-//! The data that a recording works on: a few hot items that everyone fights over, many cold ones
-//! that keep small caches missing, and lists too long to be cached whole.
+//! The items that the workload uses: a few hot items that all clients contend for, many cold items that keep
+//! small caches missing, and some lists that are too long to be cached whole.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::history::{Ask, Change, Edge, Item, LinkType, Part};
+use crate::history::{Change, Edge, Item, LinkType, Query, Selection};
 
-const HOT: u64 = 6;
-const COLD: u64 = 400;
-const COLD_FRIENDS: u64 = 4;
+const HOT_IDS: u64 = 6;
+const COLD_IDS: u64 = 400;
+/// Cold ids link only to other ids within groups of this size.
+const COLD_GROUP_SIZE: u64 = 4;
 /// The lengths that the long lists start with.
-const LONG: [u64; 5] = [130, 130, 300, 1150, 1300];
-/// Few, so that links often tie on time.
+const LONG_LIST_LENGTHS: [u64; 5] = [130, 130, 300, 1150, 1300];
+/// The number of different times in a short list. It is small so that links often have equal times.
 const SHORT_TIMES: u64 = 8;
 const KINDS: [LinkType; 4] = [LinkType::Likes, LinkType::Follows, LinkType::FollowedBy, LinkType::Friend];
 
-/// The first id of each group, counted from the base.
+// The first id of each group, counted from the base.
 const COLD_AT: u64 = 100;
 const LONG_AT: u64 = 1_000;
 const PROBES_AT: u64 = 10_000;
-const FRESH_AT: u64 = 100_000;
+const UNUSED_AT: u64 = 100_000;
 
-/// Ids start from the time of the recording, so every one begins with nothing written.
+/// The ids of one run. They are derived from the run's start time, so no earlier run has written to them.
 #[derive(Clone, Copy)]
 pub struct Keys {
     base: u64,
@@ -36,20 +37,20 @@ impl Keys {
         self.base + PROBES_AT + index
     }
 
-    /// An id that no other `unique` number gives.
-    pub fn fresh(self, unique: u64) -> u64 {
-        self.base + FRESH_AT + unique
+    /// An id that no other client uses, provided that `unique` is unique.
+    pub fn unused_id(self, unique: u64) -> u64 {
+        self.base + UNUSED_AT + unique
     }
 
     pub fn hot(self, rng: &mut impl Rng) -> u64 {
-        self.base + rng.random_range(0..HOT)
+        self.base + rng.random_range(0..HOT_IDS)
     }
 
-    /// The writes that come before the load.
-    pub fn seeding(self, rng: &mut impl Rng) -> Vec<Change> {
+    /// The writes that create the initial data, before the load starts.
+    pub fn initial_writes(self, rng: &mut impl Rng) -> Vec<Change> {
         let mut changes: Vec<Change> =
-            (0..COLD).map(|index| Change::Put(self.base + COLD_AT + index)).collect();
-        for (id1, length) in (self.base + LONG_AT..).zip(LONG) {
+            (0..COLD_IDS).map(|index| Change::Put(self.base + COLD_AT + index)).collect();
+        for (id1, length) in (self.base + LONG_AT..).zip(LONG_LIST_LENGTHS) {
             let edges = (0..length).map(|id2| Edge { id1, kind: LinkType::Likes, id2 });
             changes.extend(edges.map(|edge| self.link(edge, rng)));
         }
@@ -57,23 +58,27 @@ impl Keys {
     }
 
     pub fn item(self, rng: &mut impl Rng) -> Item {
-        let cold = self.base + COLD_AT + rng.random_range(0..COLD);
+        let cold = self.base + COLD_AT + rng.random_range(0..COLD_IDS);
         let kind = KINDS[rng.random_range(0..KINDS.len())];
         match rng.random_range(0..10) {
             0..2 => Item::Object(self.hot(rng)),
             2..5 => Item::List(self.hot(rng), kind),
             5..7 => Item::Object(cold),
             7 => Item::List(cold, kind),
-            _ => Item::List(self.base + LONG_AT + rng.random_range(0..LONG.len() as u64), LinkType::Likes),
+            _ => Item::List(
+                self.base + LONG_AT + rng.random_range(0..LONG_LIST_LENGTHS.len() as u64),
+                LinkType::Likes,
+            ),
         }
     }
 
-    /// An object or a link, as an item and an id2.
+    /// Draws the target of a write: an item, and an id2 if the item is a list.
     pub fn target(self, rng: &mut impl Rng) -> (Item, u64) {
         let item = self.item(rng);
         (item, self.id2(item, rng))
     }
 
+    /// Draws a write command for the target.
     pub fn change(self, (item, id2): (Item, u64), rng: &mut impl Rng) -> Change {
         match (item, rng.random_range(0..10)) {
             (Item::Object(id), 0..4) => Change::Put(id),
@@ -85,23 +90,24 @@ impl Keys {
         }
     }
 
-    /// One way to read the item, fit for a `READ` unless `alone`.
-    pub fn ask(self, item: Item, alone: bool, rng: &mut impl Rng) -> Ask {
-        let Item::List(id1, _) = item else { return Ask::whole(item) };
-        let length = self.long(id1);
+    /// Draws a query for the item. `alone` says that the query will be its own command, and not part of a
+    /// `READ`.
+    pub fn query(self, item: Item, alone: bool, rng: &mut impl Rng) -> Query {
+        let Item::List(id1, _) = item else { return Query::whole(item) };
+        let length = self.long_list_length(id1);
         let limit = *[0, 1, 3, 10, 10, 25, 120].choose(rng).unwrap_or(&1);
         let (time, id2) = (self.time(id1, rng), self.id2(item, rng));
-        let part = match rng.random_range(0..12) {
-            0..4 if length.is_none() || rng.random_ratio(1, 40) => Part::Whole,
-            0..5 => Part::Range { offset: 0, limit },
-            5..7 => Part::Range { offset: rng.random_range(0..length.unwrap_or(HOT) + 2), limit },
-            7 => Part::Count,
-            8 => Part::TimeRange { high: time, low: rng.random_range(0..=time), limit },
-            9 => Part::Page { time, id2, limit },
-            10 if alone => Part::Get((0..8).map(|_| self.id2(item, rng)).collect()),
-            _ => Part::Get(vec![id2]),
+        let selection = match rng.random_range(0..12) {
+            0..4 if length.is_none() || rng.random_ratio(1, 40) => Selection::Whole,
+            0..5 => Selection::Range { offset: 0, limit },
+            5..7 => Selection::Range { offset: rng.random_range(0..length.unwrap_or(HOT_IDS) + 2), limit },
+            7 => Selection::Count,
+            8 => Selection::TimeRange { high: time, low: rng.random_range(0..=time), limit },
+            9 => Selection::Page { time, id2, limit },
+            10 if alone => Selection::Get((0..8).map(|_| self.id2(item, rng)).collect()),
+            _ => Selection::Get(vec![id2]),
         };
-        Ask { item, part }
+        Query { item, selection }
     }
 
     fn link(self, edge: Edge, rng: &mut impl Rng) -> Change {
@@ -109,20 +115,22 @@ impl Keys {
     }
 
     fn time(self, id1: u64, rng: &mut impl Rng) -> u64 {
-        rng.random_range(1..=self.long(id1).unwrap_or(SHORT_TIMES))
+        rng.random_range(1..=self.long_list_length(id1).unwrap_or(SHORT_TIMES))
     }
 
-    /// Hot ids link to each other, and cold ones within small groups, so both ends get written.
+    /// Draws an id2. Hot ids link to each other, and cold ids link within small groups, so that clients write
+    /// both a link and its inverse.
     fn id2(self, item: Item, rng: &mut impl Rng) -> u64 {
         let Item::List(id1, _) = item else { return 0 };
-        match self.long(id1) {
+        match self.long_list_length(id1) {
             Some(length) => rng.random_range(0..length + length / 10),
-            None if id1 < self.base + HOT => self.hot(rng),
-            None => id1 - id1 % COLD_FRIENDS + rng.random_range(0..COLD_FRIENDS),
+            None if id1 < self.base + HOT_IDS => self.hot(rng),
+            None => id1 - id1 % COLD_GROUP_SIZE + rng.random_range(0..COLD_GROUP_SIZE),
         }
     }
 
-    fn long(self, id1: u64) -> Option<u64> {
-        LONG.get(id1.checked_sub(self.base + LONG_AT)? as usize).copied()
+    /// The initial length of the list, if `id1` is one of the long lists.
+    fn long_list_length(self, id1: u64) -> Option<u64> {
+        LONG_LIST_LENGTHS.get(id1.checked_sub(self.base + LONG_AT)? as usize).copied()
     }
 }

@@ -1,6 +1,12 @@
-//! Plays many clients against a cluster, and writes down all that they send and get.
+//! Runs the workload against a cluster, and records every operation.
+//!
+//! A recording has four phases:
+//!
+//! 1. [`discover`] finds the nodes and defines the link types.
+//! 2. The initial data is written.
+//! 3. Readers, writers and probes run at every follower, while the nemesis injects faults.
+//! 4. After the last fault has healed, [`read_back`] reads every written item at every follower.
 
-mod board;
 mod client;
 mod commands;
 mod connection;
@@ -11,6 +17,7 @@ mod payload;
 mod probe;
 mod read_back;
 mod reader;
+mod recent_writes;
 mod recorder;
 mod removals;
 mod replies;
@@ -30,144 +37,155 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::task::JoinSet;
 
 use crate::history::{Clock, Fault, History, Purpose, Survive};
-use crate::strike::{Scenario, Striker};
-use board::Board;
+use crate::nemesis::{Nemesis, Scenario};
 use client::Client;
 use connection::{Connection, Request};
 use keys::Keys;
+use recent_writes::RecentWrites;
 use recorder::Recorder;
 use writer::Writer;
 
-const SEEDING_PIPELINE: usize = 100;
+const INITIAL_WRITES_PER_PIPELINE: usize = 100;
 
+/// The flags that control the workload and the faults.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
-    /// Any follower; the others are found through it.
+    /// The address of any follower. The other nodes are discovered through it.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
     pub connect: String,
-    /// Strike the `liana dev` that runs in this directory with faults.
+    /// Inject faults into the `liana dev` cluster that runs in this directory.
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// Strike with only these, in this order and round again [default: all, in an order from the seed].
+    /// Run only these fault scenarios, repeating them in this order [default: all but
+    /// hedge-to-stale-follower, shuffled by the seed].
     #[arg(long, value_delimiter = ',', requires = "dir")]
     pub scenarios: Vec<Scenario>,
-    /// How long the load lasts. A fault and the calm after it take about 15.
+    /// How long the load runs. One scenario and the recovery after it take about 15 seconds.
     #[arg(long, default_value_t = 120, value_parser = clap::value_parser!(u64).range(1..=3600))]
     pub seconds: u64,
-    /// Decides the faults and what the clients try.
+    /// The random seed for the faults and for the clients' commands.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// What the cluster is set up to survive [default: what INFO says].
+    /// The failure that the cluster is configured to survive [default: what INFO reports].
     #[arg(long)]
     pub survive: Option<Survive>,
-    /// Load and watch only this many followers of each region, in a cluster too large for all.
+    /// Use only this many followers in each region, for a cluster that is too large to load all of them.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub followers: Option<u64>,
-    /// For each follower: this many plain readers, as many with options, and twice as many writers.
+    /// The clients for each follower: this many readers without read options, this many readers with read
+    /// options, and twice this many writers.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub clients: u64,
-    /// Take tickets on half of the connections, as the Rust client does.
+    /// Enable tickets (out-of-order replies) on half of the connections. The Rust client uses tickets.
     #[arg(long)]
     pub tickets: bool,
-    /// Also read through the Rust client in each region, and hold it to the promises of one connection.
+    /// Also read through the Rust client, which hedges, in each region. Its answers must keep the promises of
+    /// a single connection.
     #[arg(long)]
     pub hedging: bool,
-    /// A client's mean wait between two steps.
+    /// The mean time that a client waits between two steps.
     #[arg(long, default_value_t = 20)]
     pub pause_ms: u64,
-    /// How many shards have their failover timed from every region.
+    /// The number of shards whose failover time is measured from every region.
     #[arg(long, default_value_t = 10)]
     pub probed_shards: usize,
 }
 
-/// A history, and whatever kept it from being carried through. It is worth checking either way.
+/// A recorded history, and the error that ended the recording early, if any. A partial history is still worth
+/// checking.
 pub struct Recording {
     pub history: History,
     pub outcome: anyhow::Result<()>,
 }
 
 pub async fn record(options: &Options) -> anyhow::Result<Recording> {
-    // Probes that wait for a failover hold a socket each. Most runs fit the old limit, if it must stay.
+    // Each probe write that waits for a failover holds a socket, so raise the limit on open files. A failure
+    // is ignored, because most runs fit within the default limit.
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let clock = Clock::start();
     let keys = Keys::new(clock.unix);
     let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
-    seed(&recorder, keys, &mut rng).await;
+    write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
-    eprintln!("loading {} followers for {} s", recorder.followers.len(), options.seconds);
-    let (mut faults, struck) = bear_faults(&recorder, options).await;
+    eprintln!("sending load to {} followers for {} s", recorder.followers.len(), options.seconds);
+    let (mut faults, nemesis_outcome) = run_nemesis(&recorder, options).await;
     recorder.end_load();
     clients.join_all().await;
-    eprintln!("reading everything back");
-    let outcome = struck.and(read_back::read_back(&recorder).await);
+    eprintln!("reading every item back at every follower");
+    let outcome = nemesis_outcome.and(read_back::read_back(&recorder).await);
     faults.extend(removals::faults(&recorder).await);
 
-    let mut calls = Vec::from_iter(std::mem::take(&mut *recorder.calls()));
-    calls.sort_by_key(|call| call.id);
-    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, calls }, outcome })
+    let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
+    operations.sort_by_key(|operation| operation.id);
+    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, operations }, outcome })
 }
 
-async fn seed(recorder: &Arc<Recorder>, keys: Keys, rng: &mut StdRng) {
-    let mut changes = keys.seeding(rng);
+async fn write_initial_data(recorder: &Arc<Recorder>, keys: Keys, rng: &mut StdRng) {
+    let mut changes = keys.initial_writes(rng);
     changes.shuffle(rng);
     let requests: Vec<Request> =
         changes.into_iter().map(|change| Request::Write(recorder.new_write(change, false), None)).collect();
-    let mut seeders = JoinSet::new();
+    let mut tasks = JoinSet::new();
     for (follower, share) in requests.chunks(requests.len().div_ceil(recorder.followers.len())).enumerate() {
-        let (mut connection, share) = (Connection::new(recorder, follower, Purpose::Load), share.to_vec());
-        seeders.spawn(async move {
-            for requests in share.chunks(SEEDING_PIPELINE) {
+        let mut connection = Connection::new(recorder, follower, Purpose::Load);
+        let share = share.to_vec();
+        tasks.spawn(async move {
+            for requests in share.chunks(INITIAL_WRITES_PER_PIPELINE) {
                 connection.pipeline(requests.to_vec()).await;
             }
         });
     }
-    seeders.join_all().await;
+    tasks.join_all().await;
 }
 
 fn start_clients(recorder: &Arc<Recorder>, options: &Options, keys: Keys, rng: &mut StdRng) -> JoinSet<()> {
-    let (mut clients, board) = (JoinSet::new(), Arc::new(Board::default()));
+    let mut clients = JoinSet::new();
+    let recent_writes = Arc::new(RecentWrites::default());
     let followers = 0..recorder.followers.len();
-    for home in followers.clone() {
+    for home_follower in followers.clone() {
         let mut client = || Client {
             recorder: recorder.clone(),
-            board: board.clone(),
+            recent_writes: recent_writes.clone(),
             keys,
             rng: StdRng::seed_from_u64(rng.random()),
-            lines: followers
+            connections: followers
                 .clone()
                 .map(|follower| Connection::new(recorder, follower, Purpose::Load))
                 .collect(),
-            home,
+            home_follower,
             pause: Duration::from_millis(options.pause_ms),
         };
         for _ in 0..options.clients {
             clients.spawn(reader::plain(client()));
-            clients.spawn(reader::demanding(client()));
+            clients.spawn(reader::with_options(client()));
             clients.spawn(Writer::new(client()).run());
             clients.spawn(Writer::new(client()).run());
         }
-        let region = &recorder.followers[home].region;
-        if options.hedging && recorder.followers[..home].iter().all(|earlier| earlier.region != *region) {
+        let region = &recorder.followers[home_follower].region;
+        let is_first_in_region =
+            recorder.followers[..home_follower].iter().all(|earlier| earlier.region != *region);
+        if options.hedging && is_first_in_region {
             clients.spawn(hedged::read(std::array::from_fn(|_| client())));
         }
-        clients.spawn(probe::watch(recorder.clone(), home));
+        clients.spawn(probe::watch(recorder.clone(), home_follower));
     }
-    for lane in 0..recorder.setup.lanes.len() {
-        clients.spawn(probe::write(recorder.clone(), lane));
+    for index in 0..recorder.setup.probes.len() {
+        clients.spawn(probe::write(recorder.clone(), index));
     }
     clients
 }
 
-async fn bear_faults(recorder: &Recorder, options: &Options) -> (Vec<Fault>, anyhow::Result<()>) {
+/// Injects faults for the length of the run. Without `--dir`, it only waits for that long.
+async fn run_nemesis(recorder: &Recorder, options: &Options) -> (Vec<Fault>, anyhow::Result<()>) {
     let length = Duration::from_secs(options.seconds);
     let Some(dir) = &options.dir else {
         tokio::time::sleep(length).await;
         return (Vec::new(), Ok(()));
     };
-    let mut striker = Striker::new(dir, &recorder.setup, recorder.clock);
-    let outcome = striker.run(&options.scenarios, length).await;
-    (striker.into_faults(), outcome)
+    let mut nemesis = Nemesis::new(dir, &recorder.setup, recorder.clock);
+    let outcome = nemesis.run(&options.scenarios, length).await;
+    (nemesis.into_faults(), outcome)
 }

@@ -11,26 +11,30 @@ use tokio::time::{Instant, sleep};
 use super::connection::{Connection, Request};
 use super::recorder::Recorder;
 use super::removals::is_removed;
-use crate::evidence::Deed;
-use crate::history::{Ask, Exchange, Freshness, Item, Purpose, Read};
+use crate::analysis::LogicalWrite;
+use crate::history::{Exchange, Freshness, Item, Purpose, Query, Read};
 
-/// The contract's time for convergence, and a little.
-const REST: Duration = Duration::from_millis(5100);
-/// What is then left of its 30 seconds for serving fully, and a little.
-const PATIENCE: Duration = Duration::from_secs(27);
+/// Slightly more than the five seconds that the contract allows for convergence.
+const CONVERGENCE_WAIT: Duration = Duration::from_millis(5100);
+/// Slightly more than what then remains of the 30 seconds in which a follower must serve every read again.
+const RETRY_LIMIT: Duration = Duration::from_secs(27);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const ITEMS_IN_A_READ: usize = 50;
 const READS_IN_A_PIPELINE: usize = 4;
 
+/// Returns an error if a follower that still belongs to the cluster cannot be reached.
 pub async fn read_back(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     let items = written(recorder);
-    sleep(REST).await;
+    sleep(CONVERGENCE_WAIT).await;
     let mut followers = JoinSet::new();
     for (follower, node) in recorder.followers.iter().enumerate() {
         let mut connection = Connection::new(recorder, follower, Purpose::ReadBack);
-        let (recorder, items, name) = (recorder.clone(), items.clone(), node.name.clone());
+        let recorder = recorder.clone();
+        let items = items.clone();
+        let name = node.name.clone();
         followers.spawn(async move {
-            // Plain first, because a FRESH read might repair a stale copy.
+            // The plain reads come first, because a FRESH read might repair a stale cache entry and so hide
+            // it.
             for freshness in [Freshness::Any, Freshness::Fresh] {
                 let was_reached = read_all(&mut connection, items.clone(), freshness).await;
                 if !was_reached && is_removed(&recorder, &name).await {
@@ -44,26 +48,30 @@ pub async fn read_back(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     followers.join_all().await.into_iter().collect()
 }
 
+/// Every item that a write named or may have changed.
 fn written(recorder: &Recorder) -> BTreeSet<Item> {
-    let calls = recorder.calls();
-    let deeds = Deed::gather(calls.iter());
-    let effects = deeds.values().flat_map(Deed::effects).map(|effect| effect.item);
-    effects.chain(deeds.values().filter_map(|deed| Some(deed.target()?.0))).collect()
+    let operations = recorder.operations();
+    let writes = LogicalWrite::gather(operations.iter());
+    let effects = writes.values().flat_map(LogicalWrite::effects).map(|effect| effect.item);
+    effects.chain(writes.values().filter_map(|write| Some(write.target()?.0))).collect()
 }
 
-/// Asks again for what fails, while patience lasts. Says whether the follower was reached.
+/// Reads the items, and retries those that fail until `RETRY_LIMIT`. Returns whether the follower was
+/// reached.
 async fn read_all(connection: &mut Connection, mut unread: BTreeSet<Item>, freshness: Freshness) -> bool {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + RETRY_LIMIT;
     let mut was_reached = unread.is_empty();
     loop {
-        let asks: Vec<Ask> = unread.iter().copied().map(Ask::whole).collect();
-        for asks in asks.chunks(ITEMS_IN_A_READ * READS_IN_A_PIPELINE) {
-            let reads = asks.chunks(ITEMS_IN_A_READ).map(|asks| Read { asks: asks.to_vec(), freshness });
-            for call in connection.pipeline(reads.map(|read| Request::Read(read, None)).collect()).await {
-                let Exchange::Read(read, answers) = call.exchange else { continue };
+        let queries: Vec<Query> = unread.iter().copied().map(Query::whole).collect();
+        for queries in queries.chunks(ITEMS_IN_A_READ * READS_IN_A_PIPELINE) {
+            let reads =
+                queries.chunks(ITEMS_IN_A_READ).map(|queries| Read { queries: queries.to_vec(), freshness });
+            for operation in connection.pipeline(reads.map(|read| Request::Read(read, None)).collect()).await
+            {
+                let Exchange::Read(read, answers) = operation.exchange else { continue };
                 was_reached = true;
-                for (ask, _) in read.asks.iter().zip(answers).filter(|(_, answer)| answer.is_ok()) {
-                    unread.remove(&ask.item);
+                for (query, _) in read.queries.iter().zip(answers).filter(|(_, answer)| answer.is_ok()) {
+                    unread.remove(&query.item);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! Clients that only read. They keep going while writers wait for a failover.
+//! Clients that only read. They keep the read load up while the writers are waiting for a failover.
 
 use rand::Rng;
 
@@ -6,26 +6,27 @@ use super::client::Client;
 use super::connection::{Request, Token};
 use crate::history::{Freshness, Item, Read};
 
-/// Reads without options, some pipelined, on a connection that it now and then replaces.
+/// Sends reads without options, some of them pipelined. It occasionally reconnects, which starts a new
+/// session.
 pub async fn plain(mut client: Client) {
-    while client.rests().await {
+    while client.pause_and_continue().await {
         let depth = if client.rng.random_ratio(1, 8) { 4 } else { 1 };
         let mut requests = Vec::new();
         for _ in 0..depth {
             let count = if client.rng.random_ratio(1, 5) { 3 } else { 1 };
-            let items: Vec<Item> = (0..count).map(|_| interesting(&mut client)).collect();
-            requests.push(Request::plain(client.asks(&items)));
+            let items: Vec<Item> = (0..count).map(|_| choose_item(&mut client)).collect();
+            requests.push(Request::plain(client.queries(&items)));
         }
-        client.lines[client.home].pipeline(requests).await;
+        client.connections[client.home_follower].pipeline(requests).await;
         if client.rng.random_ratio(1, 300) {
-            client.lines[client.home].close();
+            client.connections[client.home_follower].close();
         }
     }
 }
 
 /// Reads with `FRESH`, with `MAXAGE`, and with other clients' tokens, alone or joined.
-pub async fn demanding(mut client: Client) {
-    while client.rests().await {
+pub async fn with_options(mut client: Client) {
+    while client.pause_and_continue().await {
         let (freshness, tokens) = match client.rng.random_range(0..8) {
             0 | 1 => (Freshness::Fresh, 0),
             2 | 3 => (Freshness::MaxAgeMs([0, 50, 300, 1000, 3000][client.rng.random_range(0..5)]), 0),
@@ -33,22 +34,23 @@ pub async fn demanding(mut client: Client) {
             5 => (Freshness::Any, 1),
             _ => (Freshness::Any, client.rng.random_range(2..5)),
         };
-        let notes = (0..tokens).filter_map(|_| client.board.tokens.pick(&mut client.rng));
-        let (mut items, tokens): (Vec<Item>, Vec<Token>) = notes.unzip();
+        let values = (0..tokens).filter_map(|_| client.recent_writes.tokens.pick(&mut client.rng));
+        let (mut items, tokens): (Vec<Item>, Vec<Token>) = values.unzip();
         if items.is_empty() {
-            items.push(interesting(&mut client));
+            items.push(choose_item(&mut client));
         }
         let token = tokens.into_iter().reduce(|joined, token| joined.join(&token));
-        let read = Read { asks: client.asks(&items), freshness };
-        client.lines[client.home].call(Request::Read(read, token)).await;
+        let read = Read { queries: client.queries(&items), freshness };
+        client.connections[client.home_follower].execute(Request::Read(read, token)).await;
     }
 }
 
-pub fn interesting(client: &mut Client) -> Item {
-    let posted = match client.rng.random_range(0..4) {
-        0 => client.board.busy.pick(&mut client.rng),
-        1 => client.board.written.pick(&mut client.rng),
+/// Draws an item to read. Half of the time it is an item that was written recently.
+pub fn choose_item(client: &mut Client) -> Item {
+    let recent = match client.rng.random_range(0..4) {
+        0 => client.recent_writes.in_flight.pick(&mut client.rng),
+        1 => client.recent_writes.written.pick(&mut client.rng),
         _ => None,
     };
-    posted.unwrap_or_else(|| client.keys.item(&mut client.rng))
+    recent.unwrap_or_else(|| client.keys.item(&mut client.rng))
 }

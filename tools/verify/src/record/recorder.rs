@@ -1,10 +1,10 @@
-//! What all clients of a recording share: the clock, the counters and the calls so far.
+//! The state that all clients of a recording share: the clock, a counter, and the operations recorded so far.
 
 use std::collections::LinkedList;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use crate::history::{Call, Change, Clock, Node, Setup, Write};
+use crate::history::{Change, Clock, Node, Operation, Setup, Write};
 
 pub struct Recorder {
     pub setup: Setup,
@@ -12,24 +12,31 @@ pub struct Recorder {
     pub clock: Clock,
     counter: AtomicU64,
     is_over: AtomicBool,
-    /// A vector would hold every client up each time that it grew, for a second at three million calls, and their
-    /// answers would seem late.
-    calls: Mutex<LinkedList<Call>>,
+    /// This is a linked list because a vector blocks every client while it grows. At three million operations
+    /// that took a second, which made answers look late.
+    operations: Mutex<LinkedList<Operation>>,
 }
 
 impl Recorder {
     pub fn new(setup: Setup, clock: Clock) -> Self {
         let followers = setup.followers().cloned().collect();
-        Self { setup, followers, clock, counter: 1.into(), is_over: false.into(), calls: Mutex::default() }
+        Self {
+            setup,
+            followers,
+            clock,
+            counter: 1.into(),
+            is_over: false.into(),
+            operations: Mutex::default(),
+        }
     }
 
-    /// A rising number that nobody else gets: for a call, a connection or a mark.
+    /// Returns a unique, rising number, for use as the id of an operation, a connection or a write.
     pub fn unique(&self) -> u64 {
         self.counter.fetch_add(1, Ordering::Relaxed)
     }
 
     pub fn new_write(&self, change: Change, once: bool) -> Write {
-        Write { mark: self.unique(), change, if_version: None, once }
+        Write { write_id: self.unique(), change, if_version: None, once }
     }
 
     pub fn is_loading(&self) -> bool {
@@ -40,7 +47,7 @@ impl Recorder {
         self.is_over.store(true, Ordering::Relaxed);
     }
 
-    pub fn calls(&self) -> MutexGuard<'_, LinkedList<Call>> {
-        self.calls.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn operations(&self) -> MutexGuard<'_, LinkedList<Operation>> {
+        self.operations.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,14 +1,16 @@
-//! Followers that were taken out of the cluster during the recording.
+//! Detects followers that were removed from the cluster during the recording, and records each removal as a
+//! fault.
 
 use super::discover;
 use super::recorder::Recorder;
 use super::socket::Socket;
 use crate::history::{Fault, FaultKind, Micros, SECOND};
 
-/// A node stops within this time, and closes its connections one by one meanwhile.
-const STOPPING: Micros = 5 * SECOND;
+/// A node shuts down within this time, during which it closes its connections one by one.
+const SHUTDOWN_TIME: Micros = 5 * SECOND;
 
-/// On the word of the first follower that answers. One that is merely down is still named.
+/// Whether the follower is missing from the `TOPOLOGY` of the first follower that answers. A follower that is
+/// only down is still listed there.
 pub async fn is_removed(recorder: &Recorder, follower: &str) -> bool {
     for address in recorder.followers.iter().filter_map(|node| node.client_address.as_ref()) {
         if let Ok(mut socket) = Socket::open(address).await
@@ -31,17 +33,19 @@ pub async fn faults(recorder: &Recorder) -> Vec<Fault> {
     faults
 }
 
-/// It is dated by the follower's last answer.
+/// The time of a removal is not known, so it is estimated from the follower's last answer.
 fn removal(recorder: &Recorder, follower: &str) -> Fault {
-    let calls = recorder.calls();
-    let answered = calls.iter().filter(|call| call.follower == follower && call.unanswered().is_none());
-    let last = answered.map(|call| call.answered).max().unwrap_or(0);
+    let operations = recorder.operations();
+    let answered = operations
+        .iter()
+        .filter(|operation| operation.follower == follower && operation.unanswered().is_none());
+    let last = answered.map(|operation| operation.answered).max().unwrap_or(0);
     Fault {
         kind: FaultKind::Removal,
         targets: vec![follower.into()],
-        begun: last.saturating_sub(STOPPING),
-        in_force: last,
-        healing: last,
+        inject_started: last.saturating_sub(SHUTDOWN_TIME),
+        injected: last,
+        heal_started: last,
         healed: last + SECOND,
     }
 }

@@ -1,52 +1,56 @@
-//! Replies as answers and acknowledgments.
+//! Parses RESP replies into the answers and acknowledgments of a history.
 
 use super::payload::{self, OBJECT_TYPE};
 use super::resp::Value::{self, Array, Nil, Number, Text};
-use crate::history::{Ack, Answer, Ask, Code, Failure, Item, Link, Part, Read, View};
+use crate::history::{Ack, Answer, Failure, FailureCode, Item, Link, Query, Read, ReadResult, Selection};
 
+/// Returns one answer for each query of the read, even if the whole command failed.
 pub fn answers(read: &Read, reply: Result<Value, Failure>) -> Vec<Answer> {
-    match (&read.asks[..], reply.and_then(refuse_errors)) {
-        (asks, Err(failure)) => vec![Err(failure); asks.len()],
-        ([ask], Ok(value)) => vec![answer(ask, value)],
-        (asks, Ok(Array(values))) if values.len() == asks.len() => {
-            asks.iter().zip(values).map(|(ask, value)| answer(ask, value)).collect()
+    match (&read.queries[..], reply.and_then(error_to_failure)) {
+        (queries, Err(failure)) => vec![Err(failure); queries.len()],
+        ([query], Ok(value)) => vec![answer(query, value)],
+        (queries, Ok(Array(values))) if values.len() == queries.len() => {
+            queries.iter().zip(values).map(|(query, value)| answer(query, value)).collect()
         }
-        (asks, Ok(value)) => vec![Err(garbled(&value)); asks.len()],
+        (queries, Ok(value)) => vec![Err(malformed(&value)); queries.len()],
     }
 }
 
 pub fn ack(reply: Result<Value, Failure>) -> Result<Ack, Failure> {
-    let value = reply.and_then(refuse_errors)?;
+    let value = reply.and_then(error_to_failure)?;
     match fields(&value) {
         &[Number(result), Number(version), Text(ref token)] => {
             Ok(Ack { result, version, token: token.clone() })
         }
-        _ => Err(garbled(&value)),
+        _ => Err(malformed(&value)),
     }
 }
 
+/// The elements of an array. Any other value has none.
 pub fn fields(value: &Value) -> &[Value] {
     if let Array(fields) = value { fields } else { &[] }
 }
 
-fn answer(ask: &Ask, value: Value) -> Answer {
-    match refuse_errors(value)? {
-        Nil if matches!(ask.item, Item::Object(_)) => Ok(None),
-        value => view(ask, fields(&value)).map(Some).ok_or_else(|| garbled(&value)),
+fn answer(query: &Query, value: Value) -> Answer {
+    match error_to_failure(value)? {
+        Nil if matches!(query.item, Item::Object(_)) => Ok(None),
+        value => result(query, fields(&value)).map(Some).ok_or_else(|| malformed(&value)),
     }
 }
 
-fn view(ask: &Ask, fields: &[Value]) -> Option<View> {
-    match (ask.item, fields) {
+fn result(query: &Query, fields: &[Value]) -> Option<ReadResult> {
+    match (query.item, fields) {
         (Item::Object(_), &[Number(version), Text(ref kind), Text(ref data)]) if kind == OBJECT_TYPE => {
-            let links = payload::object_marks(data)?;
-            Some(View { version, count: links.len() as u64, links })
+            let links = payload::parse_object(data)?;
+            Some(ReadResult { version, count: links.len() as u64, links })
         }
-        (Item::List(..), &[Number(version), Number(count)]) if ask.part == Part::Count => {
-            Some(View { version, count, links: Vec::new() })
+        (Item::List(..), &[Number(version), Number(count)]) if query.selection == Selection::Count => {
+            Some(ReadResult { version, count, links: Vec::new() })
         }
-        (Item::List(..), &[Number(version), Number(count), Array(ref links)]) if ask.part != Part::Count => {
-            Some(View { version, count, links: links.iter().map(link).collect::<Option<_>>()? })
+        (Item::List(..), &[Number(version), Number(count), Array(ref links)])
+            if query.selection != Selection::Count =>
+        {
+            Some(ReadResult { version, count, links: links.iter().map(link).collect::<Option<_>>()? })
         }
         _ => None,
     }
@@ -54,22 +58,23 @@ fn view(ask: &Ask, fields: &[Value]) -> Option<View> {
 
 fn link(value: &Value) -> Option<Link> {
     let &[Number(id2), Number(time), Text(ref data)] = fields(value) else { return None };
-    Some(Link { id2, time, mark: payload::link_mark(data)? })
+    Some(Link { id2, time, write_id: payload::parse_link(data)? })
 }
 
-fn refuse_errors(value: Value) -> Result<Value, Failure> {
+/// Converts an error reply into a failure, and passes every other value through.
+fn error_to_failure(value: Value) -> Result<Value, Failure> {
     let Value::Error(text) = value else { return Ok(value) };
     let code = match text.split(' ').next() {
-        Some("ERR") => Code::Err,
-        Some("CONFLICT") => Code::Conflict,
-        Some("UNAVAILABLE") => Code::Unavailable,
-        Some("OVERLOADED") => Code::Overloaded,
-        Some("UNKNOWN") => Code::Unknown,
-        _ => Code::Garbled,
+        Some("ERR") => FailureCode::Err,
+        Some("CONFLICT") => FailureCode::Conflict,
+        Some("UNAVAILABLE") => FailureCode::Unavailable,
+        Some("OVERLOADED") => FailureCode::Overloaded,
+        Some("UNKNOWN") => FailureCode::Unknown,
+        _ => FailureCode::Malformed,
     };
     Err(Failure { code, text })
 }
 
-fn garbled(value: &Value) -> Failure {
-    Failure { code: Code::Garbled, text: format!("{value:?}").chars().take(300).collect() }
+fn malformed(value: &Value) -> Failure {
+    Failure { code: FailureCode::Malformed, text: format!("{value:?}").chars().take(300).collect() }
 }

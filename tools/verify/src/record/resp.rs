@@ -1,12 +1,15 @@
-//! As much RESP as a client needs. A stock client would hide what a history depends on: the order
-//! of sending, the moment of each pipelined reply, and whether anything was sent again.
+//! The checker's own RESP codec.
+//!
+//! A stock client would hide what a history depends on: the order of sending, the time of each pipelined
+//! reply, and whether a command was sent again. The server's codec is not used either, so that a bug in it
+//! cannot cancel out.
 
 use std::io::{self, Write};
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
 
-const LONGEST: usize = 1 << 24;
-const DEEPEST: usize = 8;
+const MAX_LENGTH: usize = 1 << 24;
+const MAX_DEPTH: usize = 8;
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Value {
@@ -18,26 +21,27 @@ pub enum Value {
     Push(Vec<Value>),
 }
 
-pub fn encode(words: &[String], into: &mut Vec<u8>) {
+pub fn encode(args: &[String], into: &mut Vec<u8>) {
     // Writing to memory cannot fail.
-    let _ = write!(into, "*{}\r\n", words.len());
-    for word in words {
+    let _ = write!(into, "*{}\r\n", args.len());
+    for word in args {
         let _ = write!(into, "${}\r\n{word}\r\n", word.len());
     }
 }
 
+/// Reads one value. The types that only RESP3 has are rejected unless `resp3` is true.
 pub async fn decode(from: &mut (impl AsyncBufRead + Unpin), resp3: bool) -> io::Result<Value> {
     // The arrays that are still being filled, each with its length.
     let mut open: Vec<(Vec<Value>, usize)> = Vec::new();
     let mut is_push = false;
     loop {
         let line = line(from).await?;
-        let mut value = match line.split_at_checked(1).ok_or_else(|| garbled(&line))? {
-            ("_" | ">" | "%", _) if !resp3 => return Err(garbled(&line)),
+        let mut value = match line.split_at_checked(1).ok_or_else(|| malformed(&line))? {
+            ("_" | ">" | "%", _) if !resp3 => return Err(malformed(&line)),
             ("$" | "*", "-1") | ("_", "") => Value::Nil,
             ("+", text) => Value::Text(text.into()),
             ("-", text) => Value::Error(text.into()),
-            (":", number) => Value::Number(number.parse().map_err(|_| garbled(&line))?),
+            (":", number) => Value::Number(number.parse().map_err(|_| malformed(&line))?),
             ("$", length) => bulk(from, size(length)?).await?,
             ("*", "0") => Value::Array(Vec::new()),
             (">", "3") if open.is_empty() => {
@@ -45,13 +49,15 @@ pub async fn decode(from: &mut (impl AsyncBufRead + Unpin), resp3: bool) -> io::
                 open.push((Vec::new(), 3));
                 continue;
             }
-            // A map is taken as an array of its keys and values.
-            (kind @ ("*" | "%"), length) if open.len() < DEEPEST => {
-                open.push((Vec::new(), size(length)? * if kind == "%" { 2 } else { 1 }));
+            // A map is decoded as a flat array of its keys and values.
+            (kind @ ("*" | "%"), length) if open.len() < MAX_DEPTH => {
+                let elements_per_entry = if kind == "%" { 2 } else { 1 };
+                open.push((Vec::new(), size(length)? * elements_per_entry));
                 continue;
             }
-            _ => return Err(garbled(&line)),
+            _ => return Err(malformed(&line)),
         };
+        // Add the value to the innermost open array, and close every array that is now complete.
         loop {
             let Some((mut items, length)) = open.pop() else { return Ok(value) };
             items.push(value);
@@ -66,7 +72,7 @@ pub async fn decode(from: &mut (impl AsyncBufRead + Unpin), resp3: bool) -> io::
 
 async fn line(from: &mut (impl AsyncBufRead + Unpin)) -> io::Result<String> {
     let mut line = String::new();
-    from.take(LONGEST as u64).read_line(&mut line).await?;
+    from.take(MAX_LENGTH as u64).read_line(&mut line).await?;
     line.strip_suffix("\r\n").map(String::from).ok_or_else(|| io::ErrorKind::UnexpectedEof.into())
 }
 
@@ -77,9 +83,12 @@ async fn bulk(from: &mut (impl AsyncBufRead + Unpin), length: usize) -> io::Resu
 }
 
 fn size(text: &str) -> io::Result<usize> {
-    text.parse().ok().filter(|&size| size <= LONGEST).ok_or_else(|| garbled(text))
+    match text.parse() {
+        Ok(size) if size <= MAX_LENGTH => Ok(size),
+        _ => Err(malformed(text)),
+    }
 }
 
-fn garbled(text: &str) -> io::Error {
+fn malformed(text: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, format!("`{text}` is not RESP"))
 }

@@ -1,7 +1,8 @@
-//! Puts the replies of a connection that takes tickets together again, and back in order.
+//! Reassembles the replies on a connection that uses tickets, and restores their order.
 //!
-//! A reply counts as given when it and all before it are whole. That is never earlier than the truth, which is all
-//! that the checks need.
+//! On such a connection a follower may send a number (a ticket) in place of a reply, and push the real reply
+//! later. A reply is recorded as answered once it and all earlier replies are complete. That time is never
+//! earlier than the true time, which is all that the checkers rely on.
 
 use std::collections::VecDeque;
 use std::io;
@@ -10,46 +11,59 @@ use super::resp::Value::{self, Array, Number, Push, Text};
 
 #[derive(Default)]
 pub struct Tickets {
-    /// For each command that has had no reply at all, whether it is a `READ`.
+    /// For each command that has had no reply yet, whether it is a `READ`.
     sent: VecDeque<bool>,
+    /// The replies that have not been returned yet, each with whether its command is a `READ`.
     replies: VecDeque<(Value, bool)>,
-    /// How many tickets stood in each reply when it came.
+    /// How many tickets each reply contained when it arrived.
     counts: VecDeque<usize>,
 }
 
 impl Tickets {
-    pub fn note(&mut self, command: &[String]) {
+    /// Records that a command was sent.
+    pub fn expect_reply(&mut self, command: &[String]) {
         self.sent.push_back(command[0] == "READ");
     }
 
-    pub fn take(&mut self, value: Value) -> io::Result<()> {
+    /// Handles a value from the follower, which is either the next reply or a push that answers a ticket.
+    pub fn receive(&mut self, value: Value) -> io::Result<()> {
         let Push(push) = value else {
-            let is_read = self.sent.pop_front().ok_or_else(|| unasked(&value))?;
+            let is_read = self.sent.pop_front().ok_or_else(|| unexpected(&value))?;
             let mut reply = (value, is_read);
-            self.counts.push_back(places(&mut reply).iter().filter(|place| is_ticket(place)).count());
+            self.counts.push_back(
+                ticket_positions(&mut reply).iter().filter(|position| is_ticket(position)).count(),
+            );
             self.replies.push_back(reply);
             return Ok(());
         };
-        let [Text(kind), ticket @ Number(_), reply] = &push[..] else { return Err(unasked(&push)) };
-        let place = self.replies.iter_mut().flat_map(places).find(|place| *place == ticket);
-        *place.filter(|_| kind == "ticket" && !is_ticket(reply)).ok_or_else(|| unasked(&push))? =
-            reply.clone();
+        let [Text(kind), ticket @ Number(_), reply] = &push[..] else { return Err(unexpected(&push)) };
+        if kind != "ticket" || is_ticket(reply) {
+            return Err(unexpected(&push));
+        }
+        let position =
+            self.replies.iter_mut().flat_map(ticket_positions).find(|position| *position == ticket);
+        let Some(position) = position else { return Err(unexpected(&push)) };
+        *position = reply.clone();
         Ok(())
     }
 
-    pub fn next_whole(&mut self) -> Option<Value> {
-        let is_whole = !places(self.replies.front_mut()?).iter().any(is_ticket);
-        is_whole.then(|| self.replies.pop_front()).flatten().map(|(reply, _)| reply)
+    /// Removes and returns the oldest reply, unless it still contains a ticket.
+    pub fn next_complete(&mut self) -> Option<Value> {
+        if ticket_positions(self.replies.front_mut()?).iter().any(is_ticket) {
+            return None;
+        }
+        self.replies.pop_front().map(|(reply, _)| reply)
     }
 
-    /// To be taken once for each command, whether or not its reply became whole.
+    /// The number of tickets in the next reply. Call this once for each command, even if its reply never
+    /// completes.
     pub fn next_count(&mut self) -> usize {
         self.counts.pop_front().unwrap_or(0)
     }
 }
 
-/// Where a ticket may stand: for a whole reply, or for an item of a `READ`.
-fn places(reply: &mut (Value, bool)) -> &mut [Value] {
+/// The positions that can hold a ticket: each item of a `READ`, or otherwise the whole reply.
+fn ticket_positions(reply: &mut (Value, bool)) -> &mut [Value] {
     match reply {
         (Array(items), true) => items,
         (whole, _) => std::slice::from_mut(whole),
@@ -60,8 +74,8 @@ fn is_ticket(value: &Value) -> bool {
     matches!(value, Number(_))
 }
 
-fn unasked(value: &impl std::fmt::Debug) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, format!("nothing was waiting for {value:?}"))
+fn unexpected(value: &impl std::fmt::Debug) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("no command or ticket was waiting for {value:?}"))
 }
 
 #[cfg(test)]
@@ -74,8 +88,8 @@ mod tests {
 
     fn after(commands: &[&str], replies: Vec<Value>) -> Tickets {
         let mut tickets = Tickets::default();
-        commands.iter().for_each(|&name| tickets.note(&[name.into()]));
-        replies.into_iter().for_each(|reply| tickets.take(reply).unwrap());
+        commands.iter().for_each(|&name| tickets.expect_reply(&[name.into()]));
+        replies.into_iter().for_each(|reply| tickets.receive(reply).unwrap());
         tickets
     }
 
@@ -84,17 +98,17 @@ mod tests {
         let count = Array(vec![Number(7), Number(0)]);
         let mut tickets =
             after(&["READ", "LINK.COUNT"], vec![Array(vec![Value::Nil, Number(7)]), count.clone()]);
-        assert_eq!(tickets.next_whole(), None);
-        tickets.take(push(7, count.clone())).unwrap();
-        assert_eq!(tickets.next_whole(), Some(Array(vec![Value::Nil, count.clone()])));
-        assert_eq!(tickets.next_whole(), Some(count));
+        assert_eq!(tickets.next_complete(), None);
+        tickets.receive(push(7, count.clone())).unwrap();
+        assert_eq!(tickets.next_complete(), Some(Array(vec![Value::Nil, count.clone()])));
+        assert_eq!(tickets.next_complete(), Some(count));
         assert_eq!([tickets.next_count(), tickets.next_count()], [1, 0]);
     }
 
     #[test]
-    fn a_ticket_that_is_answered_twice_or_was_never_given_is_garbled() {
+    fn a_ticket_that_is_answered_twice_or_was_never_given_is_an_error() {
         let mut tickets = after(&["OBJ.GET"], vec![Number(1), push(1, Value::Nil)]);
-        assert!(tickets.take(push(1, Value::Nil)).is_err());
-        assert!(tickets.take(push(2, Value::Nil)).is_err());
+        assert!(tickets.receive(push(1, Value::Nil)).is_err());
+        assert!(tickets.receive(push(2, Value::Nil)).is_err());
     }
 }

@@ -1,4 +1,4 @@
-//! A client that writes, and then looks for its writes wherever it may.
+//! A client that writes in every way that the protocol allows, and then reads its writes at other followers.
 
 use std::time::Duration;
 
@@ -8,16 +8,17 @@ use rand::seq::IndexedRandom;
 use super::client::Client;
 use super::connection::{Request, Token};
 use crate::history::{
-    Ask, Call, Change, Edge, Exchange, Freshness, Item, LinkType, Part, Placement, Read, Write,
+    Change, Edge, Exchange, Freshness, Item, LinkType, Operation, Placement, Query, Read, Selection, Write,
 };
 
-const MOST_ATTEMPTS: usize = 12;
+const MAX_ATTEMPTS: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Writer {
     client: Client,
+    /// The token of the writer's current session.
     token: Token,
-    /// What the token covers writes to.
+    /// The items whose writes the token covers.
     written: Vec<Item>,
 }
 
@@ -26,60 +27,69 @@ impl Writer {
         Self { client, token: Token::default(), written: Vec::new() }
     }
 
+    /// Takes random steps until the load ends.
     pub async fn run(mut self) {
-        while self.client.rests().await {
+        while self.client.pause_and_continue().await {
             match self.client.rng.random_range(0..20) {
-                0..9 => self.write_and_look().await,
+                0..9 => self.write_and_read().await,
                 9..13 => self.pipeline().await,
                 13..16 => self.compare_and_set().await,
                 16 => self.add_object().await,
-                17 => self.move_link().await.unwrap_or_default(),
-                18 => self.race_a_repeat().await,
+                17 => self.retype_link().await.unwrap_or_default(),
+                18 => self.race_two_attempts().await,
                 _ => self.change_session(),
             }
         }
     }
 
-    async fn write_and_look(&mut self) {
+    async fn write_and_read(&mut self) {
         let Client { keys, rng, .. } = &mut self.client;
         let change = keys.change(keys.target(rng), rng);
         let write = self.new_write(change);
-        self.settle(write).await;
+        self.write_with_retries(write).await;
     }
 
-    /// Writes to one target with reads in between, all sent at once as the connection's own session.
+    /// Pipelines several writes to one target with reads in between. No token is passed, so the connection is
+    /// the session.
     async fn pipeline(&mut self) {
         let target = self.client.keys.target(&mut self.client.rng);
         let mut requests = Vec::new();
         for _ in 0..self.client.rng.random_range(1..5) {
             let change = self.client.keys.change(target, &mut self.client.rng);
-            let look = self.client.rng.random::<bool>().then(|| Request::plain(sides(&change)));
+            let reads_back = self.client.rng.random::<bool>();
+            let queries = affected_by(&change);
             requests.push(Request::Write(self.new_write(change), None));
-            requests.extend(look);
+            if reads_back {
+                requests.push(Request::plain(queries));
+            }
         }
-        requests.push(Request::plain(self.client.asks(&[target.0])));
-        for call in self.client.lines[self.client.home].pipeline(requests).await {
-            if let (Exchange::Write(write, Err(_)), false) = (&call.exchange, call.was_refused())
+        requests.push(Request::plain(self.client.queries(&[target.0])));
+        for operation in self.client.connections[self.client.home_follower].pipeline(requests).await {
+            if let Exchange::Write(write, Err(_)) = &operation.exchange
+                && !operation.was_refused()
                 && write.once
             {
-                self.settle(write.clone()).await;
+                self.write_with_retries(write.clone()).await;
             }
         }
     }
 
+    /// Reads a hot object, and then writes it with `IFVERSION`.
     async fn compare_and_set(&mut self) {
-        let Client { keys, rng, lines, home, .. } = &mut self.client;
+        let Client { keys, rng, connections, home_follower, .. } = &mut self.client;
         let item = Item::Object(keys.hot(rng));
         let freshness = if rng.random() { Freshness::Fresh } else { Freshness::Any };
-        let read = Request::Read(Read { asks: vec![Ask::whole(item)], freshness }, None);
-        let Some(Exchange::Read(_, answers)) = lines[*home].call(read).await.map(|call| call.exchange) else {
+        let read = Request::Read(Read { queries: vec![Query::whole(item)], freshness }, None);
+        let Some(Exchange::Read(_, answers)) =
+            connections[*home_follower].execute(read).await.map(|operation| operation.exchange)
+        else {
             return;
         };
-        let [Ok(view)] = &answers[..] else { return };
+        let [Ok(result)] = &answers[..] else { return };
         let change = keys.change((item, 0), rng);
-        let if_version = Some(view.as_ref().map_or(0, |view| view.version));
+        let if_version = Some(result.as_ref().map_or(0, |result| result.version));
         let write = Write { if_version, ..self.new_write(change) };
-        self.settle(write).await;
+        self.write_with_retries(write).await;
     }
 
     async fn add_object(&mut self) {
@@ -90,72 +100,90 @@ impl Writer {
             _ => Placement::Here,
         };
         let write = self.new_write(Change::Add(placement));
-        self.settle(write).await;
+        self.write_with_retries(write).await;
     }
 
-    /// Adds a link that nobody else touches, moves it to another type, and deletes it.
-    async fn move_link(&mut self) -> Option<()> {
+    /// Adds a link that no other client uses, retypes it, and deletes it. Stops at the first write that
+    /// fails.
+    async fn retype_link(&mut self) -> Option<()> {
         let Client { keys, rng, recorder, .. } = &mut self.client;
         let moves = [(LinkType::Saved, LinkType::Likes), (LinkType::Follows, LinkType::Friend)];
         let &(kind, to) = moves.choose(rng)?;
-        let edge = Edge { id1: keys.hot(rng), kind, id2: keys.fresh(recorder.unique()) };
+        let edge = Edge { id1: keys.hot(rng), kind, id2: keys.unused_id(recorder.unique()) };
         let time = rng.random_range(1..10);
         let add = self.new_write(Change::Link { edge, time });
-        let retype = self.new_write(Change::Retype { edge, to, time, mark: add.mark });
+        let retype = self.new_write(Change::Retype { edge, to, time, write_id: add.write_id });
         let unlink = self.new_write(Change::Unlink(Edge { kind: to, ..edge }));
         for write in [add, retype, unlink] {
-            self.settle(write).await?;
+            self.write_with_retries(write).await?;
         }
         Some(())
     }
 
-    /// Sends one `ONCE` write through two followers of the region at the same moment.
-    async fn race_a_repeat(&mut self) {
-        let (home, neighbour) = (self.client.home, self.neighbour());
-        let Client { keys, rng, recorder, lines, .. } = &mut self.client;
+    /// Sends the same `ONCE` write through two followers of the region at the same moment.
+    async fn race_two_attempts(&mut self) {
+        let home_follower = self.client.home_follower;
+        let neighbour = self.neighbour();
+        let Client { keys, rng, recorder, connections, .. } = &mut self.client;
         let request = Request::Write(recorder.new_write(keys.change(keys.target(rng), rng), true), None);
-        match lines.get_disjoint_mut([home, neighbour]) {
-            Ok([here, there]) => drop(tokio::join!(here.call(request.clone()), there.call(request))),
-            Err(_) => drop(lines[home].pipeline(vec![request.clone(), request]).await),
+        match connections.get_disjoint_mut([home_follower, neighbour]) {
+            Ok([here, there]) => {
+                tokio::join!(here.execute(request.clone()), there.execute(request));
+            }
+            // Both indices name the same follower, so send both attempts in one pipeline.
+            Err(_) => {
+                connections[home_follower].pipeline(vec![request.clone(), request]).await;
+            }
         }
     }
 
-    /// Takes on another client's token, or starts afresh so that sessions stay cheap to check.
+    /// Joins another client's token to the session, or starts a new session. Short sessions are cheap to
+    /// check.
     fn change_session(&mut self) {
-        match self.client.board.tokens.pick(&mut self.client.rng) {
+        match self.client.recent_writes.tokens.pick(&mut self.client.rng) {
             Some((item, token)) if self.token.writes.len() < 4 && self.client.rng.random_ratio(1, 3) => {
                 self.token = self.token.join(&token);
                 self.written.push(item);
             }
-            _ => (self.token, self.written) = Default::default(),
+            _ => {
+                self.token = Token::default();
+                self.written.clear();
+            }
         }
     }
 
+    /// Makes a write, usually with `ONCE`, and tells the readers about its item.
     fn new_write(&mut self, change: Change) -> Write {
         if let Some((item, _)) = change.target() {
-            self.client.board.busy.post(item);
-            self.client.board.written.post(item);
+            self.client.recent_writes.in_flight.push(item);
+            self.client.recent_writes.written.push(item);
         }
         self.client.recorder.new_write(change, self.client.rng.random_ratio(4, 5))
     }
 
-    /// Sends a write in the session, again while `ONCE` allows and its fate is unknown, and now and
-    /// then once more after that. Returns nothing unless it was acknowledged.
-    async fn settle(&mut self, write: Write) -> Option<()> {
-        let (mut follower, mut is_in_doubt) = (self.client.home, false);
+    /// Sends a write with the session's token, and reads it back if it is acknowledged. Returns `None`
+    /// otherwise.
+    ///
+    /// A `ONCE` write is retried while its outcome is unknown. It is also sometimes sent again after its
+    /// acknowledgment, to test that the repeat gets the same answer.
+    async fn write_with_retries(&mut self, write: Write) -> Option<()> {
+        let mut follower = self.client.home_follower;
+        let mut is_outcome_unknown = false;
         let request = Request::Write(write.clone(), Some(self.token.clone()));
-        for _ in 0..MOST_ATTEMPTS {
-            let call = self.client.lines[follower].call(request.clone()).await;
-            if let Some(call) = call.as_ref().filter(|call| call.ack().is_some()) {
-                self.look_for(&write, call).await;
+        for _ in 0..MAX_ATTEMPTS {
+            let operation = self.client.connections[follower].execute(request.clone()).await;
+            if let Some(operation) = &operation
+                && operation.ack().is_some()
+            {
+                self.read_own_write(&write, operation).await;
                 if write.once && self.client.rng.random_ratio(1, 8) {
                     let neighbour = self.neighbour();
-                    self.client.lines[neighbour].call(request).await;
+                    self.client.connections[neighbour].execute(request).await;
                 }
                 return Some(());
             }
-            is_in_doubt |= call.is_some_and(|call| !call.was_refused());
-            if !(write.once && is_in_doubt && self.client.recorder.is_loading()) {
+            is_outcome_unknown |= operation.is_some_and(|operation| !operation.was_refused());
+            if !(write.once && is_outcome_unknown && self.client.recorder.is_loading()) {
                 break;
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -164,43 +192,44 @@ impl Writer {
         None
     }
 
-    /// Reads a write, and an older one of the session, at any follower.
-    async fn look_for(&mut self, write: &Write, call: &Call) {
-        let (Some(ack), Some(token)) = (call.ack(), Token::of(call)) else { return };
-        let mut asks = sides(&write.change);
-        if asks.is_empty() {
-            asks.push(Ask::whole(Item::Object(ack.result)));
+    /// Reads an acknowledged write and an older item of the session at a random follower, passing the new
+    /// token.
+    async fn read_own_write(&mut self, write: &Write, operation: &Operation) {
+        let (Some(ack), Some(token)) = (operation.ack(), Token::of(operation)) else { return };
+        let mut queries = affected_by(&write.change);
+        if queries.is_empty() {
+            queries.push(Query::whole(Item::Object(ack.result)));
         }
         let older = self.written.choose(&mut self.client.rng).copied();
-        for ask in &asks {
-            self.written.push(ask.item);
-            self.client.board.tokens.post((ask.item, token.clone()));
+        for query in &queries {
+            self.written.push(query.item);
+            self.client.recent_writes.tokens.push((query.item, token.clone()));
         }
-        asks.extend(older.map(|item| self.client.keys.ask(item, false, &mut self.client.rng)));
+        queries.extend(older.map(|item| self.client.keys.query(item, false, &mut self.client.rng)));
         self.token = token.clone();
         let follower = self.client.any_follower();
-        self.client.lines[follower]
-            .call(Request::Read(Read { asks, freshness: Freshness::Any }, Some(token)))
+        self.client.connections[follower]
+            .execute(Request::Read(Read { queries, freshness: Freshness::Any }, Some(token)))
             .await;
     }
 
-    /// Any follower of its own region, which is as far as `ONCE` reaches.
+    /// A random follower of the writer's own region, because `ONCE` only covers retries within one region.
     fn neighbour(&mut self) -> usize {
-        let Client { recorder, rng, home, .. } = &mut self.client;
-        let region = &recorder.followers[*home].region;
+        let Client { recorder, rng, home_follower, .. } = &mut self.client;
+        let region = &recorder.followers[*home_follower].region;
         let all = 0..recorder.followers.len();
         let near: Vec<usize> = all.filter(|&index| recorder.followers[index].region == *region).collect();
-        *near.choose(rng).unwrap_or(home)
+        *near.choose(rng).unwrap_or(home_follower)
     }
 }
 
-/// Asks for each place that a change shows in.
-fn sides(change: &Change) -> Vec<Ask> {
+/// One query for each object or link that the change affects, including inverse links.
+fn affected_by(change: &Change) -> Vec<Query> {
     let edges = match *change {
         Change::Link { edge, .. } | Change::Unlink(edge) => vec![edge],
         Change::Retype { edge, to, .. } => vec![edge, Edge { kind: to, ..edge }],
-        _ => return change.target().map(|(item, _)| Ask::whole(item)).into_iter().collect(),
+        _ => return change.target().map(|(item, _)| Query::whole(item)).into_iter().collect(),
     };
-    let sides = edges.into_iter().flat_map(|edge| [edge].into_iter().chain(edge.mirror()));
-    sides.map(|side| Ask { item: side.list(), part: Part::Get(vec![side.id2]) }).collect()
+    let sides = edges.into_iter().flat_map(|edge| [edge].into_iter().chain(edge.inverse()));
+    sides.map(|side| Query { item: side.list(), selection: Selection::Get(vec![side.id2]) }).collect()
 }

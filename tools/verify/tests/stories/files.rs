@@ -1,4 +1,4 @@
-//! Saved histories, and faults that someone else injected.
+//! Tests the history file and the `--faults` file.
 
 use liana_verify::history::*;
 
@@ -10,7 +10,7 @@ fn a_saved_history_loads_as_it_was() {
     story.fault(FaultKind::OldDisk, "east-leader", SECOND);
     story.read(LIKES, list(1, 1, &[[1, 1, 1]])).session(&[0]);
     story.read(PROFILE, Ok(None));
-    story.read(PROFILE, fail(Code::Broken));
+    story.read(PROFILE, fail(FailureCode::ConnectionLost));
     story.handshake(Ok(()));
     let file = tempfile::NamedTempFile::new().unwrap();
     story.history.save(file.path()).unwrap();
@@ -22,8 +22,11 @@ fn faults_are_read_in_unix_time_with_slack() {
     let setup = Story::new().history.setup;
     let faults =
         Fault::parse_all("# a power cut\n1010 1020.5 kill east,west-leader\n", &setup, SECOND).unwrap();
-    let Fault { begun, in_force, healing, healed, .. } = faults[0];
-    assert_eq!([begun, in_force, healing, healed], [9_000_000, 11_000_000, 19_500_000, 21_500_000]);
+    let Fault { inject_started, injected, heal_started, healed, .. } = faults[0];
+    assert_eq!(
+        [inject_started, injected, heal_started, healed],
+        [9_000_000, 11_000_000, 19_500_000, 21_500_000]
+    );
     for bad in ["1010 1020 kill mars", "1010 1020 tickle east", "1020 1010 kill east", "soon"] {
         assert!(Fault::parse_all(bad, &setup, 0).is_err(), "{bad}");
     }

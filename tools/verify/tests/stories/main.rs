@@ -1,4 +1,5 @@
-//! Hand-made histories. Each shows that a check can fail, or that it lets pass what the contract allows.
+//! Tests the checkers on handwritten histories. Each test shows that a checker catches a violation, or that
+//! it accepts behaviour which the contract allows.
 
 mod faults;
 mod files;

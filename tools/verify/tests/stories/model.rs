@@ -1,5 +1,6 @@
-//! A store that keeps the contract in the most awkward ways that it can, to look for false alarms:
-//! writes overlap, mirrors trail, answers get lost, lost writes land much later, and reads are stale.
+//! Looks for false violations, using a model store that keeps the contract in the most awkward ways it can:
+//! writes overlap, inverse writes lag, answers get lost, unanswered writes take effect much later, and reads
+//! are stale.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -26,23 +27,28 @@ struct Model {
     rng: StdRng,
     /// Every state that each list has had.
     lists: BTreeMap<Item, Vec<State>>,
-    /// The calls that are waiting to take effect, and whether their clients still wait.
+    /// The indices of the writes that have not taken effect yet, each with whether its client still waits.
     pending: Vec<(usize, bool)>,
-    /// Writes that have reached one side of their link, with the other side.
-    mirroring: VecDeque<(usize, bool, Edge)>,
+    /// The writes that have changed one side of their link, each with the side that is still to be changed.
+    pending_inverses: VecDeque<(usize, bool, Edge)>,
 }
 
 impl Model {
-    fn play(seed: u64) -> Story {
+    fn generate(seed: u64) -> Story {
         let (story, rng) = (Story::new(), StdRng::seed_from_u64(seed));
-        let mut model =
-            Self { story, rng, lists: BTreeMap::new(), pending: Vec::new(), mirroring: VecDeque::new() };
+        let mut model = Self {
+            story,
+            rng,
+            lists: BTreeMap::new(),
+            pending: Vec::new(),
+            pending_inverses: VecDeque::new(),
+        };
         for _ in 0..400 {
             model.story.now += MILLISECOND;
             match model.rng.random_range(0..10) {
                 0..2 => model.send(),
                 2..4 => model.commit(),
-                4..6 => model.mirror(),
+                4..6 => model.apply_inverse(),
                 _ => model.read(),
             }
         }
@@ -55,13 +61,14 @@ impl Model {
         Edge { id1: self.rng.random_range(0..2), kind, id2: self.rng.random_range(0..IDS) }
     }
 
-    /// Every write is unknown until it is acknowledged.
+    /// Records a write with the outcome `UNKNOWN`. The outcome is replaced if the write is acknowledged
+    /// later.
     fn send(&mut self) {
         let (edge, time) = (self.edge(), self.rng.random_range(0..IDS));
         let change =
             if self.rng.random_ratio(3, 5) { Change::Link { edge, time } } else { Change::Unlink(edge) };
-        let mark = self.story.now;
-        let index = self.story.write(mark, change, fail(Code::Unknown)).id() as usize;
+        let write_id = self.story.now;
+        let index = self.story.write(write_id, change, fail(FailureCode::Unknown)).id() as usize;
         self.pending.push((index, self.rng.random_ratio(4, 5)));
     }
 
@@ -71,22 +78,22 @@ impl Model {
         }
         let (index, waits) = self.pending.swap_remove(self.rng.random_range(0..self.pending.len()));
         let (named, _) = self.change(index);
-        // The lower side decides, and the other follows in the same order.
-        let first = named.mirror().map_or(named, |mirror| mirror.min(named));
+        // The side with the lower key orders the writes, and the other side applies them in the same order.
+        let first = named.inverse().map_or(named, |inverse| inverse.min(named));
         self.apply(index, waits, first);
-        self.mirroring.extend(first.mirror().map(|second| (index, waits, second)));
+        self.pending_inverses.extend(first.inverse().map(|second| (index, waits, second)));
     }
 
-    fn mirror(&mut self) {
-        if let Some((index, waits, edge)) = self.mirroring.pop_front() {
+    fn apply_inverse(&mut self) {
+        if let Some((index, waits, edge)) = self.pending_inverses.pop_front() {
             self.apply(index, waits, edge);
         }
     }
 
     fn change(&self, index: usize) -> (Edge, Option<(u64, u64)>) {
-        match self.story.history.calls[index].exchange {
-            Exchange::Write(Write { change: Change::Link { edge, time }, mark, .. }, _) => {
-                (edge, Some((time, mark)))
+        match self.story.history.operations[index].exchange {
+            Exchange::Write(Write { change: Change::Link { edge, time }, write_id, .. }, _) => {
+                (edge, Some((time, write_id)))
             }
             Exchange::Write(Write { change: Change::Unlink(edge), .. }, _) => (edge, None),
             _ => unreachable!(),
@@ -98,23 +105,26 @@ impl Model {
         let states = self.lists.entry(side.list()).or_insert_with(|| vec![State::default()]);
         let mut state = states[states.len() - 1].clone();
         let result = match content {
-            Some((time, mark)) => state.links.insert(side.id2, Link { id2: side.id2, time, mark }).is_none(),
+            Some((time, write_id)) => {
+                state.links.insert(side.id2, Link { id2: side.id2, time, write_id }).is_none()
+            }
             None => state.links.remove(&side.id2).is_some(),
         };
         if result || content.is_some() {
             state.version += self.rng.random_range(1..3);
             states.push(state.clone());
         }
-        let call = &mut self.story.history.calls[index];
-        if let (Exchange::Write(_, outcome), true) = (&mut call.exchange, waits) {
-            call.answered = self.story.now;
-            let is_last_side = side.mirror().is_none_or(|other| other < side);
+        let operation = &mut self.story.history.operations[index];
+        if waits && let Exchange::Write(_, outcome) = &mut operation.exchange {
+            operation.answered = self.story.now;
+            let is_last_side = side.inverse().is_none_or(|other| other < side);
             if side == named {
                 *outcome = ack(result.into(), state.version);
             }
             if !is_last_side {
-                // The mirror may never come, so until then the answer is later than the whole story.
-                call.answered = call.sent + 4 * SECOND;
+                // The inverse write may never be applied. Until it is, the answer is dated after the end of
+                // the history.
+                operation.answered = operation.sent + 4 * SECOND;
             }
         }
     }
@@ -127,37 +137,38 @@ impl Model {
         let mut links: Vec<Link> = state.links.values().copied().collect();
         links.sort_by_key(|link| std::cmp::Reverse(link.position()));
         let (at, limit) = (self.rng.random_range(0..IDS), self.rng.random_range(0..=IDS));
-        let (part, shown): (Part, Filter) = match self.rng.random_range(0..3) {
-            0 => (Part::Range { offset: at, limit }, &|index, _| index as u64 >= at),
-            1 => (Part::Page { time: at, id2: 1, limit }, &|_, link| link.position() < (at, 1)),
-            _ => (Part::TimeRange { high: at, low: 1, limit }, &|_, link| (1..=at).contains(&link.time)),
+        let (selection, shown): (Selection, Filter) = match self.rng.random_range(0..3) {
+            0 => (Selection::Range { offset: at, limit }, &|index, _| index as u64 >= at),
+            1 => (Selection::Page { time: at, id2: 1, limit }, &|_, link| link.position() < (at, 1)),
+            _ => (Selection::TimeRange { high: at, low: 1, limit }, &|_, link| (1..=at).contains(&link.time)),
         };
         let links = links.into_iter().enumerate().filter(|(index, link)| shown(*index, link));
         let links = links.map(|(_, link)| link).take(limit as usize).collect();
-        let view = View { version: state.version, count: state.links.len() as u64, links };
+        let result = ReadResult { version: state.version, count: state.links.len() as u64, links };
         let freshness = if is_fresh { Freshness::Fresh } else { Freshness::Any };
-        self.story.read_parts(item, vec![(part, Ok(Some(view)))]).demanding(freshness);
+        self.story.read_parts(item, vec![(selection, Ok(Some(result)))]).freshness(freshness);
     }
 }
 
 #[test]
-fn an_awkward_but_faithful_store_raises_no_alarm() {
+fn an_awkward_but_correct_store_causes_no_violation() {
     for seed in 0..500 {
-        let report = Model::play(seed).report();
+        let report = Model::generate(seed).report();
         assert!(report.violated().is_empty(), "seed {seed}: {report}");
     }
 }
 
-/// Unknown writes and mirrors leave room for doubt, but not much.
+/// Writes without a known version leave some counts open, so a few wrong counts cannot be detected.
 #[test]
 fn one_miscount_in_such_a_history_is_mostly_caught() {
     let is_caught = |&seed: &u64| {
-        let mut story = Model::play(seed);
-        let mut views = story.history.calls.iter_mut().filter_map(|call| match &mut call.exchange {
-            Exchange::Read(_, answers) => answers[0].as_mut().ok()?.as_mut(),
-            _ => None,
-        });
-        views.nth(100).unwrap().count += 1;
+        let mut story = Model::generate(seed);
+        let mut results =
+            story.history.operations.iter_mut().filter_map(|operation| match &mut operation.exchange {
+                Exchange::Read(_, answers) => answers[0].as_mut().ok()?.as_mut(),
+                _ => None,
+            });
+        results.nth(100).unwrap().count += 1;
         !story.report().violated().is_empty()
     };
     let caught = (0..200).filter(is_caught).count();

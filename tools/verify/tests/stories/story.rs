@@ -1,7 +1,8 @@
-//! A short way to tell a history. Each call takes a millisecond, and follows the one before.
+//! A builder for handwritten histories. By default each operation takes a millisecond and follows the
+//! previous operation.
 
+use liana_verify::checkers::{Report, Tolerances, check};
 use liana_verify::history::*;
-use liana_verify::promises::{Allowances, Report, check};
 
 pub const ALICE: u64 = 1;
 pub const BOB: u64 = 2;
@@ -24,120 +25,127 @@ pub fn ack(result: u64, version: u64) -> Result<Ack, Failure> {
     Ok(Ack { result, version, token: "token".into() })
 }
 
-pub fn fail<T>(code: Code) -> Result<T, Failure> {
+pub fn fail<T>(code: FailureCode) -> Result<T, Failure> {
     Err(Failure { code, text: format!("{code:?}") })
 }
 
-pub fn object(version: u64, mark: u64) -> Answer {
-    list(version, 1, &[[BODY, 0, mark]])
+pub fn object(version: u64, write_id: u64) -> Answer {
+    list(version, 1, &[[BODY, 0, write_id]])
 }
 
-/// Each link is `[id2, time, mark]`.
+/// Each link is `[id2, time, write_id]`.
 pub fn list(version: u64, count: u64, links: &[[u64; 3]]) -> Answer {
-    Ok(Some(View { version, count, links: links.iter().map(|&link| link.into()).collect() }))
+    Ok(Some(ReadResult { version, count, links: links.iter().map(|&link| link.into()).collect() }))
 }
 
+/// A history under construction, and the time at which its next operation starts.
 pub struct Story {
     pub history: History,
     pub now: Micros,
 }
 
 impl Story {
-    /// Two regions, `east` and `west`. Calls go to `west-follower`, each on a new connection.
+    /// Starts with two regions, `east` and `west`. Operations go to `west-follower`, each on a new
+    /// connection.
     pub fn new() -> Self {
         let node = |region: &str, role: &str| Node {
             name: format!("{region}-{role}"),
             region: region.into(),
-            client_address: (role == "follower").then(String::new),
+            client_address: if role == "follower" { Some(String::new()) } else { None },
             http_address: String::new(),
         };
         let nodes =
             ["east", "west"].into_iter().flat_map(|at| [node(at, "leader"), node(at, "follower")]).collect();
-        let lanes =
-            vec![Lane { object: ALICE, shard: 0, home: "east".into(), follower: "west-follower".into() }];
+        let probes =
+            vec![Probe { object: ALICE, shard: 0, home: "east".into(), follower: "west-follower".into() }];
         let setup = Setup {
-            began: 1_000 * SECOND,
+            started_at: 1_000 * SECOND,
             seed: 0,
             survive: Survive::Region,
-            takes_tickets: false,
+            uses_tickets: false,
             nodes,
-            lanes,
+            probes,
         };
-        Self { history: History { setup, faults: Vec::new(), calls: Vec::new() }, now: 10 * SECOND }
+        Self { history: History { setup, faults: Vec::new(), operations: Vec::new() }, now: 10 * SECOND }
     }
 
-    pub fn write(&mut self, mark: u64, change: Change, outcome: Result<Ack, Failure>) -> Told<'_> {
-        self.tell(Exchange::Write(Write { mark, change, if_version: None, once: false }, outcome))
+    pub fn write(
+        &mut self,
+        write_id: u64,
+        change: Change,
+        outcome: Result<Ack, Failure>,
+    ) -> OperationBuilder<'_> {
+        self.push(Exchange::Write(Write { write_id, change, if_version: None, once: false }, outcome))
     }
 
-    pub fn read(&mut self, item: Item, answer: Answer) -> Told<'_> {
-        self.read_parts(item, vec![(Part::Whole, answer)])
+    pub fn read(&mut self, item: Item, answer: Answer) -> OperationBuilder<'_> {
+        self.read_parts(item, vec![(Selection::Whole, answer)])
     }
 
-    pub fn read_parts(&mut self, item: Item, parts: Vec<(Part, Answer)>) -> Told<'_> {
-        let (asks, answers) = parts.into_iter().map(|(part, answer)| (Ask { item, part }, answer)).unzip();
-        self.tell(Exchange::Read(Read { asks, freshness: Freshness::Any }, answers))
+    pub fn read_parts(&mut self, item: Item, parts: Vec<(Selection, Answer)>) -> OperationBuilder<'_> {
+        let (queries, answers) =
+            parts.into_iter().map(|(selection, answer)| (Query { item, selection }, answer)).unzip();
+        self.push(Exchange::Read(Read { queries, freshness: Freshness::Any }, answers))
     }
 
-    pub fn handshake(&mut self, outcome: Result<(), Failure>) -> Told<'_> {
-        self.tell(Exchange::Handshake(outcome))
+    pub fn handshake(&mut self, outcome: Result<(), Failure>) -> OperationBuilder<'_> {
+        self.push(Exchange::Handshake(outcome))
     }
 
-    /// Begins now, and lasts for so long, while the story goes on.
+    /// Adds a fault that starts now and lasts for `length`. The story's time does not advance.
     pub fn fault(&mut self, kind: FaultKind, target: &str, length: Micros) {
         let (from, to) = (self.now, self.now + length);
         let targets = vec![target.into()];
         self.history.faults.push(Fault {
             kind,
             targets,
-            begun: from,
-            in_force: from,
-            healing: to,
+            inject_started: from,
+            injected: from,
+            heal_started: to,
             healed: to,
         });
     }
 
     pub fn report(&self) -> Report {
-        check(&self.history, Allowances { clock_skew: 0, catch_up: 6 * SECOND })
+        check(&self.history, Tolerances { clock_skew: 0, catch_up: 6 * SECOND })
     }
 
     #[track_caller]
-    pub fn breaks(&self, promise: &str) {
+    pub fn assert_violates(&self, promise: &str) {
         let report = self.report();
         assert!(report.violated().iter().any(|name| name.contains(promise)), "{report}");
     }
 
     #[track_caller]
-    pub fn is_allowed(&self) {
+    pub fn assert_valid(&self) {
         let report = self.report();
         assert!(report.violated().is_empty(), "{report}");
     }
 
-    fn tell(&mut self, exchange: Exchange) -> Told<'_> {
-        let (id, sent) = (self.history.calls.len() as u64, self.now + 1);
+    fn push(&mut self, exchange: Exchange) -> OperationBuilder<'_> {
+        let id = self.history.operations.len() as u64;
+        let sent = self.now + 1;
         self.now += MILLISECOND;
-        let (follower, purpose) = ("west-follower".into(), Purpose::Load);
-        let (connection, answered) = (1000 + id, self.now);
-        self.history.calls.push(Call {
+        self.history.operations.push(Operation {
             id,
-            connection,
-            follower,
-            purpose,
+            connection: 1000 + id,
+            follower: "west-follower".into(),
+            purpose: Purpose::Load,
             sent,
-            answered,
+            answered: self.now,
             session: None,
             tickets: 0,
             exchange,
         });
-        Told(&mut self.history.calls[id as usize])
+        OperationBuilder(&mut self.history.operations[id as usize])
     }
 }
 
-/// The call that was just told, to add details to.
-pub struct Told<'a>(pub &'a mut Call);
+/// Adjusts the operation that was just added.
+pub struct OperationBuilder<'a>(pub &'a mut Operation);
 
-impl Told<'_> {
-    pub fn id(self) -> CallId {
+impl OperationBuilder<'_> {
+    pub fn id(self) -> OperationId {
         self.0.id
     }
 
@@ -146,7 +154,7 @@ impl Told<'_> {
         self
     }
 
-    pub fn session(self, writes: &[CallId]) -> Self {
+    pub fn session(self, writes: &[OperationId]) -> Self {
         self.0.session = Some(writes.to_vec());
         self
     }
@@ -156,7 +164,7 @@ impl Told<'_> {
         self
     }
 
-    /// Sent at the same moment as the call before.
+    /// Makes the operation start at the same moment as the previous operation.
     pub fn overlapping(self) -> Self {
         self.0.sent -= MILLISECOND;
         self
@@ -167,7 +175,7 @@ impl Told<'_> {
         self
     }
 
-    pub fn demanding(self, freshness: Freshness) -> Self {
+    pub fn freshness(self, freshness: Freshness) -> Self {
         let Exchange::Read(read, _) = &mut self.0.exchange else { panic!("not a read") };
         read.freshness = freshness;
         self
@@ -188,7 +196,7 @@ impl Told<'_> {
     }
 }
 
-/// Alice's profile, written with mark 1 at version 7, and then with mark 2 at version 8.
+/// Alice's profile is written twice: write 1 gets version 7, and write 2 gets version 8.
 pub fn profile_written_twice() -> Story {
     let mut story = Story::new();
     story.write(1, Change::Put(ALICE), ack(1, 7));
@@ -196,7 +204,7 @@ pub fn profile_written_twice() -> Story {
     story
 }
 
-/// Alice likes 1, 2 and 3, each with that number as its time, mark and version.
+/// Alice likes 1, 2 and 3. Each link has that number as its time, its write id and its version.
 pub fn three_likes() -> Story {
     let mut story = Story::new();
     for id in 1..=3 {

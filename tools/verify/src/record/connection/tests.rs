@@ -1,35 +1,43 @@
-//! A connection that takes tickets, against a follower that says what it is told to and then falls silent.
+//! Tests a connection that uses tickets, against a fake follower that sends fixed bytes and then nothing
+//! more.
 
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
 use super::*;
+use crate::checkers::{Report, Tolerances, check};
 use crate::history::{Clock, History, Item, Node, Setup, Survive};
-use crate::promises::{Allowances, Report, check};
 
 const GREETING: &str = "%1\r\n+proto\r\n:3\r\n+OK\r\n";
 const TICKETS: &str = "every ticket answered in 5 s";
 const COMMANDS: &str = "every command answered in 5 s";
 
-async fn report_on_one_read(says: &str) -> Report {
+async fn report_on_one_read(reply_bytes: &str) -> Report {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client_address = Some(listener.local_addr().unwrap().to_string());
     let nodes =
         vec![Node { name: "f".into(), region: "r".into(), client_address, http_address: String::new() }];
-    let setup =
-        Setup { began: 0, seed: 0, survive: Survive::Nothing, takes_tickets: true, nodes, lanes: Vec::new() };
+    let setup = Setup {
+        started_at: 0,
+        seed: 0,
+        survive: Survive::Nothing,
+        uses_tickets: true,
+        nodes,
+        probes: Vec::new(),
+    };
     let recorder = Arc::new(Recorder::new(setup.clone(), Clock::start()));
-    // It is the connections with even numbers that take tickets.
+    // Only connections with even numbers use tickets, so use up the number 1.
     assert_eq!(recorder.unique(), 1);
     let mut connection = Connection::new(&recorder, 0, Purpose::Load);
     let follower = async {
         let (mut stream, _) = listener.accept().await.unwrap();
-        stream.write_all(says.as_bytes()).await.unwrap();
+        stream.write_all(reply_bytes.as_bytes()).await.unwrap();
         stream
     };
-    tokio::join!(follower, connection.call(Request::plain(vec![Ask::whole(Item::Object(1))])));
-    let history = History { setup, faults: Vec::new(), calls: recorder.calls().iter().cloned().collect() };
-    check(&history, Allowances { clock_skew: 0, catch_up: 0 })
+    tokio::join!(follower, connection.execute(Request::plain(vec![Query::whole(Item::Object(1))])));
+    let history =
+        History { setup, faults: Vec::new(), operations: recorder.operations().iter().cloned().collect() };
+    check(&history, Tolerances { clock_skew: 0, catch_up: 0 })
 }
 
 #[tokio::test]
@@ -53,5 +61,5 @@ async fn a_follower_that_hangs_on_the_handshake_is_caught() {
 #[tokio::test]
 async fn a_follower_that_refuses_the_handshake_is_caught() {
     let report = report_on_one_read("%1\r\n+proto\r\n:3\r\n-ERR no\r\n").await;
-    assert_eq!(report.violated(), ["replies have the contract's form"]);
+    assert_eq!(report.violated(), ["every reply is well formed"]);
 }

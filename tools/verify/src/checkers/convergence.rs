@@ -1,0 +1,144 @@
+//! Checks promise 4: writes soon become visible everywhere, and followers soon catch up after a fault.
+
+use std::collections::{BTreeMap, HashMap};
+
+use super::{FIVE_SECONDS, Verdict};
+use crate::analysis::{Analysis, Observation};
+use crate::history::{FailureCode, Fault, Item, Micros, Operation, OperationId, Purpose, SECOND, seconds};
+
+/// The time after a heal by which a follower must serve every read again.
+const FULL_SERVICE_LIMIT: Micros = 30 * SECOND;
+
+/// Checks that, with no fault, 99% of writes are visible everywhere within a second. The probes' writes are
+/// the sample, because every follower is polled for their objects.
+pub fn visibility(analysis: &Analysis) -> Verdict {
+    let mut verdict = Verdict::new("4 convergence: 99% visible in 1 s");
+    let mut lags: Vec<(Micros, &Operation)> = probe_lags(analysis).into_values().collect();
+    lags.sort_by_key(|&(lag, operation)| (lag, operation.id));
+    verdict.cases = lags.len();
+    let Some(&(longest, _)) = lags.last() else { return verdict };
+    let at = |percent: usize| seconds(lags[(lags.len() - 1) * percent / 100].0);
+    verdict.measurements.push(format!(
+        "time until a write was last seen missing: median {}, p99 {}, max {}",
+        at(50),
+        at(99),
+        seconds(longest)
+    ));
+    let late = lags.iter().rev().take_while(|&&(lag, _)| lag > SECOND);
+    if late.clone().count() * 100 > lags.len() {
+        verdict.extend(
+            late.map(|&(lag, operation)| format!("{operation} was still missing {} later", seconds(lag))),
+        );
+    }
+    verdict
+}
+
+/// For each probe write that was acknowledged with no fault nearby, how long afterwards a read still missed
+/// it.
+fn probe_lags<'h>(analysis: &Analysis<'h>) -> HashMap<OperationId, (Micros, &'h Operation)> {
+    let history = analysis.history;
+    let mut probes: HashMap<Item, BTreeMap<u64, &Operation>> = HashMap::new();
+    let mut lags = HashMap::new();
+    for operation in history.operations.iter().filter(|operation| operation.purpose == Purpose::Probe) {
+        if history.is_fault_free(operation.sent.saturating_sub(FIVE_SECONDS), operation.answered + SECOND) {
+            for (item, bound) in analysis.bounds_of(operation) {
+                probes.entry(item).or_default().insert(bound.version, operation);
+                lags.insert(operation.id, (0, operation));
+            }
+        }
+    }
+    for observation in analysis
+        .answered()
+        .filter(|observation| follows_fault_free_period(analysis, observation, FIVE_SECONDS))
+    {
+        let Some(probes) = probes.get(&observation.query.item) else { continue };
+        let missed = probes
+            .range(analysis.max_version(observation).saturating_add(1)..)
+            .map(|(_, operation)| operation);
+        for operation in missed.take_while(|operation| operation.answered < observation.operation.sent) {
+            lags.entry(operation.id)
+                .and_modify(|(lag, _)| *lag = (observation.operation.sent - operation.answered).max(*lag));
+        }
+    }
+    lags
+}
+
+/// Checks that, after five seconds without a fault, every answer includes all writes that are five seconds
+/// old.
+///
+/// A follower that has not caught up by then must answer `OVERLOADED`. The contract counts each such answer
+/// as a miss of the five seconds, so it is a violation too.
+pub fn after_faults(analysis: &Analysis) -> Verdict {
+    let mut verdict = Verdict::new("4 convergence: all within 5 s");
+    let mut last_attempts = BTreeMap::new();
+    for observation in analysis
+        .observations
+        .iter()
+        .filter(|observation| follows_fault_free_period(analysis, observation, FIVE_SECONDS))
+    {
+        let bound = analysis
+            .timeline(observation)
+            .acked
+            .before(observation.operation.sent.saturating_sub(FIVE_SECONDS));
+        match (observation.answer, bound) {
+            (Ok(_), Some(bound)) => verdict.case(analysis.staleness(observation, bound)),
+            (Err(failure), _) if failure.code == FailureCode::Unavailable && observation.is_plain() => {
+                verdict.fail(format!("{observation}, after five seconds without a fault"));
+            }
+            (Err(failure), _) if failure.code == FailureCode::Overloaded && observation.is_plain() => {
+                let heals = analysis.history.faults.iter().map(|fault| fault.healed);
+                if let Some(healed) = heals.filter(|&healed| healed < observation.operation.sent).max() {
+                    verdict.fail(format!(
+                        "{observation}, {} after a fault healed",
+                        seconds(observation.operation.sent - healed)
+                    ));
+                }
+            }
+            _ => {}
+        }
+        if observation.operation.purpose == Purpose::ReadBack && observation.is_plain() {
+            last_attempts.insert((&observation.operation.follower, observation.query.item), observation);
+        }
+    }
+    // A follower may shed load even with no fault, so only a read-back whose last attempt failed is a
+    // violation.
+    let unserved = last_attempts.values().filter(|observation| observation.answer.is_err());
+    let unserved =
+        unserved.filter(|observation| follows_fault_free_period(analysis, observation, FULL_SERVICE_LIMIT));
+    verdict.extend(unserved.map(|observation| format!("{observation}, after 30 seconds without a fault")));
+    verdict
+        .measurements
+        .extend(analysis.history.faults.iter().filter_map(|fault| recovery_times(analysis, fault)));
+    verdict
+}
+
+/// Whether no fault was active during the read, or for `period` before it.
+fn follows_fault_free_period(analysis: &Analysis, observation: &Observation, period: Micros) -> bool {
+    analysis
+        .history
+        .is_fault_free(observation.operation.sent.saturating_sub(period), observation.operation.answered)
+}
+
+/// Reports for how long after a heal the reads still failed, or missed a write from before the heal.
+fn recovery_times(analysis: &Analysis, fault: &Fault) -> Option<String> {
+    let after_heal = fault.healed.saturating_add(1);
+    if !analysis.history.is_fault_free(after_heal, after_heal.saturating_add(FIVE_SECONDS)) {
+        return None;
+    }
+    let (mut stale, mut failed) = (0, 0);
+    let after = analysis
+        .observations
+        .iter()
+        .filter(|observation| observation.is_plain() && observation.operation.sent > fault.healed);
+    for observation in
+        after.filter(|observation| analysis.history.is_fault_free(after_heal, observation.operation.answered))
+    {
+        let missed = analysis.timeline(observation).acked.first_above(analysis.max_version(observation));
+        if observation.answer.is_err() {
+            failed = failed.max(observation.operation.sent - fault.healed);
+        } else if missed.is_some_and(|bound| bound.operation.answered < fault.healed) {
+            stale = stale.max(observation.operation.sent - fault.healed);
+        }
+    }
+    Some(format!("after {fault}: reads were stale for {} and failed for {}", seconds(stale), seconds(failed)))
+}

@@ -1,0 +1,143 @@
+//! Checks promise 6: two nodes never order one shard's writes, and writes resume soon after a node or region
+//! is lost.
+
+use std::collections::HashMap;
+
+use super::{FIVE_SECONDS, Verdict};
+use crate::analysis::Analysis;
+use crate::history::{
+    Change, Exchange, Fault, FaultKind, History, Micros, Operation, Probe, Purpose, SECOND, Survive, seconds,
+};
+
+/// The allowance for the wait until a probe's next write, and for that write's round trip across the world.
+const PROBE_ALLOWANCE: Micros = SECOND;
+
+/// Two primaries for one shard either give two writes the same version, which is checked here, or fork the
+/// write order, which violates promise 3.
+pub fn single(analysis: &Analysis) -> Verdict {
+    let mut verdict = Verdict::new("6 one leader: no version given twice");
+    let mut given = HashMap::new();
+    for write in analysis.writes.values() {
+        if let (Some((operation, ack)), Some((item, _))) = (write.acked_change(), write.target()) {
+            let earlier = given.insert((item, ack.version), operation);
+            verdict.case(
+                earlier.map(|earlier| format!("{earlier} and {operation} both got version {}", ack.version)),
+            );
+        }
+    }
+    verdict
+}
+
+/// Times the failover after each single loss, using the probes whose follower was outside the loss.
+pub fn failover(analysis: &Analysis, catch_up: Micros) -> Verdict {
+    let mut verdict = Verdict::new("6 one leader: writes resume in 5 s");
+    let history = analysis.history;
+    let setup = &history.setup;
+    let all_probes: Vec<ProbeWrites> =
+        setup.probes.iter().map(|probe| ProbeWrites::of(history, probe)).collect();
+    let is_promised = |fault: &Fault| fault.kind.requires_failover() && setup.survive != Survive::Nothing;
+    for (fault, target) in history.single_faults(catch_up).filter(|(fault, _)| is_promised(fault)) {
+        let outside = all_probes.iter().filter(|writes| !setup.affects(fault, &writes.probe.follower));
+        if setup.survive == Survive::Node && setup.is_region(target) {
+            for writes in outside.filter(|writes| writes.probe.home == target) {
+                writes.must_be_refused(fault, &mut verdict);
+            }
+        } else if let Some(longest) =
+            outside.filter_map(|writes| writes.must_resume(fault, &mut verdict)).max()
+        {
+            verdict.measurements.push(format!("{fault}: writes paused for up to {}", seconds(longest)));
+        }
+    }
+    verdict
+}
+
+/// One probe's writes, in the order of sending. No two of them were in flight on the same connection.
+struct ProbeWrites<'h> {
+    probe: &'h Probe,
+    operations: Vec<&'h Operation>,
+}
+
+impl<'h> ProbeWrites<'h> {
+    fn of(history: &'h History, probe: &'h Probe) -> Self {
+        let is_probe = |operation: &&Operation| {
+            operation.purpose == Purpose::Probe
+                && matches!(&operation.exchange, Exchange::Write(write, _) if write.change == Change::Put(probe.object))
+        };
+        Self { probe, operations: history.operations.iter().filter(is_probe).collect() }
+    }
+
+    /// Checks that writes resumed in time, and returns the longest gap between two acknowledgments. Returns
+    /// `None`, and counts no case, if the probe did not run during the fault for long enough.
+    fn must_resume(&self, fault: &Fault, verdict: &mut Verdict) -> Option<Micros> {
+        let deadline = fault.injected.saturating_add(FIVE_SECONDS);
+        let end = fault.heal_started.min(self.operations.last()?.sent);
+        if end < deadline.saturating_add(PROBE_ALLOWANCE) || self.operations[0].sent > fault.injected {
+            return None;
+        }
+        let acks = self
+            .operations
+            .iter()
+            .filter(|operation| operation.ack().is_some())
+            .map(|operation| operation.answered);
+        let mut acks: Vec<Micros> = acks.filter(|time| (fault.inject_started..end).contains(time)).collect();
+        acks.extend([fault.inject_started, end]);
+        acks.sort_unstable();
+        let pauses = || acks.windows(2).map(|pair| (pair[0], pair[1]));
+        let stall = pauses()
+            .find(|&(from, to)| to.saturating_sub(from.max(fault.injected)) > FIVE_SECONDS + PROBE_ALLOWANCE);
+
+        // A write that was sent after the deadline and failed is a violation, with no allowance for the round
+        // trip.
+        let during = self
+            .operations
+            .iter()
+            .filter(|operation| fault.is_active_throughout(operation.sent, operation.answered));
+        let late_failure = during
+            .take_while(|operation| operation.ack().is_none())
+            .find(|operation| operation.sent > deadline);
+
+        let Probe { shard, follower, .. } = self.probe;
+        if let Some((from, to)) = stall {
+            verdict.fail(format!(
+                "{fault}: shard {shard} acknowledged no write through {follower} from {} to {}",
+                seconds(from),
+                seconds(to)
+            ));
+        } else if let Some(operation) = late_failure
+            && !self.has_ack_between(fault.injected, operation.sent)
+        {
+            verdict.fail(format!("{fault}: shard {shard} still failed {}", outcome(operation)));
+        } else {
+            verdict.pass();
+        }
+        pauses().map(|(from, to)| to - from).max()
+    }
+
+    fn has_ack_between(&self, from: Micros, to: Micros) -> bool {
+        self.operations
+            .iter()
+            .any(|operation| operation.ack().is_some() && (from..to).contains(&operation.sent))
+    }
+
+    /// Checks that writes are refused while their shard's home region is lost. In the first five seconds a
+    /// follower may not have noticed the loss, so it may answer `UNKNOWN`.
+    fn must_be_refused(&self, fault: &Fault, verdict: &mut Verdict) {
+        if matches!(fault.kind, FaultKind::Mute | FaultKind::Deafen) {
+            return;
+        }
+        for operation in self
+            .operations
+            .iter()
+            .filter(|operation| fault.is_active_throughout(operation.sent, operation.answered))
+        {
+            let is_noticed = operation.sent > fault.injected + FIVE_SECONDS;
+            let is_wrong = operation.ack().is_some() || (is_noticed && !operation.was_refused());
+            verdict
+                .require(!is_wrong, || format!("{fault}: the shard did not refuse {}", outcome(operation)));
+        }
+    }
+}
+
+fn outcome(operation: &Operation) -> String {
+    format!("{operation}: `{}`", operation.failure().map_or("acknowledged", |failure| &failure.text))
+}

@@ -1,0 +1,90 @@
+//! Checks promise 2, read-your-writes: a session's reads see its acknowledged writes, or newer writes.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
+
+use super::Verdict;
+use crate::analysis::{Analysis, LowerBound, Observation};
+use crate::history::{Item, Operation};
+
+/// Checks the reads that passed the token of one write.
+pub fn by_token(analysis: &Analysis) -> Verdict {
+    with_tokens(analysis, Verdict::new("2 your own writes: by token"), |tokens| tokens == 1)
+}
+
+/// Checks the reads that passed several tokens joined into one.
+pub fn by_joined_tokens(analysis: &Analysis) -> Verdict {
+    with_tokens(analysis, Verdict::new("2 your own writes: by joined tokens"), |tokens| tokens > 1)
+}
+
+/// Checks the reads whose session is their connection. The operations are visited in the order of sending, so
+/// a read must see a write that was pipelined ahead of it, even though that write had not been answered yet.
+pub fn by_connection(analysis: &Analysis) -> Verdict {
+    let mut verdict = Verdict::new("2 your own writes: by connection");
+    let mut bounds = HashMap::new();
+    for operation in analysis.history.operations.iter().filter(|operation| operation.session.is_none()) {
+        for (item, bound) in analysis.bounds_of(operation) {
+            raise(&mut bounds, (operation.connection, item), bound);
+        }
+        check_answers(analysis, &mut verdict, operation, |item| {
+            bounds.get(&(operation.connection, item)).copied()
+        });
+    }
+    verdict
+}
+
+fn with_tokens(analysis: &Analysis, mut verdict: Verdict, is_case: impl Fn(usize) -> bool) -> Verdict {
+    for observations in analysis.observations.chunk_by(|a, b| a.operation.id == b.operation.id) {
+        let operation = observations[0].operation;
+        if !operation.session.as_ref().is_some_and(|tokens| is_case(tokens.len())) {
+            continue;
+        }
+        let mut bounds = HashMap::new();
+        for (item, bound) in
+            covered_writes(analysis, operation).into_iter().flat_map(|write| analysis.bounds_of(write))
+        {
+            if observations.iter().any(|observation| observation.query.item == item) {
+                raise(&mut bounds, item, bound);
+            }
+        }
+        check_answers(analysis, &mut verdict, operation, |item| bounds.get(&item).copied());
+    }
+    verdict
+}
+
+/// The writes whose tokens an operation passed, then the writes whose tokens those writes passed, and so on.
+fn covered_writes<'h>(analysis: &Analysis<'h>, operation: &Operation) -> Vec<&'h Operation> {
+    let mut pending = operation.session.clone().unwrap_or_default();
+    let mut visited = HashSet::new();
+    let mut writes = Vec::new();
+    while let Some(id) = pending.pop() {
+        if let Some(write) = analysis.operation(id)
+            && visited.insert(id)
+        {
+            pending.extend(write.session.iter().flatten());
+            writes.push(write);
+        }
+    }
+    writes
+}
+
+/// Checks each answer of a read against the lower bound of its item.
+fn check_answers<'h>(
+    analysis: &Analysis,
+    verdict: &mut Verdict,
+    operation: &Operation,
+    bound: impl Fn(Item) -> Option<LowerBound<'h>>,
+) {
+    for observation in Observation::of(operation).iter().filter(|observation| observation.answer.is_ok()) {
+        if let Some(bound) = bound(observation.query.item) {
+            verdict.case(analysis.staleness(observation, bound));
+        }
+    }
+}
+
+fn raise<'h, K: Hash + Eq>(bounds: &mut HashMap<K, LowerBound<'h>>, key: K, bound: LowerBound<'h>) {
+    let held = bounds.entry(key).or_insert(bound);
+    if bound.version > held.version {
+        *held = bound;
+    }
+}

@@ -1,4 +1,4 @@
-//! The `liana` program: arguments and assembly.
+//! The `liana` program. It parses the command line, and calls the crate that implements each command.
 
 mod serve;
 
@@ -6,8 +6,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
-/// It serves RocksDB too, and returns freed memory even from threads that have gone idle. Its options are in
-/// `.cargo/config.toml`.
+/// jemalloc also serves RocksDB's allocations, and returns freed memory even from threads that have become idle. Its
+/// options are in `.cargo/config.toml`.
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -21,35 +21,35 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a server: every tier in one process, or one node of a cluster
+    /// Run a server: a standalone one, with a leader and a follower in one process, or one node of a cluster
     Serve(serve::Args),
-    /// Show health, lag and under-replicated shards. It fails unless all is well
+    /// Show the cluster's health, lag and under-replicated shards. Exits with 1 unless the cluster is healthy
     Status(liana_admin::status::Args),
-    /// Write the cluster file and the keys for real machines
+    /// Write the cluster file and the keys for a new cluster on real machines
     Init(liana_dev::init::Args),
-    /// Start a new cluster's history, once, on its running nodes
+    /// Initialize a new cluster, once, after its nodes have been started
     Bootstrap(liana_admin::bootstrap::Args),
     /// Add a user or a node's certificate to a cluster's keys
     Keys(liana_security::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
     Dev(liana_dev::dev::Args),
-    /// Strike a running `liana dev`: kill, pause, stall, starve, isolate, cut or heal; or add a node to it
+    /// Inject a fault into a running `liana dev`, heal it, or add a node
     Fault(liana_dev::fault::Args),
     /// Load objects or links from CSV or JSON lines
     Import(liana_data::import::Args),
-    /// Write the objects or links of one type, as `liana import` reads them
+    /// Write the objects or links of one type to CSV or JSON lines
     Export(liana_data::export::Args),
-    /// Copy a live cluster to a folder, with every write acknowledged so far
-    Backup(liana_data::backup::take::Args),
-    /// Fill an empty cluster, of any shape, from a backup
+    /// Back up a live cluster to a folder, including every write acknowledged so far
+    Backup(liana_data::backup::create::Args),
+    /// Restore a backup into an empty cluster of any size
     Restore(liana_data::backup::restore::Args),
-    /// Compare a live cluster's replicas, counts and inverse links
+    /// Check that a live cluster's replicas, counts and inverse links are consistent
     Check(liana_data::check::Args),
-    /// List what survives of lost shards, and start them again from a copy when told
+    /// List the surviving copies of lost shards, and restart those shards from a chosen copy
     Recover(liana_admin::recover::Args),
     /// Add, remove or replace nodes, move a shard's home, or drain a region, while the cluster serves
     Reconfigure(liana_admin::reconfigure::Args),
-    /// Generate a graph, drive feed renders against a cluster, and check every answer
+    /// Generate a graph, run feed renders against a cluster, and check every answer
     Bench(liana_bench::Arguments),
     /// Record what clients see while a cluster fails, and check it against every promise
     Verify(liana_verify::Args),
@@ -66,7 +66,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fault(args) => liana_dev::fault::run(args),
         Command::Import(args) => liana_data::import::run(args),
         Command::Export(args) => liana_data::export::run(args),
-        Command::Backup(args) => liana_data::backup::take::run(args),
+        Command::Backup(args) => liana_data::backup::create::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),
         Command::Recover(args) => liana_admin::recover::run(args),
@@ -76,21 +76,23 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-/// `println!` panics when its reader has gone, as in `liana status | head`. Other programs are ended by SIGPIPE then,
-/// without a word, but here that signal must stay off for the sake of the sockets.
-fn end_quietly_when_unread() {
-    const AS_BY_SIGPIPE: i32 = 128 + 13;
-    let report = std::panic::take_hook();
+/// Exits silently when the reader of standard output has closed it, as in `liana export | head`.
+///
+/// SIGPIPE would end most programs then, but it must stay ignored here because of the sockets, so `println!` panics
+/// instead. This hook turns that panic into the exit status that SIGPIPE gives.
+fn exit_quietly_on_broken_pipe() {
+    const SIGPIPE_EXIT_STATUS: i32 = 128 + 13;
+    let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload().downcast_ref::<String>() {
         Some(text) if text.starts_with("failed printing to") && text.contains("Broken pipe") => {
-            std::process::exit(AS_BY_SIGPIPE)
+            std::process::exit(SIGPIPE_EXIT_STATUS)
         }
-        _ => report(panic),
+        _ => default_hook(panic),
     }));
 }
 
 fn main() -> ExitCode {
-    end_quietly_when_unread();
+    exit_quietly_on_broken_pipe();
     match run(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

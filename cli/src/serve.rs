@@ -1,4 +1,4 @@
-//! `liana serve`.
+//! `liana serve`: turns the flags into a node's options, and starts the node.
 
 use std::io::IsTerminal;
 use std::net::IpAddr;
@@ -13,13 +13,13 @@ use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Be one node of the cluster in this file, which `liana init` writes. Without it, hold every tier
+    /// Run one node of the cluster in this file, which `liana init` writes. Without it, run a standalone server
     #[arg(long, value_name = "FILE", requires = "node", requires = "data")]
     cluster: Option<PathBuf>,
     /// The node's name in the cluster file
     #[arg(long, value_name = "NAME", requires = "cluster")]
     node: Option<String>,
-    /// Where to keep the data [default: liana-data]
+    /// The data folder [default: liana-data]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// The port for clients
@@ -28,44 +28,47 @@ pub struct Args {
     /// The port for HTTP; 0 picks a free one
     #[arg(long, value_name = "PORT", default_value_t = 0, conflicts_with = "cluster")]
     http_port: u16,
-    /// The port that CLUSTER SLOTS names to Redis Cluster clients [default: a free one, the same after a restart]
+    /// The port that CLUSTER SLOTS reports to Redis Cluster clients [default: a free port, which stays the same after
+    /// a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     cluster_port: Option<u16>,
     /// Listen on this address, such as 0.0.0.0, instead of the node's host in the cluster file
     #[arg(long, value_name = "IP", requires = "cluster")]
     bind: Option<IpAddr>,
     /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
-    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<ByteSize>,
-    /// A follower's serving threads, or the threads among which a leader divides its shards [default: one for each
-    /// core that the process may use]
+    /// The number of a follower's serving threads, or of a leader's workers [default: one for each core that the
+    /// process may use]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
-    /// How much a leader may read each second to check its store for damage
-    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = rate)]
+    /// How many bytes a leader may read each second to scrub its store for damage
+    #[arg(long, value_name = "SIZE", default_value = "8MiB", value_parser = parse_rate)]
     scrub_rate: ByteSize,
-    /// How long a leader keeps the Raft log for a peer that is away. After that the peer needs a snapshot
+    /// How long a leader keeps the Raft log for another leader that is down. After that, the other leader needs a
+    /// snapshot
     #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
     raft_log_age: u32,
-    /// How much Raft log a leader keeps for such peers, over all shards [default: a tenth of the disk, or a quarter of
-    /// its free space if that is less]
-    #[arg(long, value_name = "SIZE", value_parser = cache_size)]
+    /// How much Raft log a leader keeps for leaders that are down, over all shards [default: a tenth of the disk, or a
+    /// quarter of its free space if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     raft_log_size: Option<ByteSize>,
-    /// How much a leader may send each second in snapshots
-    #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = rate, env = "LIANA_SNAPSHOT_RATE")]
+    /// How many bytes of snapshots a leader may send each second
+    #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = parse_rate, env = "LIANA_SNAPSHOT_RATE")]
     snapshot_rate: ByteSize,
-    /// How to write the log, on standard error. LIANA_LOG sets its level
+    /// The format of the log, which goes to standard error. LIANA_LOG sets the log level
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "LIANA_LOG_FORMAT")]
     log_format: LogFormat,
-    /// Vote without first catching up. Only for when most of a shard's voters have restarted and another is
-    /// gone for good: if this disk is older than it was, acknowledged writes are lost
+    /// Vote without first catching up. Use this only if most of a shard's voters have restarted and another is
+    /// permanently lost. If this disk has been rolled back, acknowledged writes will be lost
     #[arg(long, requires = "cluster")]
     trust_disk: bool,
-    /// The folder of certificates and users that `liana init` makes. Every connection then needs TLS, and
-    /// every client a password
+    /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
+    /// client needs a password
     #[arg(long, value_name = "DIR", requires = "cluster")]
     keys: Option<PathBuf>,
-    /// Listen beyond loopback without --keys. Whoever can reach the node can then do anything
+    /// Allow listening on addresses other than loopback without --keys. Anyone who can reach the node then has full
+    /// access
     #[arg(long, requires = "cluster", conflicts_with = "keys")]
     insecure: bool,
     #[command(flatten)]
@@ -75,20 +78,21 @@ pub struct Args {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Limits on a follower's clients")]
 struct LimitArgs {
-    /// Connections beyond these are refused
+    /// The maximum number of client connections. Further connections are refused
     #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     max_clients: u32,
-    /// A longer command ends its connection. It is never more than the default
+    /// The maximum size of a command, which cannot be raised above the default. A larger command closes its connection
     #[arg(long, value_name = "SIZE", default_value = "16MiB")]
     max_request: ByteSize,
-    /// Unsent replies on one connection. At a third of this its commands wait, and beyond it reads are refused
+    /// The maximum size of one connection's unsent replies. At a third of this, its commands wait; above it, its reads
+    /// are refused
     #[arg(long, value_name = "SIZE", default_value = "96MiB")]
     max_replies: ByteSize,
-    /// Commands and replies on all connections together. Beyond it, the largest connections are closed [default: a quarter
-    /// of --memory, from 128MiB to 512MiB, but at most an eighth of what the process may use]
+    /// The memory for the commands and replies of all connections. Above it, the largest connections are closed
+    /// [default: a quarter of --memory, from 128MiB to 512MiB, but at most an eighth of what the process may use]
     #[arg(long, value_name = "SIZE")]
     client_memory: Option<ByteSize>,
-    /// A connection that neither sends nor reads for this long is closed
+    /// Close a connection that has neither sent nor read anything for this long
     #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..))]
     idle_timeout: u32,
 }
@@ -108,8 +112,9 @@ impl LimitArgs {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum LogFormat {
+    /// One line of text for each event
     Text,
-    /// One object on each line
+    /// One JSON object for each event
     Json,
 }
 
@@ -123,19 +128,19 @@ fn start_log(format: LogFormat) {
     }
 }
 
-/// The standard library heeds the process's CPU affinity, and its container's CPU quota.
+/// The standard library takes the process's CPU affinity and its container's CPU quota into account.
 fn usable_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn cache_size(text: &str) -> Result<ByteSize, &'static str> {
+fn parse_size(text: &str) -> Result<ByteSize, &'static str> {
     text.parse()
         .ok()
         .filter(|size| *size <= ByteSize::tib(1))
         .ok_or("it must be a size such as 512MiB, up to 1TiB")
 }
 
-fn rate(text: &str) -> Result<ByteSize, &'static str> {
+fn parse_rate(text: &str) -> Result<ByteSize, &'static str> {
     text.parse()
         .ok()
         .filter(|size| (ByteSize::kib(1)..=ByteSize::tib(1)).contains(size))
@@ -144,10 +149,11 @@ fn rate(text: &str) -> Result<ByteSize, &'static str> {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     start_log(args.log_format);
-    // A node with a dead thread would look alive to its peers. One that is gone is replaced by them.
-    let report = std::panic::take_hook();
+    // A panic on any thread ends the process. A node with a dead thread would still look alive to the other nodes,
+    // whereas they fail over from a node that has exited.
+    let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        default_hook(panic);
         std::process::abort();
     }));
     let identity =

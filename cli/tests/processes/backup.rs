@@ -51,7 +51,7 @@ fn nothing_is_written_from_a_damaged_backup_or_to_a_cluster_in_use() {
         (format!("backup --connect {}", site.address()), format!("restore --connect {address} copy"));
     site.run(&format!("{backup} copy"));
     assert!(site.fail(&format!("{backup} copy")).contains("already holds"));
-    assert!(site.fail(&format!("{backup} data")).contains("no part of a backup"));
+    assert!(site.fail(&format!("{backup} data")).contains("not part of a backup"));
 
     for (path, whole) in site.contents("copy") {
         let mut flipped = whole.clone();

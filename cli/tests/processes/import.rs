@@ -44,7 +44,9 @@ fn an_import_that_was_killed_or_cut_short_can_be_run_again() {
     assert!(site.run(&format!("export {connect} --links fans fans.csv.gz")).contains("Exported 20,000"));
     let whole = fs::read(site.path("fans.csv.gz")).unwrap();
     fs::write(site.path("half.csv.gz"), &whole[..whole.len() / 2]).unwrap();
-    assert!(site.fail(&format!("import {connect} --links fans half.csv.gz")).contains("cannot read on"));
+    assert!(
+        site.fail(&format!("import {connect} --links fans half.csv.gz")).contains("cannot read the rest")
+    );
     assert!(site.run(&format!("import {connect} --links fans fans.csv.gz")).contains("0 of them are new"));
 }
 

@@ -1,4 +1,4 @@
-//! `liana export`.
+//! `liana export`: writes all objects or links of one type to a file that `liana import` can read.
 
 use std::cell::{Cell, RefCell};
 use std::path::PathBuf;
@@ -10,14 +10,15 @@ use liana_admin::ConnectArgs;
 use crate::cluster::{Cluster, Page};
 use crate::files::{Dialect, Writer};
 use crate::progress::Progress;
-use crate::row::{Row, Subject};
+use crate::row::{Row, RowType};
 
+/// The arguments of `liana export`.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
-    subject: Subject,
-    /// Such as likes.csv or likes.jsonl.gz; `-` is standard output
+    row_type: RowType,
+    /// The file to write, such as likes.csv or likes.jsonl.gz; `-` is standard output
     #[arg(default_value = "-")]
     file: PathBuf,
     #[command(flatten)]
@@ -26,40 +27,42 @@ pub struct Args {
     connect: ConnectArgs,
 }
 
-pub fn run(Args { subject, file, dialect, connect }: Args) -> Result<()> {
+/// Scans every shard, and writes the rows of the chosen type.
+pub fn run(Args { row_type, file, dialect, connect }: Args) -> Result<()> {
     let cannot_write = || format!("cannot write {}", file.display());
     connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
-        if subject.is_links() {
-            let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == subject.kind());
-            ensure!(is_defined, "the link type '{}' is not defined", subject.kind());
+        if row_type.is_links() {
+            let is_defined = cluster.link_types().await?.iter().any(|kind| kind.name == row_type.kind());
+            ensure!(is_defined, "the link type '{}' is not defined", row_type.kind());
         }
         let writer =
-            RefCell::new(Writer::create(&file, &dialect, subject.is_links()).with_context(cannot_write)?);
-        eprintln!("Exporting {subject} from {} shards to {}", cluster.shards.len(), file.display());
-        let (progress, written) = (Progress::new(cluster.shards.len() as u64), Cell::new(0));
+            RefCell::new(Writer::create(&file, &dialect, row_type.is_links()).with_context(cannot_write)?);
+        eprintln!("Exporting {row_type} from {} shards to {}", cluster.shards.len(), file.display());
+        let progress = Progress::new(cluster.shards.len() as u64);
+        let written = Cell::new(0);
         let save = |page: Page| {
             progress.add_rows(page.rows());
-            let rows = select(page, &subject);
+            let rows = select(page, &row_type);
             written.update(|written| written + rows.len() as u64);
             rows.iter().try_for_each(|row| writer.borrow_mut().write(row)).with_context(cannot_write)
         };
         let export = async |shard| cluster.scan(shard, save).await.inspect(|()| progress.bar.inc(1));
-        cluster.each(cluster.shards.clone(), export).await?;
+        cluster.for_each_shard(cluster.shards.clone(), export).await?;
         writer.into_inner().finish().with_context(cannot_write)?;
         let time = progress.finish();
-        eprintln!("Exported {} {subject}, having read the whole graph {time}", HumanCount(written.get()));
+        eprintln!("Exported {} {row_type}, having read the whole graph {time}", HumanCount(written.get()));
         Ok(())
     })
 }
 
-fn select(page: Page, subject: &Subject) -> Vec<Row> {
-    if subject.is_links() {
-        let lists = page.lists.into_iter().filter(|list| list.kind.name == subject.kind());
+fn select(page: Page, row_type: &RowType) -> Vec<Row> {
+    if row_type.is_links() {
+        let lists = page.lists.into_iter().filter(|list| list.kind.name == row_type.kind());
         return lists
             .flat_map(|list| list.links.into_iter().map(move |link| Row::link(list.id, link)))
             .collect();
     }
-    let objects = page.objects.into_iter().filter(|(_, object)| object.kind == subject.kind());
+    let objects = page.objects.into_iter().filter(|(_, object)| object.kind == row_type.kind());
     objects.map(|(id, object)| Row::Object { id, data: object.data }).collect()
 }

@@ -1,5 +1,8 @@
-//! `liana import`. Each row replaces what it names, so a second run does no harm. An object of another type
-//! is replaced only on request: SQL tables each number their rows from 1, while all objects share one set of ids.
+//! `liana import`: loads objects or links from files.
+//!
+//! Each row replaces the object or link that it names, so running an import again does no harm. An object of another
+//! type is replaced only on request: each SQL table numbers its rows from 1, but all objects share one id space, so
+//! importing a second table would otherwise overwrite the first.
 
 use std::path::PathBuf;
 
@@ -8,16 +11,17 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::cluster::{Cluster, InFlight, Loader};
+use crate::cluster::{Cluster, InFlightArgs, Loader};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
-use crate::row::Subject;
+use crate::row::RowType;
 
+/// The arguments of `liana import`.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
-    subject: Subject,
+    row_type: RowType,
     /// CSV or JSON lines, gzipped or not; `-` is standard input
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -33,7 +37,7 @@ pub struct Args {
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
-    in_flight: InFlight,
+    in_flight: InFlightArgs,
     #[command(flatten)]
     columns: Columns,
     #[command(flatten)]
@@ -41,55 +45,64 @@ pub struct Args {
 }
 
 #[derive(Default)]
-struct Tally {
+struct RowCounts {
     new: u64,
     replaced: u64,
-    bad: u64,
+    invalid: u64,
 }
 
+/// Imports the files in order. It reports and skips invalid rows, and fails at the end if there were any.
 pub fn run(args: Args) -> Result<()> {
     let size = |path: &PathBuf| path.metadata().map_or(0, |file| file.len());
     let progress = Progress::new(args.files.iter().map(size).sum());
-    // All are opened first, so that a wrong name or column stops the import before it writes anything.
+    // Every file is opened first, so that a wrong path or column stops the import before it writes anything.
     let open = |path: &PathBuf| {
-        Reader::new(Lines::open(path, &progress.bar)?, &args.dialect, args.subject.is_links(), &args.columns)
+        Reader::new(Lines::open(path, &progress.bar)?, &args.dialect, args.row_type.is_links(), &args.columns)
     };
     let readers = args.files.iter().map(open).collect::<Result<Vec<_>>>()?;
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
-        let mut tally = Tally::default();
+        let mut counts = RowCounts::default();
         for reader in readers {
-            progress.warn(format!(
+            progress.print(format!(
                 "Importing {} from {}: {}",
-                args.subject,
+                args.row_type,
                 reader.name(),
                 reader.describe()
             ));
             let loader =
                 Loader::new(&cluster.client, args.in_flight).keeping_types(!args.replace_other_types);
-            let loaded = load(reader, loader, &args, &mut tally, &progress).await;
-            loaded.context("the import stopped, and can be run again")?;
+            let loaded = load(reader, loader, &args, &mut counts, &progress).await;
+            loaded.context("the import stopped; it is safe to run it again")?;
         }
-        let (time, Tally { new, replaced, bad }) = (progress.finish(), tally);
-        let (all, new) = (HumanCount(new + replaced), HumanCount(new));
-        println!("Imported {all} {} {time}; {new} of them are new", args.subject);
-        ensure!(bad == 0, "bad rows were left out: {}, listed above", HumanCount(bad));
+        let time = progress.finish();
+        let all = HumanCount(counts.new + counts.replaced);
+        let new = HumanCount(counts.new);
+        println!("Imported {all} {} {time}; {new} of them are new", args.row_type);
+        ensure!(
+            counts.invalid == 0,
+            "invalid rows were skipped: {}, listed above",
+            HumanCount(counts.invalid)
+        );
         Ok(())
     })
 }
 
-/// A link type is never defined unasked, since its inverse cannot be changed afterwards.
+/// A link type is defined only on request, because its inverse cannot be changed afterwards.
 async fn prepare_type(client: &Client, args: &Args) -> Result<()> {
-    let kind = args.subject.kind();
+    let kind = args.row_type.kind();
     let allowed = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
-    ensure!((1..=64).contains(&kind.len()) && kind.bytes().all(allowed), "a type is 1 to 64 of a-z 0-9 _ -");
+    ensure!(
+        (1..=64).contains(&kind.len()) && kind.bytes().all(allowed),
+        "a type's name must have 1 to 64 characters from a-z, 0-9, _ and -"
+    );
     if args.inverse.is_some() || args.no_inverse {
         client.define(kind, args.inverse.as_deref()).await?;
-    } else if args.subject.is_links()
+    } else if args.row_type.is_links()
         && matches!(client.read(item::count(0, kind)).await, Err(Error::Invalid(_)))
     {
-        bail!("the link type '{kind}' is not defined; to define it, give --inverse TYPE or --no-inverse");
+        bail!("the link type '{kind}' is not defined; to define it, add --inverse TYPE or --no-inverse");
     }
     Ok(())
 }
@@ -98,21 +111,21 @@ async fn load(
     mut reader: Reader<'_>,
     mut loader: Loader<u64>,
     args: &Args,
-    tally: &mut Tally,
+    counts: &mut RowCounts,
     progress: &Progress,
 ) -> Result<()> {
     let name = reader.name().to_owned();
     let mut count = |(line, outcome)| {
         match outcome {
-            Ok(true) => tally.new += 1,
-            Ok(false) => tally.replaced += 1,
+            Ok(true) => counts.new += 1,
+            Ok(false) => counts.replaced += 1,
             Err(Error::Invalid(reason)) => {
-                tally.bad += 1;
-                progress.warn(format!("{name}:{line}: {reason}"));
+                counts.invalid += 1;
+                progress.print(format!("{name}:{line}: {reason}"));
             }
             Err(Error::Conflict(reason)) => bail!(
                 "{name}:{line}: this row's id is taken, and {reason}. Objects of all types share one set of ids, so \
-                 give each table ids of its own, such as by adding an offset; or give --replace-other-types"
+                 give each table ids of its own, such as by adding an offset; or add --replace-other-types"
             ),
             Err(error) => return Err(error).context(format!("{name}:{line}")),
         }
@@ -122,10 +135,10 @@ async fn load(
     let end = loop {
         match reader.next() {
             Ok(Some((line, Ok(row)))) => {
-                while let Some(outcome) = loader.make_room().await {
+                while let Some(outcome) = loader.wait_if_full().await {
                     count(outcome)?;
                 }
-                loader.push(args.subject.kind().into(), row, line);
+                loader.push(args.row_type.kind().into(), row, line);
             }
             Ok(Some((line, Err(reason)))) => count((line, Err(Error::Invalid(reason))))?,
             end => break end,

@@ -1,8 +1,17 @@
-//! The commands that move or inspect a whole graph, or change its cluster's shape. They are clients like any other,
-//! and know nothing of how a node stores it.
+//! The commands that move or inspect a whole graph: `liana import`, `export`, `backup`, `restore` and `check`.
 //!
-//! - `cluster`: scans shards, and writes rows in bulk.
-//! - `files`: rows as CSV and JSON lines.
+//! They are ordinary clients of a follower, and know nothing about how a node stores its data. They work on a live
+//! cluster, through two mechanisms in the `cluster` module:
+//!
+//! - **Scanning.** A command opens a *read view* of a shard: a snapshot that every replica takes at the same log index.
+//!   The command then reads the view page by page. Every replica returns the same pages, so a scan can continue on
+//!   another replica after a failure, and [`check`] can compare replicas by their pages' checksums.
+//! - **Loading.** A loader keeps many ordinary writes in flight, and keeps the writes to the same object or link in
+//!   order. Every write replaces what was there, so an interrupted command can simply be run again.
+//!
+//! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines.
+
+#![warn(missing_docs)]
 
 pub mod backup;
 pub mod check;

@@ -1,11 +1,13 @@
-//! A bar on a terminal, and elsewhere a line now and then.
+//! Shows progress: as a bar on a terminal, and otherwise as a line every few seconds.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
-const LINE_EVERY: Duration = Duration::from_secs(5);
+/// Updating the display for every row would slow the command down.
+const ROWS_PER_UPDATE: u64 = 256;
+const LINE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Progress {
     pub bar: ProgressBar,
@@ -28,22 +30,27 @@ impl Progress {
 
     pub fn add_rows(&self, count: usize) {
         let before = self.rows.replace(self.rows.get() + count as u64);
-        if before >> 8 == self.rows.get() >> 8 {
+        if before / ROWS_PER_UPDATE == self.rows.get() / ROWS_PER_UPDATE {
             return;
         }
         self.bar.set_message(format!("{} rows", HumanCount(self.rows.get())));
-        if self.bar.is_hidden() && self.printed_at.get().elapsed() > LINE_EVERY {
+        if self.bar.is_hidden() && self.printed_at.get().elapsed() > LINE_INTERVAL {
             self.printed_at.set(Instant::now());
-            let share = (100 * self.bar.position()).checked_div(self.bar.length().unwrap_or(0));
-            eprintln!("{}{}", self.bar.message(), share.map_or(String::new(), |share| format!(", {share}%")));
+            let percent = (100 * self.bar.position()).checked_div(self.bar.length().unwrap_or(0));
+            eprintln!(
+                "{}{}",
+                self.bar.message(),
+                percent.map_or(String::new(), |percent| format!(", {percent}%"))
+            );
         }
     }
 
-    pub fn warn(&self, line: impl std::fmt::Display) {
+    /// Prints a line to standard error without garbling the bar.
+    pub fn print(&self, line: impl std::fmt::Display) {
         self.bar.suspend(|| eprintln!("{line}"));
     }
 
-    /// Such as `in 2.0 s (1,000 rows a second)`.
+    /// Removes the bar, and returns a phrase such as `in 2.0 s (1,000 rows a second)`.
     pub fn finish(&self) -> String {
         self.bar.finish_and_clear();
         let seconds = self.bar.elapsed().as_secs_f64();

@@ -1,17 +1,18 @@
-//! An object or a link, on its way between a file and a cluster.
+//! Rows: the objects and links that move between a file and a cluster.
 
 use liana_client::{Id, Link};
 
+/// An object or a link, without its type. A link with no time gets the time at which it is written.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Row {
     Object { id: Id, data: Vec<u8> },
     Link { id1: Id, id2: Id, time: Option<u64>, data: Vec<u8> },
 }
 
-/// Which rows a file holds.
+/// The flags that say whether a file holds objects or links, and of which type.
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
-pub struct Subject {
+pub struct RowType {
     /// The rows are links of this type
     #[arg(long, value_name = "TYPE")]
     links: Option<String>,
@@ -31,17 +32,18 @@ impl Row {
     }
 }
 
-impl Subject {
+impl RowType {
     pub fn is_links(&self) -> bool {
         self.links.is_some()
     }
 
+    /// The name of the object type or the link type.
     pub fn kind(&self) -> &str {
         self.links.as_deref().or(self.objects.as_deref()).unwrap_or_default()
     }
 }
 
-impl std::fmt::Display for Subject {
+impl std::fmt::Display for RowType {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(formatter, "'{}' {}", self.kind(), if self.is_links() { "links" } else { "objects" })
     }

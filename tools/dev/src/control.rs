@@ -1,6 +1,7 @@
-//! How `liana fault` talks to `liana dev`: one line of JSON each way.
+//! The protocol between `liana fault` and `liana dev`: one line of JSON each way.
 //!
-//! It goes over TCP because the path of a Unix socket holds only about 100 bytes, and DIR may be longer.
+//! It uses TCP because the path of a Unix socket holds only about 100 bytes, and the cluster's folder may have a
+//! longer path.
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
@@ -14,8 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-/// The file in DIR that holds the [`Contact`].
-const CONTACT_FILE: &str = "control";
+/// The file in the cluster's folder that holds the [`ControlEndpoint`].
+const ENDPOINT_FILE: &str = "control";
 const MAX_LINE: u64 = 4096;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -23,32 +24,53 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// A TARGET is a node or a region.
 #[derive(Debug, clap::Subcommand, Serialize, Deserialize)]
 pub enum Action {
-    /// End a node, or a region's nodes, with SIGKILL
-    Kill { target: String },
-    /// Start those of the target's nodes that are down
-    Start { target: String },
+    /// Kill the target's nodes with SIGKILL
+    Kill {
+        /// A node or a region
+        target: String,
+    },
+    /// Start the target's nodes that are down
+    Start {
+        /// A node or a region
+        target: String,
+    },
     /// Freeze the target with SIGSTOP
-    Pause { target: String },
-    /// Let a paused target run again
-    Resume { target: String },
+    Pause {
+        /// A node or a region
+        target: String,
+    },
+    /// Resume a paused target with SIGCONT
+    Resume {
+        /// A node or a region
+        target: String,
+    },
     /// Silently drop the target's traffic with all other nodes. Clients still reach it
-    Isolate { target: String },
+    Isolate {
+        /// A node or a region
+        target: String,
+    },
     /// Silently drop the traffic from one target to another, in that direction only
-    Cut { from: String, to: String },
-    /// Make the links between regions worse
+    Cut {
+        /// The sending node or region
+        from: String,
+        /// The receiving node or region
+        to: String,
+    },
+    /// Add jitter and packet loss between regions
     #[command(arg_required_else_help = true)]
     Degrade {
         /// A random extra delay of up to this much, each way
         #[arg(long, value_name = "N", default_value_t = 0)]
         jitter_ms: u32,
-        /// The share of packets that are lost, and so arrive a retransmission later
+        /// The fraction of packets that are lost. A lost packet arrives late, after a retransmission
         #[arg(long, value_name = "FRACTION", default_value_t = 0.0, value_parser = parse_fraction)]
         loss: f64,
     },
-    /// Stop the target's nodes for a moment, one at a time, again and again
+    /// Pause the target's nodes briefly and repeatedly, one at a time
     Stall {
+        /// A node or a region
         target: String,
-        /// Only the nodes with this role
+        /// Stall only the nodes with this role
         #[arg(long, value_name = "leader|follower")]
         role: Option<Role>,
         /// How long each stall lasts
@@ -58,8 +80,9 @@ pub enum Action {
         #[arg(long, value_name = "N", default_value_t = 2000)]
         every_ms: u32,
     },
-    /// Hold each of the target's nodes to a CPU quota
+    /// Limit each of the target's nodes to a CPU quota
     Starve {
+        /// A node or a region
         target: String,
         /// The share of one core that a node may use
         #[arg(long, value_name = "FRACTION", value_parser = parse_fraction)]
@@ -70,12 +93,15 @@ pub enum Action {
     },
     /// Make each disk read and sync of the target's leaders take longer. It needs `liana dev --disk-faults`
     SlowDisk {
+        /// A node or a region
         target: String,
+        /// The extra time for each read and sync
         #[arg(long, value_name = "N", default_value_t = 50)]
         ms: u16,
     },
-    /// Stop a region's nodes as real machines were once stopped
+    /// Pause a region's nodes according to a recording of real machines' stalls
     Replay {
+        /// The region whose nodes stand for the recorded machines
         region: String,
         /// CSV with the columns machine,start_ms,length_ms. The machine follower-3 is the region's third follower
         #[arg(value_parser = parse_path)]
@@ -86,9 +112,11 @@ pub enum Action {
     },
     /// End every isolate, cut, degrade, stall, starve, slow-disk and replay
     Heal,
-    /// Add the region's next leader or follower, and start it. `liana reconfigure resume` then moves the replicas
+    /// Add a leader or a follower to a region, and start it. Run `liana reconfigure resume` to move replicas to it
     Add {
+        /// The new node's region
         region: String,
+        /// The new node's role
         #[arg(value_name = "leader|follower")]
         role: Role,
         /// Remove this node in the same step
@@ -106,9 +134,10 @@ fn parse_path(text: &str) -> io::Result<PathBuf> {
     fs::canonicalize(text)
 }
 
-/// Where one run of `liana dev` listens. The key keeps an old file from striking the port's next owner.
+/// Where one run of `liana dev` listens. The random key keeps a stale file from sending faults to a later cluster on
+/// the same port.
 #[derive(Serialize, Deserialize)]
-struct Contact {
+struct ControlEndpoint {
     address: SocketAddr,
     key: u64,
 }
@@ -116,27 +145,27 @@ struct Contact {
 /// An action, and the connection that waits for its outcome.
 pub struct Request {
     pub action: Action,
-    asker: TcpStream,
+    client: TcpStream,
 }
 
 impl Request {
     pub fn answer(self, outcome: Result<()>) {
-        // An asker that has left needs no answer.
-        let _ = send(&self.asker, &outcome.map_err(|error| format!("{error:#}")));
+        // The client may have left, and then it needs no answer.
+        let _ = send(&self.client, &outcome.map_err(|error| format!("{error:#}")));
     }
 }
 
-/// Takes the requests that [`ask`] makes of `dir`, one at a time.
+/// Listens for the requests that [`send_action`] sends to `dir`, and delivers them one at a time.
 pub fn listen(dir: &Path, address: SocketAddr) -> io::Result<mpsc::Receiver<Request>> {
     let listener = TcpListener::bind(address)?;
     let key = rand::random();
-    fs::write(dir.join(CONTACT_FILE), serde_json::to_vec(&Contact { address, key })?)?;
+    fs::write(dir.join(ENDPOINT_FILE), serde_json::to_vec(&ControlEndpoint { address, key })?)?;
     let (requests, receiver) = mpsc::channel(1);
     std::thread::spawn(move || {
-        for asker in listener.incoming().flatten() {
-            if let Ok((given, action)) = receive::<(u64, Action)>(&asker, REQUEST_TIMEOUT)
+        for client in listener.incoming().flatten() {
+            if let Ok((given, action)) = receive::<(u64, Action)>(&client, REQUEST_TIMEOUT)
                 && given == key
-                && requests.blocking_send(Request { action, asker }).is_err()
+                && requests.blocking_send(Request { action, client }).is_err()
             {
                 return;
             }
@@ -146,16 +175,16 @@ pub fn listen(dir: &Path, address: SocketAddr) -> io::Result<mpsc::Receiver<Requ
 }
 
 /// Returns once the `liana dev` of `dir` has put the action in force.
-pub fn ask(dir: &Path, action: Action) -> Result<()> {
+pub fn send_action(dir: &Path, action: Action) -> Result<()> {
     let exchange = || -> io::Result<Result<(), String>> {
-        let Contact { address, key } = serde_json::from_slice(&fs::read(dir.join(CONTACT_FILE))?)?;
+        let ControlEndpoint { address, key } = serde_json::from_slice(&fs::read(dir.join(ENDPOINT_FILE))?)?;
         let dev = TcpStream::connect(address)?;
         send(&dev, &(key, action))?;
         receive(&dev, ANSWER_TIMEOUT)
     };
-    let absent =
+    let not_running =
         || format!("no liana dev answers in {0}; start one with: liana dev --dir {0}", dir.display());
-    exchange().ok().with_context(absent)?.map_err(|refusal| anyhow!(refusal))
+    exchange().ok().with_context(not_running)?.map_err(|refusal| anyhow!(refusal))
 }
 
 fn send(mut stream: &TcpStream, message: &impl Serialize) -> io::Result<()> {

@@ -1,9 +1,10 @@
-//! `liana fault`: strikes a running `liana dev`.
+//! `liana fault`: injects a fault into a running `liana dev`.
 
 use std::path::PathBuf;
 
 use crate::control::{self, Action};
 
+/// The arguments of `liana fault`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The folder of the running `liana dev`
@@ -15,5 +16,5 @@ pub struct Args {
 
 /// Returns once the action is in force.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    control::ask(&args.dir, args.action)
+    control::send_action(&args.dir, args.action)
 }

@@ -1,4 +1,4 @@
-//! `liana init`: the cluster file and the keys for real machines.
+//! `liana init`: writes the cluster file and the keys for a cluster on real machines.
 
 use std::path::PathBuf;
 use std::str::FromStr;
@@ -7,29 +7,31 @@ use anyhow::{Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
 use liana_security::KeyFolder;
 
-use crate::shape::{self, Shape};
+use crate::cluster_file::{self, ReplicationArgs};
 
-/// Each is followed by its HTTP port, so that one machine can hold a node of each role.
+/// A node's HTTP port is the next one after these, so that one machine can run a leader and a follower.
 const FOLLOWER_PORT: u16 = 7379;
 const LEADER_PORT: u16 = 7381;
 
+/// The arguments of `liana init`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The file to write
     #[arg(long, value_name = "FILE", default_value = "cluster.toml")]
     cluster: PathBuf,
-    /// A leader: other nodes reach it on PORT (7381), and HTTP is on the next. Repeat for each
+    /// A leader's machine. Other nodes connect to PORT (default 7381), and HTTP is on PORT + 1. Repeat this for each
+    /// leader
     #[arg(long = "leader", value_name = "REGION=HOST[:PORT]", required = true)]
     leaders: Vec<Machine>,
-    /// A follower: clients reach it on PORT (7379), HTTP is on the next, and its cluster port is PORT + 4 or the
-    /// next that is free. Repeat for each
+    /// A follower's machine. Clients connect to PORT (default 7379), HTTP is on PORT + 1, and Redis Cluster clients
+    /// use PORT + 4 or the next free port. Repeat this for each follower
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
     followers: Vec<Machine>,
-    /// Make no keys: the cluster will have neither TLS nor passwords
+    /// Create no keys: the cluster will have neither TLS nor passwords
     #[arg(long)]
     insecure: bool,
     #[command(flatten)]
-    shape: Shape,
+    replication: ReplicationArgs,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,12 +46,12 @@ impl FromStr for Machine {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (region, address) = text.split_once('=').ok_or("write it as REGION=HOST or REGION=HOST:PORT")?;
-        let (host, port) = match address.rsplit_once(':').filter(|_| !address.ends_with(']')) {
-            Some((host, port)) => {
+        let (host, port) = match address.rsplit_once(':') {
+            Some((host, port)) if !address.ends_with(']') => {
                 let port = port.parse().ok().filter(|port| (1..u16::MAX).contains(port));
                 (host, Some(port.ok_or("the port must be from 1 to 65534")?))
             }
-            None => (address, None),
+            _ => (address, None),
         };
         let bracketed = host.starts_with('[') && host.ends_with(']');
         if host.is_empty() || host.contains(char::is_whitespace) || (host.contains(':') && !bracketed) {
@@ -59,21 +61,24 @@ impl FromStr for Machine {
     }
 }
 
+/// Writes the files, and prints the passwords and the commands that start the cluster.
 pub fn run(args: Args) -> Result<()> {
     let file = args.cluster.display();
-    ensure!(!args.cluster.exists(), "{file} exists already; name another file with --cluster");
-    let cluster = args.describe()?;
+    ensure!(!args.cluster.exists(), "{file} already exists; name another file with --cluster");
+    let cluster = args.cluster_spec()?;
     let keys = KeyFolder::beside(&args.cluster);
     let folder = keys.0.display();
-    ensure!(args.insecure || !keys.0.exists(), "{folder} exists already; name another file with --cluster");
-    shape::save(&cluster, &args.cluster)?;
+    ensure!(args.insecure || !keys.0.exists(), "{folder} already exists; name another file with --cluster");
+    cluster_file::save(&cluster, &args.cluster)?;
 
     let security = if args.insecure {
         println!("Wrote {file}. Copy it to every machine, and run there:\n");
         "--insecure".to_owned()
     } else {
         let passwords = keys.create(&cluster)?;
-        println!("Wrote {file} and {folder}. These users' passwords are kept nowhere, so save them now:\n");
+        println!(
+            "Wrote {file} and {folder}. These users' passwords are not stored anywhere, so save them now:\n"
+        );
         passwords.iter().for_each(|(role, password)| println!("  {:6} {password}", role.as_str()));
         println!(
             "\nClients need ca.pem. Copy {file}, ca.pem, users.toml and the node's own file (never ca.key)"
@@ -87,7 +92,7 @@ pub fn run(args: Args) -> Result<()> {
             machine.host
         );
     }
-    println!("\nThe nodes then wait. Start the cluster's history, once, from here:\n");
+    println!("\nThe nodes then wait until you initialize the cluster, once, from this machine:\n");
     println!("liana bootstrap --cluster {file}");
     if cluster.copies == 1 {
         println!(
@@ -99,8 +104,9 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    /// Nodes come in the order of the flags, leaders first, and regions in the order that those name them.
-    fn describe(&self) -> Result<ClusterSpec> {
+    /// Builds the cluster config. The nodes are in the order of the flags, leaders first, and the regions are in the
+    /// order of their first nodes.
+    fn cluster_spec(&self) -> Result<ClusterSpec> {
         let mut regions = Vec::new();
         for machine in self.leaders.iter().chain(&self.followers) {
             if !regions.contains(&machine.region) {
@@ -113,15 +119,15 @@ impl Args {
         for index in 0..nodes.len() {
             nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
         }
-        self.shape.cluster(regions, nodes, ClusterSpec::shards_for_growth)
+        self.replication.cluster(regions, nodes, ClusterSpec::shards_for_growth)
     }
 }
 
-fn nodes(machines: &[Machine], role: Role, usual_port: u16) -> impl Iterator<Item = NodeSpec> {
+fn nodes(machines: &[Machine], role: Role, default_port: u16) -> impl Iterator<Item = NodeSpec> {
     machines.iter().enumerate().map(move |(index, Machine { region, host, port })| {
         let number = machines[..=index].iter().filter(|other| other.region == *region).count();
-        let port = port.unwrap_or(usual_port);
-        shape::node(region, role, number, format!("{host}:{port}"), format!("{host}:{}", port + 1))
+        let port = port.unwrap_or(default_port);
+        cluster_file::node(region, role, number, format!("{host}:{port}"), format!("{host}:{}", port + 1))
     })
 }
 

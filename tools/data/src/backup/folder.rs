@@ -1,4 +1,4 @@
-//! A backup's folder: a file of rows for each shard, a manifest, and last of all their checksums.
+//! A backup's folder: a file of rows for each shard, a manifest, and a file of checksums, which is written last.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,13 +12,14 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::cluster::Shard;
-use crate::files::Sink;
+use crate::files::OutputFile;
 
 pub const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
-/// As `sha256sum --check` reads it.
+/// This file has the format that `sha256sum --check` reads.
 const CHECKSUMS: &str = "SHA256SUMS";
 
+/// The description of a backup, in `manifest.json`.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
@@ -26,31 +27,32 @@ pub struct Manifest {
     /// Unix seconds. Every write that was acknowledged before then is in the backup.
     pub began: u64,
     pub shards: Shard,
-    /// Each with its inverse.
+    /// Each link type, with its inverse.
     pub link_types: BTreeMap<String, Option<String>>,
-    /// `OBJ.ADD` has handed out no higher one.
+    /// The highest id that `OBJ.ADD` had allocated.
     pub last_id: Id,
     pub objects: u64,
     /// A link and its inverse are one row.
     pub links: u64,
 }
 
-pub struct Folder(pub PathBuf);
+pub struct BackupFolder(pub PathBuf);
 
-impl Folder {
-    /// Takes a folder that is new, or empty, or holds only what an interrupted backup left.
-    pub fn claim(&self) -> Result<()> {
+impl BackupFolder {
+    /// Prepares the folder for a new backup. It must be missing, be empty, or hold only the files of an interrupted
+    /// backup.
+    pub fn prepare(&self) -> Result<()> {
         let shown = self.0.display();
         fs::create_dir_all(&self.0).with_context(|| format!("cannot make the folder {shown}"))?;
         ensure!(!self.0.join(CHECKSUMS).exists(), "{shown} already holds a backup; choose another folder");
         let files = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
-        if let Some(file) = files.iter().find(|file| !is_left_over(file)) {
-            bail!("{} is no part of a backup; choose an empty folder", file.display());
+        if let Some(file) = files.iter().find(|file| !is_from_interrupted_backup(file)) {
+            bail!("{} is not part of a backup; choose an empty folder", file.display());
         }
         Ok(files.iter().try_for_each(fs::remove_file)?)
     }
 
-    pub fn rows(&self, shard: Shard) -> PathBuf {
+    pub fn rows_path(&self, shard: Shard) -> PathBuf {
         self.0.join(rows_name(shard))
     }
 
@@ -59,21 +61,22 @@ impl Folder {
         files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
     }
 
-    /// Until this is done, the folder is not a backup.
-    pub fn seal(&self, manifest: &Manifest) -> Result<()> {
+    /// Writes the manifest and the checksums. Only then is the folder a complete backup.
+    pub fn finish(&self, manifest: &Manifest) -> Result<()> {
         self.save(MANIFEST, &serde_json::to_string_pretty(manifest)?)?;
         let lines = names(manifest).map(|name| self.checksum_line(&name, &ProgressBar::hidden()));
         self.save(CHECKSUMS, &lines.collect::<Result<String>>()?)
     }
 
-    /// Reads every byte. Returns the manifest, and a checksum that stands for the whole backup.
+    /// Verifies every file's checksum. Returns the manifest, and a checksum that identifies the whole backup.
     pub fn verify(&self, bar: &ProgressBar) -> Result<(Manifest, String)> {
         let sums =
             fs::read(self.0.join(CHECKSUMS)).with_context(|| format!("cannot read its {CHECKSUMS}"))?;
         let mut lines = sums.split_inclusive(|&byte| byte == b'\n');
         let mut check = |name: &str| {
             let is_intact = lines.next() == Some(self.checksum_line(name, bar)?.as_bytes());
-            is_intact.then_some(()).with_context(|| format!("{name} does not match {CHECKSUMS}"))
+            ensure!(is_intact, "{name} does not match {CHECKSUMS}");
+            Ok(())
         };
         check(MANIFEST)?;
         let manifest: serde_json::Value = serde_json::from_slice(&fs::read(self.0.join(MANIFEST))?)?;
@@ -84,7 +87,7 @@ impl Folder {
         );
         let manifest = serde_json::from_value(manifest)?;
         names(&manifest).skip(1).try_for_each(|name| check(&name))?;
-        ensure!(lines.next().is_none(), "{CHECKSUMS} has lines to spare");
+        ensure!(lines.next().is_none(), "{CHECKSUMS} has extra lines");
         Ok((manifest, format!("{:x}", Sha256::digest(&sums))))
     }
 
@@ -97,9 +100,9 @@ impl Folder {
     }
 
     fn save(&self, name: &str, text: &str) -> Result<()> {
-        let mut sink = Sink::create(&self.0.join(name))?;
-        sink.write_all(text.as_bytes())?;
-        Ok(Sink::finish(sink)?)
+        let mut output = OutputFile::create(&self.0.join(name))?;
+        output.write_all(text.as_bytes())?;
+        Ok(OutputFile::finish(output)?)
     }
 }
 
@@ -111,11 +114,11 @@ fn names(manifest: &Manifest) -> impl Iterator<Item = String> {
     std::iter::once(MANIFEST.into()).chain((0..manifest.shards).map(rows_name))
 }
 
-fn is_left_over(file: &Path) -> bool {
+fn is_from_interrupted_backup(file: &Path) -> bool {
     let name = file.file_name().unwrap_or_default().to_string_lossy();
-    let name = name.trim_end_matches(Sink::DRAFT);
+    let name = name.trim_end_matches(OutputFile::PARTIAL_SUFFIX);
     let shard = name.trim_matches(|c: char| !c.is_ascii_digit()).parse();
-    // A manifest is ours only if it comes with rows: it is a common name.
+    // `manifest.json` is a common name, so the file is taken for a backup's only if a file of rows is beside it.
     let is_manifest = name == MANIFEST && file.with_file_name(rows_name(0)).exists();
     is_manifest || name == CHECKSUMS || shard.is_ok_and(|shard| name == rows_name(shard))
 }

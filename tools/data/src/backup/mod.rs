@@ -1,6 +1,10 @@
-//! `liana backup` and `liana restore`. A backup holds rows, not a node's files, so it fits any cluster.
+//! `liana backup` and `liana restore`.
+//!
+//! A backup is logical: it holds rows instead of a node's files, so it can be restored into a cluster with any number
+//! of shards and regions. It includes every write that was acknowledged before it began. Each shard is copied from its
+//! own read view, so the backup is consistent within a shard, but is not one point in time across shards.
 
+pub mod create;
 mod folder;
 mod marker;
 pub mod restore;
-pub mod take;

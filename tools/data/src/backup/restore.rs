@@ -1,4 +1,5 @@
-//! `liana restore`. Rows go in as ordinary writes, so the cluster itself makes each link's inverse.
+//! `liana restore`: loads a backup into an empty cluster. Rows are sent as ordinary writes, so the cluster itself
+//! creates each link's inverse.
 
 use std::path::PathBuf;
 
@@ -6,26 +7,28 @@ use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 
-use super::folder::{Folder, Manifest};
+use super::folder::{BackupFolder, Manifest};
 use super::marker;
-use crate::cluster::{Cluster, InFlight, Loader, Page};
+use crate::cluster::{Cluster, InFlightArgs, Loader, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
+/// The arguments of `liana restore`.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
     /// The folder that `liana backup` wrote
     dir: PathBuf,
     #[command(flatten)]
-    in_flight: InFlight,
+    in_flight: InFlightArgs,
     #[command(flatten)]
     connect: ConnectArgs,
 }
 
+/// Verifies the backup, checks that the cluster is empty or holds part of the same backup, and loads it.
 pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
-    let folder = Folder(dir);
+    let folder = BackupFolder(dir);
     eprintln!("Checking the backup in {}", folder.0.display());
     let verified = folder.verify(&Progress::new(folder.bytes()).bar);
     let (manifest, checksum) =
@@ -34,29 +37,33 @@ pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
         format!("{} objects and {} links", HumanCount(manifest.objects), HumanCount(manifest.links));
     connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
-        let begun = begin(cluster, &manifest, &checksum).await.context("the restore has not begun")?;
-        eprintln!("{begun} {contents} of cluster {} into cluster {}", manifest.cluster, cluster.id);
+        let verb = begin(cluster, &manifest, &checksum).await.context("the restore has not begun")?;
+        eprintln!("{verb} {contents} of cluster {} into cluster {}", manifest.cluster, cluster.id);
         let progress = Progress::new(folder.bytes());
-        let filled = fill(cluster, &folder, &manifest, in_flight, &progress).await;
-        filled.context("the restore stopped; run it again before the cluster is used")?;
+        let result = load(cluster, &folder, &manifest, in_flight, &progress).await;
+        result.context("the restore stopped; run it again before the cluster is used")?;
         println!("Restored {contents} {}", progress.finish());
         Ok(())
     })
 }
 
-/// Marks an empty cluster as this backup's, unless it is already. Returns the word for what comes next.
+/// Checks that the cluster is empty, and writes the marker, unless this backup's marker is already there. Returns the
+/// first words of the progress message.
 async fn begin(cluster: &Cluster, manifest: &Manifest, checksum: &str) -> Result<&'static str> {
     if let Some(marked) = marker::find(&cluster.client).await? {
         ensure!(marked == checksum.as_bytes(), "the cluster is not empty: it holds part of another backup");
         return Ok("Finishing the restore of");
     }
-    let refuse = |page: Page| (page.rows() == 0).then_some(()).context("the cluster is not empty");
-    cluster.each(cluster.shards.clone(), async |shard| cluster.scan(shard, refuse).await).await?;
+    let refuse = |page: Page| {
+        ensure!(page.rows() == 0, "the cluster is not empty");
+        Ok(())
+    };
+    cluster.for_each_shard(cluster.shards.clone(), async |shard| cluster.scan(shard, refuse).await).await?;
     for kind in cluster.link_types().await? {
         let agrees = manifest.link_types.get(&kind.name).is_none_or(|inverse| *inverse == kind.inverse);
         ensure!(
             agrees,
-            "the cluster gives the link type '{}' another inverse than the backup does",
+            "the link type '{}' has a different inverse in the cluster than in the backup",
             kind.name
         );
     }
@@ -64,32 +71,37 @@ async fn begin(cluster: &Cluster, manifest: &Manifest, checksum: &str) -> Result
     Ok("Restoring")
 }
 
-async fn fill(
+async fn load(
     cluster: &Cluster,
-    folder: &Folder,
+    folder: &BackupFolder,
     manifest: &Manifest,
-    in_flight: InFlight,
+    in_flight: InFlightArgs,
     progress: &Progress,
 ) -> Result<()> {
-    let (client, types) = (&cluster.client, &manifest.link_types);
+    let client = &cluster.client;
+    let types = &manifest.link_types;
     futures_util::future::try_join_all(
         types.iter().map(|(kind, inverse)| client.define(kind, inverse.as_deref())),
     )
     .await?;
     cluster
-        .each(cluster.shards.clone(), async |shard| cluster.reserve(shard, manifest.last_id).await)
+        .for_each_shard(cluster.shards.clone(), async |shard| {
+            cluster.reserve_ids(shard, manifest.last_id).await
+        })
         .await?;
-    let (mut loader, mut in_markers_place) = (Loader::new(client, in_flight), None);
+    let mut loader = Loader::new(client, in_flight);
+    // If the backup has an object with the marker's id, it is written last, and replaces the marker.
+    let mut object_with_marker_id = None;
     for shard in 0..manifest.shards {
-        let mut lines = Lines::open(&folder.rows(shard), &progress.bar)?;
+        let mut lines = Lines::open(&folder.rows_path(shard), &progress.bar)?;
         while let Some(line) = lines.next()? {
             let (kind, row) =
                 json::read_typed(&line).map_err(|why| anyhow!("{}:{}: {why}", lines.name, lines.number))?;
-            while let Some(((), outcome)) = loader.make_room().await {
+            while let Some(((), outcome)) = loader.wait_if_full().await {
                 outcome?;
             }
             match row {
-                Row::Object { id: marker::ID, data } => in_markers_place = Some((kind, data)),
+                Row::Object { id: marker::ID, data } => object_with_marker_id = Some((kind, data)),
                 row => loader.push(kind, row, ()),
             }
             progress.add_rows(1);
@@ -98,7 +110,7 @@ async fn fill(
     while let Some(((), outcome)) = loader.next().await {
         outcome?;
     }
-    match in_markers_place {
+    match object_with_marker_id {
         Some((kind, data)) => client.put_object(marker::ID, &kind, data).await?,
         None => client.delete_object(marker::ID).await?,
     };

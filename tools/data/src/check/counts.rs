@@ -1,32 +1,37 @@
-//! Counts the links of each list, as its pages go by.
+//! Counts the links of each list during a scan, and compares the result with the list's stored count.
 
 use liana_client::Id;
 
-use crate::cluster::List;
+use crate::cluster::ScannedList;
 
 #[derive(Default)]
-pub struct Counter(Option<Counting>);
+pub struct CountChecker(Option<CurrentList>);
 
-struct Counting {
+struct CurrentList {
     id: Id,
     kind: String,
     stored: u64,
     found: u64,
 }
 
-impl Counter {
-    /// Says what is wrong with the list before this one, if this is the start of another.
-    pub fn add(&mut self, list: &List) -> Option<String> {
-        let goes_on = self.0.as_ref().is_some_and(|last| last.id == list.id && last.kind == list.kind.name);
-        let wrong = if goes_on { None } else { self.finish() };
-        let start = || Counting { id: list.id, kind: list.kind.name.clone(), stored: list.count, found: 0 };
+impl CountChecker {
+    /// Counts a part of a list. If the part starts a new list, returns the difference in the previous list, if any.
+    pub fn add(&mut self, list: &ScannedList) -> Option<String> {
+        let is_same_list =
+            self.0.as_ref().is_some_and(|last| last.id == list.id && last.kind == list.kind.name);
+        let difference = if is_same_list { None } else { self.finish() };
+        let start =
+            || CurrentList { id: list.id, kind: list.kind.name.clone(), stored: list.count, found: 0 };
         self.0.get_or_insert_with(start).found += list.links.len() as u64;
-        wrong
+        difference
     }
 
+    /// Ends the current list, and describes the difference if its stored count is wrong.
     pub fn finish(&mut self) -> Option<String> {
-        let Counting { id, kind, stored, found } = self.0.take()?;
-        (stored != found)
-            .then(|| format!("wrong count: the list ({id}, {kind}) says {stored}, and has {found} links"))
+        let CurrentList { id, kind, stored, found } = self.0.take()?;
+        if stored == found {
+            return None;
+        }
+        Some(format!("wrong count: the list ({id}, {kind}) says {stored}, and has {found} links"))
     }
 }

@@ -1,4 +1,5 @@
-//! What the check has to say. A thing that could not be compared is not a difference, and not a pass.
+//! Prints and counts the check's findings. Something that could not be compared is not a difference, but the check
+//! still fails because of it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -10,10 +11,10 @@ use crate::progress::Progress;
 pub struct Findings<'p> {
     progress: &'p Progress,
     differences: Cell<u64>,
-    gaps: Cell<u64>,
-    cleared: Cell<u64>,
+    not_compared: Cell<u64>,
+    false_alarms: Cell<u64>,
     repaired: Cell<u64>,
-    /// These nodes are not waited for again.
+    /// The nodes that did not answer. The check does not wait for them again.
     pub unreachable: RefCell<BTreeSet<String>>,
 }
 
@@ -22,20 +23,20 @@ impl<'p> Findings<'p> {
         Findings {
             progress,
             differences: Cell::new(0),
-            gaps: Cell::new(0),
-            cleared: Cell::new(0),
+            not_compared: Cell::new(0),
+            false_alarms: Cell::new(0),
             repaired: Cell::new(0),
             unreachable: RefCell::default(),
         }
     }
 
-    pub fn differs(&self, what: String) {
+    pub fn report_difference(&self, what: String) {
         self.differences.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("{what}"));
     }
 
-    /// A difference that no longer exists.
-    pub fn repaired(&self, what: String) {
+    /// Reports a difference that has been repaired.
+    pub fn report_repair(&self, what: String) {
         self.repaired.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("{what}"));
     }
@@ -44,19 +45,20 @@ impl<'p> Findings<'p> {
         self.differences.get() > 0
     }
 
-    pub fn not_compared(&self, what: String) {
-        self.gaps.update(|count| count + 1);
+    pub fn report_not_compared(&self, what: String) {
+        self.not_compared.update(|count| count + 1);
         self.progress.bar.suspend(|| println!("not compared: {what}"));
     }
 
-    /// A link seemed to lack its inverse, and was only being written.
-    pub fn cleared(&self) {
-        self.cleared.update(|count| count + 1);
+    /// Counts a link that seemed to lack its inverse only because it was being written.
+    pub fn count_false_alarm(&self) {
+        self.false_alarms.update(|count| count + 1);
     }
 
+    /// Prints the summary, and fails unless everything was compared and no difference remains.
     pub fn conclude(&self) -> Result<()> {
-        if self.cleared.get() > 0 {
-            println!("Links that changed meanwhile, and were looked at again: {}", self.cleared.get());
+        if self.false_alarms.get() > 0 {
+            println!("Links that changed meanwhile, and were looked at again: {}", self.false_alarms.get());
         }
         if self.repaired.get() > 0 {
             println!("Links that were repaired: {}", self.repaired.get());
@@ -66,7 +68,10 @@ impl<'p> Findings<'p> {
             "differences were found: {}, listed above",
             self.differences.get()
         );
-        ensure!(self.gaps.get() == 0, "no difference was found, but not everything could be compared");
+        ensure!(
+            self.not_compared.get() == 0,
+            "no difference was found, but not everything could be compared"
+        );
         println!("No differences{}", if self.repaired.get() > 0 { " remain" } else { "" });
         Ok(())
     }

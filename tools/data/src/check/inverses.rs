@@ -1,8 +1,14 @@
-//! Tells a link that lacks its inverse from one whose write is only half done.
+//! Distinguishes a link that has lost its inverse from a link whose write is only half done.
 //!
-//! Both sides are looked at three times, and between looks each shard does all that it owes the other. A
-//! write that is half done at the second look began after the first and ends before the third, so it
-//! changes both lists' versions. If either version has stood still, there was no such write.
+//! The check reads both lists three times. Between the readings it drains the two shards' outboxes towards each other:
+//!
+//! ```text
+//! reading 1 ── drain ── reading 2 ── drain ── reading 3
+//! ```
+//!
+//! A write that is half done at reading 2 must have begun after reading 1, or the first drain would have completed it.
+//! The second drain completes it before reading 3. Such a write therefore changes the versions of both lists between
+//! readings 1 and 3. If either version is unchanged, there was no such write, and the inverse is really wrong.
 
 use std::collections::BTreeSet;
 
@@ -11,54 +17,62 @@ use futures_util::future::try_join_all;
 use liana_client::{Count, Link, item};
 
 use super::findings::Findings;
-use super::ledger::Pair;
+use super::matcher::LinkPair;
 use crate::cluster::Cluster;
 
-const AT_ONCE: usize = 4000;
-/// So few that they fit in one `READ`, which gives a list's count and link from one version.
-const PER_READ: usize = 250;
-const MAX_LOOKS: usize = 12;
+const BATCH_SIZE: usize = 4000;
+/// This many pairs fit in one `READ`, which answers a list's count and its link from the same version.
+const PAIRS_PER_READ: usize = 250;
+const MAX_READINGS: usize = 12;
 
-/// Each side's list, and its link.
-type Look = [(Count, Option<Link>); 2];
+/// For each side of a pair, the list's version and count, and the link if it exists.
+type Reading = [(Count, Option<Link>); 2];
 
 #[derive(Debug, PartialEq)]
 enum Verdict {
-    Sound,
-    Broken,
-    Open,
+    Consistent,
+    Inconsistent,
+    Undecided,
 }
 
-pub async fn judge(
+/// Decides about every suspect, and reports it, or repairs it if `repairs` is set.
+pub async fn confirm_suspects(
     cluster: &Cluster,
-    mut suspects: impl Iterator<Item = Pair>,
+    mut suspects: impl Iterator<Item = LinkPair>,
     repairs: bool,
     findings: &Findings<'_>,
 ) -> Result<()> {
     loop {
-        let mut open: Vec<(Pair, Vec<Look>)> =
-            suspects.by_ref().take(AT_ONCE).map(|pair| (pair, Vec::new())).collect();
-        if open.is_empty() {
+        let mut undecided: Vec<(LinkPair, Vec<Reading>)> =
+            suspects.by_ref().take(BATCH_SIZE).map(|pair| (pair, Vec::new())).collect();
+        if undecided.is_empty() {
             return Ok(());
         }
-        for _ in 0..MAX_LOOKS {
-            try_join_all(open.chunks_mut(PER_READ).map(|some| look(cluster, some))).await?;
-            let mut broken = Vec::new();
-            for (pair, looks) in open.extract_if(.., |(_, looks)| verdict(looks) != Verdict::Open) {
-                if verdict(&looks) == Verdict::Broken {
-                    broken.push((pair, looks[0].clone()));
+        for _ in 0..MAX_READINGS {
+            try_join_all(undecided.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk)))
+                .await?;
+            let mut inconsistent = Vec::new();
+            for (pair, readings) in
+                undecided.extract_if(.., |(_, readings)| verdict(readings) != Verdict::Undecided)
+            {
+                if verdict(&readings) == Verdict::Inconsistent {
+                    inconsistent.push((pair, readings[0].clone()));
                 } else {
-                    findings.cleared();
+                    findings.count_false_alarm();
                 }
             }
-            try_join_all(broken.iter().map(|(pair, look)| settle(cluster, pair, look, repairs, findings)))
-                .await?;
-            drain(cluster, &open).await?;
+            try_join_all(
+                inconsistent
+                    .iter()
+                    .map(|(pair, reading)| report_or_repair(cluster, pair, reading, repairs, findings)),
+            )
+            .await?;
+            drain_outboxes(cluster, &undecided).await?;
         }
-        for (pair, looks) in open {
-            findings.not_compared(format!(
-                "both lists keep changing, but at each look {}",
-                describe(&pair, &looks[0])
+        for (pair, readings) in undecided {
+            findings.report_not_compared(format!(
+                "both lists keep changing, but at each reading {}",
+                describe(&pair, &readings[0])
             ));
         }
     }
@@ -66,65 +80,68 @@ pub async fn judge(
 
 /// Reports a link whose sides differ, or repairs it by adding it again, which writes both sides.
 ///
-/// Nothing says whether a missing side lost an add or the other side lost a delete. Keeping the link is the choice
-/// that destroys nothing. If both sides exist, the one with the later time is kept.
-async fn settle(
+/// It is unknown whether the missing side lost an add or the other side lost a delete. Keeping the link is the choice
+/// that destroys nothing. If both sides exist, the side with the later time is kept.
+async fn report_or_repair(
     cluster: &Cluster,
-    pair: &Pair,
-    look: &Look,
+    pair: &LinkPair,
+    reading: &Reading,
     repairs: bool,
     findings: &Findings<'_>,
 ) -> Result<()> {
     if !repairs {
-        findings.differs(format!("inverse differs: {}", describe(pair, look)));
+        findings.report_difference(format!("inverse differs: {}", describe(pair, reading)));
         return Ok(());
     }
-    let sides = pair.0.iter().zip(look).filter_map(|(list, (_, link))| Some((list, link.as_ref()?)));
+    let sides = pair.0.iter().zip(reading).filter_map(|(list, (_, link))| Some((list, link.as_ref()?)));
     let ((id1, kind), link) =
         sides.max_by_key(|(_, link)| link.time).expect("sides that differ are not both missing");
     cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data).await?;
-    findings.repaired(format!("inverse repaired: {}", describe(pair, look)));
+    findings.report_repair(format!("inverse repaired: {}", describe(pair, reading)));
     Ok(())
 }
 
-fn verdict(looks: &[Look]) -> Verdict {
-    let values = |look: &Look| look.clone().map(|(_, link)| link.map(|link| (link.time, link.data)));
-    let (first, last) = (values(&looks[0]), values(&looks[looks.len() - 1]));
-    // A write sets both sides, so one that has touched this very link has also fixed it.
+fn verdict(readings: &[Reading]) -> Verdict {
+    let values = |reading: &Reading| reading.clone().map(|(_, link)| link.map(|link| (link.time, link.data)));
+    let first = values(&readings[0]);
+    let last = values(&readings[readings.len() - 1]);
+    // A write sets both sides, so a write that has changed this link has also fixed it.
     if last[0] == last[1] || last != first {
-        return Verdict::Sound;
+        return Verdict::Consistent;
     }
-    match looks {
+    match readings {
         [.., before, _, after] if (0..2).any(|side| before[side].0.version == after[side].0.version) => {
-            Verdict::Broken
+            Verdict::Inconsistent
         }
-        _ => Verdict::Open,
+        _ => Verdict::Undecided,
     }
 }
 
-async fn look(cluster: &Cluster, open: &mut [(Pair, Vec<Look>)]) -> Result<()> {
+async fn read_both_sides(cluster: &Cluster, undecided: &mut [(LinkPair, Vec<Reading>)]) -> Result<()> {
     let side =
         |(id1, kind): &(_, std::rc::Rc<str>), id2| (item::count(*id1, kind), item::link(*id1, kind, id2));
     let batch: Vec<_> =
-        open.iter().map(|(Pair([low, high]), _)| (side(low, high.0), side(high, low.0))).collect();
-    for ((_, looks), sides) in open.iter_mut().zip(cluster.client.read(batch).fresh().await?) {
-        looks.push(sides.into());
+        undecided.iter().map(|(LinkPair([low, high]), _)| (side(low, high.0), side(high, low.0))).collect();
+    for ((_, readings), sides) in undecided.iter_mut().zip(cluster.client.read(batch).fresh().await?) {
+        readings.push(sides.into());
     }
     Ok(())
 }
 
-async fn drain(cluster: &Cluster, open: &[(Pair, Vec<Look>)]) -> Result<()> {
-    let shards = async |Pair([low, high]): &Pair| {
+async fn drain_outboxes(cluster: &Cluster, undecided: &[(LinkPair, Vec<Reading>)]) -> Result<()> {
+    let shards = async |LinkPair([low, high]): &LinkPair| {
         anyhow::Ok((cluster.shard_of(low.0).await?, cluster.shard_of(high.0).await?))
     };
-    let apart =
-        try_join_all(open.iter().map(|(pair, _)| shards(pair))).await?.into_iter().filter(|(a, b)| a != b);
-    let channels: BTreeSet<_> = apart.flat_map(|(a, b)| [(a, b), (b, a)]).collect();
-    try_join_all(channels.into_iter().map(|(from, to)| cluster.drain(from, to))).await.map(drop)
+    let cross_shard = try_join_all(undecided.iter().map(|(pair, _)| shards(pair)))
+        .await?
+        .into_iter()
+        .filter(|(a, b)| a != b);
+    let directions: BTreeSet<_> = cross_shard.flat_map(|(a, b)| [(a, b), (b, a)]).collect();
+    try_join_all(directions.into_iter().map(|(from, to)| cluster.drain_outbox(from, to))).await.map(drop)
 }
 
-fn describe(Pair([(low, kind), (high, inverse)]): &Pair, look: &Look) -> String {
-    let [first, second] = look.each_ref().map(|(_, link)| match link {
+fn describe(LinkPair([(low, kind), (high, inverse)]): &LinkPair, reading: &Reading) -> String {
+    let [first, second] = reading.each_ref().map(|(_, link)| match link {
         Some(Link { time, data, .. }) => {
             format!("has time {time} and data '{}'", data[..data.len().min(40)].escape_ascii())
         }
@@ -138,21 +155,26 @@ mod tests {
     use super::*;
 
     /// The first list has the link, with this time, and the second lacks it.
-    fn lopsided(versions: [u64; 2], time: u64) -> Look {
+    fn without_inverse(versions: [u64; 2], time: u64) -> Reading {
         let count = |side: usize| Count { version: versions[side], count: 1 };
         [(count(0), Some(Link { id2: 2, time, data: Vec::new() })), (count(1), None)]
     }
 
     #[test]
-    fn a_missing_inverse_is_believed_once_either_list_has_stood_still_for_three_looks() {
-        let looks = [lopsided([1, 1], 5), lopsided([2, 2], 5), lopsided([3, 2], 5), lopsided([4, 2], 5)];
-        assert_eq!(verdict(&looks[..3]), Verdict::Open);
-        assert_eq!(verdict(&looks[1..3]), Verdict::Open);
-        assert_eq!(verdict(&looks), Verdict::Broken);
+    fn a_missing_inverse_is_confirmed_once_either_list_is_unchanged_for_three_readings() {
+        let readings = [
+            without_inverse([1, 1], 5),
+            without_inverse([2, 2], 5),
+            without_inverse([3, 2], 5),
+            without_inverse([4, 2], 5),
+        ];
+        assert_eq!(verdict(&readings[..3]), Verdict::Undecided);
+        assert_eq!(verdict(&readings[1..3]), Verdict::Undecided);
+        assert_eq!(verdict(&readings), Verdict::Inconsistent);
     }
 
     #[test]
-    fn a_link_that_is_being_rewritten_is_sound() {
-        assert_eq!(verdict(&[lopsided([1, 1], 5), lopsided([2, 1], 6)]), Verdict::Sound);
+    fn a_link_that_is_being_rewritten_is_consistent() {
+        assert_eq!(verdict(&[without_inverse([1, 1], 5), without_inverse([2, 1], 6)]), Verdict::Consistent);
     }
 }

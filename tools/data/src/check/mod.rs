@@ -1,14 +1,16 @@
-//! `liana check`. It changes no item unless it is told to repair inverses, and the cluster may be in use meanwhile.
+//! `liana check`: looks for inconsistencies in a live cluster. It changes nothing unless it is told to repair inverses.
 //!
-//! - `replicas`: all of a shard's, page by page, at one place in its log.
-//! - `counts`: each list's stored count, against the links that it has.
-//! - `ledger`: pairs each link with its inverse. One that finds no match is only a suspect, since shards
-//!   are read at different moments; `inverses` then decides.
+//! One scan of every shard feeds three checks:
+//!
+//! 1. `replicas` compares all replicas of a shard, page by page, in one read view.
+//! 2. `counts` compares each list's stored count with the links that the list has.
+//! 3. `matcher` pairs each link with its inverse. A link without a match is only a suspect, because the shards are read
+//!    at different moments and a write may be half done. `inverses` reads the suspects again and decides.
 
 mod counts;
 mod findings;
 mod inverses;
-mod ledger;
+mod matcher;
 mod replicas;
 
 use std::cell::RefCell;
@@ -17,22 +19,24 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 
-use self::counts::Counter;
+use self::counts::CountChecker;
 use self::findings::Findings;
-use self::ledger::Ledger;
+use self::matcher::InverseMatcher;
 use crate::cluster::{Cluster, Page};
 use crate::progress::Progress;
 
+/// The arguments of `liana check`.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
-    /// Add each link again whose inverse is missing or differs, as after `liana recover`. That writes both sides
+    /// Rewrite each link whose inverse is missing or different, which can happen after `liana recover`
     #[arg(long)]
     repair: bool,
     #[command(flatten)]
     connect: ConnectArgs,
 }
 
+/// Prints each difference, and fails if there is any, or if some replica could not be compared.
 pub fn run(args: Args) -> Result<()> {
     args.connect.run_on_every_shard(async |client| {
         let cluster = &Cluster::new(client).await?;
@@ -43,51 +47,64 @@ pub fn run(args: Args) -> Result<()> {
         );
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
-        let (mut ledger, rows) = compare(cluster, &findings, &progress).await?;
+        let (mut matcher, rows) = compare(cluster, &findings, &progress).await?;
         loop {
-            let rest = ledger.rest();
-            inverses::judge(cluster, ledger.suspects(), args.repair, &findings).await?;
-            let Some(rest) = rest else { break };
-            ledger = pair_more(cluster, rest, &progress).await?;
+            let next_pass = matcher.next_pass();
+            inverses::confirm_suspects(cluster, matcher.suspects(), args.repair, &findings).await?;
+            let Some(next_pass) = next_pass else { break };
+            matcher = match_next_pass(cluster, next_pass, &progress).await?;
         }
         println!("Checked {} objects and links {}", HumanCount(rows), progress.finish());
         findings.conclude()
     })
 }
 
-/// Reads everything once. Returns the links that found no match, and how many rows there were.
-async fn compare(cluster: &Cluster, findings: &Findings<'_>, progress: &Progress) -> Result<(Ledger, u64)> {
-    let ledger = RefCell::new(Ledger::default());
+/// Scans every shard. Returns the links that found no match, and the number of rows.
+async fn compare(
+    cluster: &Cluster,
+    findings: &Findings<'_>,
+    progress: &Progress,
+) -> Result<(InverseMatcher, u64)> {
+    let matcher = RefCell::new(InverseMatcher::default());
     let check = async |shard| {
-        let (mut counter, mut rows) = (Counter::default(), 0);
+        let mut counts = CountChecker::default();
+        let mut rows = 0;
         let visit = |page: Page| {
             progress.add_rows(page.rows());
             rows += page.rows() as u64;
             for list in &page.lists {
-                counter.add(list).into_iter().for_each(|wrong| findings.differs(wrong));
-                ledger.borrow_mut().add(list);
+                if let Some(difference) = counts.add(list) {
+                    findings.report_difference(difference);
+                }
+                matcher.borrow_mut().add(list);
             }
         };
         replicas::compare(cluster, shard, findings, visit).await?;
-        counter.finish().into_iter().for_each(|wrong| findings.differs(wrong));
+        if let Some(difference) = counts.finish() {
+            findings.report_difference(difference);
+        }
         progress.bar.inc(1);
         Ok(rows)
     };
     let with_catalog = 0..cluster.shards.end + 1;
-    let rows = cluster.each(with_catalog, check).await?.iter().sum();
-    Ok((ledger.into_inner(), rows))
+    let rows = cluster.for_each_shard(with_catalog, check).await?.iter().sum();
+    Ok((matcher.into_inner(), rows))
 }
 
-/// Reads everything again, for links that the last ledger had no room for.
-async fn pair_more(cluster: &Cluster, ledger: Ledger, progress: &Progress) -> Result<Ledger> {
+/// Scans every shard again, to match the links for which the previous pass had no memory.
+async fn match_next_pass(
+    cluster: &Cluster,
+    matcher: InverseMatcher,
+    progress: &Progress,
+) -> Result<InverseMatcher> {
     progress.bar.inc_length(cluster.shards.len() as u64);
-    let ledger = RefCell::new(ledger);
+    let matcher = RefCell::new(matcher);
     let visit = |page: Page| {
         progress.add_rows(page.rows());
-        page.lists.iter().for_each(|list| ledger.borrow_mut().add(list));
+        page.lists.iter().for_each(|list| matcher.borrow_mut().add(list));
         Ok(())
     };
     let scan = async |shard| cluster.scan(shard, visit).await.inspect(|()| progress.bar.inc(1));
-    cluster.each(cluster.shards.clone(), scan).await?;
-    Ok(ledger.into_inner())
+    cluster.for_each_shard(cluster.shards.clone(), scan).await?;
+    Ok(matcher.into_inner())
 }

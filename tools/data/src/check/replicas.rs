@@ -1,4 +1,4 @@
-//! Compares a shard's replicas. The nearest sends its pages, and the others only their checksums.
+//! Compares a shard's replicas. The nearest replica sends its pages, and the others send only the pages' checksums.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -8,22 +8,23 @@ use futures_util::future::join_all;
 use liana_client::Error;
 
 use super::findings::Findings;
-use crate::cluster::{Cluster, Page, Pin, Shard};
+use crate::cluster::{Cluster, Page, ReadView, Shard};
 
-/// A replica that restarts or moves has no pin, and then its shard is compared again.
+/// A replica that restarts or moves loses its read view. Its shard is then compared again, up to this many times in
+/// all.
 const ATTEMPTS: usize = 3;
 
 struct Comparison<'a> {
     cluster: &'a Cluster,
     findings: &'a Findings<'a>,
-    pin: Pin,
-    /// Those that still answer, nearest first.
+    read_view: ReadView,
+    /// The replicas that still answer, nearest first.
     replicas: Vec<String>,
-    /// The others for which a new pin might help, and why they were dropped.
+    /// The replicas that failed in a way that a new read view might fix, each with its error.
     dropped: RefCell<BTreeMap<String, anyhow::Error>>,
 }
 
-/// Each page is visited once, however often the replicas are compared.
+/// Compares the shard's replicas, and passes each page to `visit` once, even if the comparison is repeated.
 pub async fn compare(
     cluster: &Cluster,
     shard: Shard,
@@ -36,7 +37,7 @@ pub async fn compare(
             dropped = Comparison::begin(cluster, shard, findings).await?.run(drop).await?;
         }
     }
-    dropped.into_iter().for_each(|why| findings.not_compared(why));
+    dropped.into_iter().for_each(|why| findings.report_not_compared(why));
     Ok(())
 }
 
@@ -47,7 +48,7 @@ impl<'a> Comparison<'a> {
         Ok(Comparison {
             cluster,
             findings,
-            pin: cluster.pin(shard).await?,
+            read_view: cluster.open_read_view(shard).await?,
             replicas,
             dropped: RefCell::default(),
         })
@@ -60,8 +61,9 @@ impl<'a> Comparison<'a> {
             next = page.next.clone();
             visit(page);
         }
-        // One that has been let go meanwhile is no replica, and so no gap.
-        let (shard, mut dropped) = (self.pin.shard, self.dropped.into_inner());
+        // A replica that was removed meanwhile does not need to be compared.
+        let shard = self.read_view.shard;
+        let mut dropped = self.dropped.into_inner();
         if !dropped.is_empty() {
             let holders = self.cluster.replicas(shard).await?;
             dropped.retain(|node, _| holders.contains(node));
@@ -86,9 +88,9 @@ impl<'a> Comparison<'a> {
             for (node, _) in pages.iter().filter(|(_, theirs)| theirs.checksum != ours.checksum) {
                 let what =
                     self.read(node, cursor, false).await.and_then(|theirs| first_difference(&ours, &theirs));
-                let (Pin { shard, index }, what) =
-                    (self.pin, what.map_or(String::new(), |what| format!(", first at {what}")));
-                self.findings.differs(format!(
+                let what = what.map_or(String::new(), |what| format!(", first at {what}"));
+                let ReadView { shard, index } = self.read_view;
+                self.findings.report_difference(format!(
                     "replicas differ: {nearest} and {node}, in shard {shard} at log index {index}{what}"
                 ));
             }
@@ -96,22 +98,26 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    async fn read(&self, node: &str, cursor: &str, digest: bool) -> Option<Page> {
-        let options = ["REPLICA", node, "DIGEST"];
-        let error = match self.cluster.page(self.pin, cursor, &options[..2 + usize::from(digest)]).await {
+    async fn read(&self, node: &str, cursor: &str, checksum_only: bool) -> Option<Page> {
+        let mut options = vec!["REPLICA", node];
+        if checksum_only {
+            options.push("DIGEST");
+        }
+        let error = match self.cluster.page(self.read_view, cursor, &options).await {
             Ok(page) => return Some(page),
             Err(error) => error,
         };
         if !matches!(error.downcast_ref(), Some(Error::Unavailable(_))) {
             self.dropped.borrow_mut().insert(node.into(), error);
         } else if self.findings.unreachable.borrow_mut().insert(node.into()) {
-            self.findings.not_compared(format!("the replicas on {node}: {error}"));
+            self.findings.report_not_compared(format!("the replicas on {node}: {error}"));
         }
         None
     }
 }
 
-/// Two pages that differ may end at different items, so only the one with the lowest id is sure.
+/// Describes the difference with the lowest id. Two pages that differ may end at different items, so later differences
+/// may be only apparent.
 fn first_difference(ours: &Page, theirs: &Page) -> Option<String> {
     let objects = differing(&ours.objects, &theirs.objects).map(|(id, _)| (*id, format!("the object {id}")));
     let lists = differing(&ours.lists, &theirs.lists)
@@ -119,7 +125,7 @@ fn first_difference(ours: &Page, theirs: &Page) -> Option<String> {
     objects.chain(lists).min().map(|(_, what)| what)
 }
 
-/// What each has at the first place where they part.
+/// The elements of both slices at the first index where they differ.
 fn differing<'t, T: PartialEq>(ours: &'t [T], theirs: &'t [T]) -> impl Iterator<Item = &'t T> {
     let shared = ours.iter().zip(theirs).take_while(|(ours, theirs)| ours == theirs).count();
     ours.get(shared).into_iter().chain(theirs.get(shared))

@@ -1,4 +1,4 @@
-//! Writes many rows at once, and those that name the same thing in the order given.
+//! Writes many rows concurrently, while keeping the writes to the same object or link in their given order.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -12,41 +12,49 @@ use crate::row::Row;
 const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, clap::Args)]
-pub struct InFlight {
-    /// The most writes that may be unanswered. Fewer is gentler on a cluster that is in use
+pub struct InFlightArgs {
+    /// The maximum number of unanswered writes. A lower number disturbs a cluster that is in use less
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
 }
 
-/// An object, or a link in either direction, since one may be the other's inverse.
-type Name = (Id, Option<Id>);
+/// Identifies what a row writes. A link and its reverse have the same key, since one may be the other's inverse.
+type Key = (Id, Option<Id>);
 
-/// A row with its type, and the caller's note of where it came from.
+/// A row's type, the row, and a tag by which the caller recognizes it, such as a line number.
 type Write<T> = (String, Row, T);
-/// The note, and whether the row was new to the cluster.
+/// A row's tag, and whether the row was new to the cluster.
 pub type Outcome<T> = (T, liana_client::Result<bool>);
 
+/// The writes in flight, and the writes that wait for them.
 pub struct Loader<T> {
     client: Client,
+    /// Adapts the number of writes in flight to what the cluster can take.
     window: Window,
-    most: usize,
+    max_rows: usize,
     keeps_types: bool,
-    /// Each gives its name, its size and its place in the window.
-    sent: JoinSet<(Name, usize, Sequence, Outcome<T>)>,
-    /// For each name that has a write on its way, those that wait for it. Other names do not wait: many
-    /// files give a link and its inverse on lines side by side.
-    behind: HashMap<Name, VecDeque<Write<T>>>,
-    /// Both count the sent and the waiting.
+    /// Each task returns its row's key and size, its sequence number in the window, and its outcome.
+    in_flight: JoinSet<(Key, usize, Sequence, Outcome<T>)>,
+    /// For each key with a write in flight, the later writes to that key. Writes to other keys overtake them, which
+    /// matters because many files have a link and its inverse on adjacent lines.
+    queued: HashMap<Key, VecDeque<Write<T>>>,
+    /// The number and the size of the rows that are in flight or queued.
     rows: usize,
     bytes: usize,
 }
 
 impl<T: Send + 'static> Loader<T> {
-    pub fn new(client: &Client, limit: InFlight) -> Self {
-        let (client, most) = (client.clone(), limit.in_flight as usize);
-        let window = Window::new(Instant::now());
-        let (sent, behind) = (JoinSet::new(), HashMap::new());
-        Loader { client, window, most, keeps_types: false, sent, behind, rows: 0, bytes: 0 }
+    pub fn new(client: &Client, limit: InFlightArgs) -> Self {
+        Loader {
+            client: client.clone(),
+            window: Window::new(Instant::now()),
+            max_rows: limit.in_flight as usize,
+            keeps_types: false,
+            in_flight: JoinSet::new(),
+            queued: HashMap::new(),
+            rows: 0,
+            bytes: 0,
+        }
     }
 
     /// Whether a row that would replace an object of another type fails with a conflict.
@@ -54,46 +62,54 @@ impl<T: Send + 'static> Loader<T> {
         Loader { keeps_types, ..self }
     }
 
-    /// No row may be pushed until this gives `None`.
-    pub async fn make_room(&mut self) -> Option<Outcome<T>> {
+    /// If the loader is full, waits for one outcome and returns it. Call this until it returns `None` before each
+    /// `push`.
+    pub async fn wait_if_full(&mut self) -> Option<Outcome<T>> {
         let is_full =
-            self.window.room(Instant::now()) == 0 || self.rows >= self.most || self.bytes >= MAX_BYTES;
+            self.window.room(Instant::now()) == 0 || self.rows >= self.max_rows || self.bytes >= MAX_BYTES;
         if is_full { self.next().await } else { None }
     }
 
-    pub fn push(&mut self, kind: String, row: Row, note: T) {
-        (self.rows, self.bytes) = (self.rows + 1, self.bytes + row.data().len());
-        match self.behind.entry(name(&row)) {
-            Entry::Occupied(waiting) => waiting.into_mut().push_back((kind, row, note)),
-            Entry::Vacant(free) => {
-                free.insert(VecDeque::new());
-                self.send((kind, row, note));
+    pub fn push(&mut self, kind: String, row: Row, tag: T) {
+        self.rows += 1;
+        self.bytes += row.data().len();
+        match self.queued.entry(key(&row)) {
+            Entry::Occupied(waiting) => waiting.into_mut().push_back((kind, row, tag)),
+            Entry::Vacant(vacant) => {
+                vacant.insert(VecDeque::new());
+                self.send((kind, row, tag));
             }
         }
     }
 
-    /// `None` once every row has been answered.
+    /// Waits for the next outcome. Returns `None` once every row has been answered.
     pub async fn next(&mut self) -> Option<Outcome<T>> {
-        let (name, bytes, sequence, outcome) = self.sent.join_next().await?.expect("a write does not panic");
-        (self.rows, self.bytes) = (self.rows - 1, self.bytes - bytes);
+        let (key, bytes, sequence, outcome) =
+            self.in_flight.join_next().await?.expect("a write does not panic");
+        self.rows -= 1;
+        self.bytes -= bytes;
         self.window.note_answered(sequence, outcome.1.is_ok(), Instant::now());
-        match self.behind.get_mut(&name).and_then(VecDeque::pop_front) {
+        let queue = self.queued.get_mut(&key).expect("every write in flight has a queue");
+        match queue.pop_front() {
             Some(write) => self.send(write),
-            None => _ = self.behind.remove(&name),
+            None => _ = self.queued.remove(&key),
         }
         Some(outcome)
     }
 
-    fn send(&mut self, (kind, row, note): Write<T>) {
-        let (client, name, bytes) = (self.client.clone(), name(&row), row.data().len());
-        let (sequence, keeps_types) = (self.window.note_sent(Instant::now()), self.keeps_types);
-        self.sent.spawn(async move {
-            (name, bytes, sequence, (note, write(&client, &kind, row, keeps_types).await))
+    fn send(&mut self, (kind, row, tag): Write<T>) {
+        let client = self.client.clone();
+        let key = key(&row);
+        let bytes = row.data().len();
+        let sequence = self.window.note_sent(Instant::now());
+        let keeps_types = self.keeps_types;
+        self.in_flight.spawn(async move {
+            (key, bytes, sequence, (tag, write(&client, &kind, row, keeps_types).await))
         });
     }
 }
 
-fn name(row: &Row) -> Name {
+fn key(row: &Row) -> Key {
     match *row {
         Row::Object { id, .. } => (id, None),
         Row::Link { id1, id2, .. } => (id1.min(id2), Some(id1.max(id2))),
@@ -105,9 +121,11 @@ async fn write(client: &Client, kind: &str, row: Row, keeps_types: bool) -> lian
         Row::Object { id, data } if keeps_types => client.put_object_keeping_type(id, kind, data).await,
         Row::Object { id, data } => client.put_object(id, kind, data).await,
         Row::Link { id1, id2, time, data } => {
-            time.into_iter()
-                .fold(client.add_link(id1, kind, id2).data(data), |add, time| add.time(time))
-                .await
+            let mut add = client.add_link(id1, kind, id2).data(data);
+            if let Some(time) = time {
+                add = add.time(time);
+            }
+            add.await
         }
     };
     written.map(|written| written.result)

@@ -1,7 +1,7 @@
-//! The cluster, as these commands use it.
+//! Reads a cluster's shards, and writes rows to it in bulk.
 
 mod loader;
 mod shards;
 
-pub use loader::{InFlight, Loader};
-pub use shards::{Cluster, List, Page, Pin, Shard};
+pub use loader::{InFlightArgs, Loader};
+pub use shards::{Cluster, Page, ReadView, ScannedList, Shard};

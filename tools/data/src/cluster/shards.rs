@@ -1,4 +1,4 @@
-//! The `SHARD` commands.
+//! The admin commands that work on one shard, and the scan that is built on them.
 
 use std::ops::Range;
 
@@ -10,37 +10,40 @@ use redis::{FromRedisValue, Value, cmd};
 
 pub type Shard = u16;
 
-/// How many shards are worked on at once. Each has one page on its way from a replica at a time.
-const AT_ONCE: usize = 8;
+/// How many shards are processed at once. Each of them has one page in flight at a time.
+const CONCURRENT_SHARDS: usize = 8;
 
+/// A client, with the facts that the commands need about its cluster.
 pub struct Cluster {
     pub client: Client,
     pub id: String,
-    /// The catalog's comes after them.
+    /// The data shards. The catalog's number is the end of this range.
     pub shards: Range<Shard>,
 }
 
-/// A shard as it was at one place in its log, after every write that had been acknowledged.
+/// A snapshot of a shard at one log index, which includes every write acknowledged before the view was opened.
 #[derive(Clone, Copy)]
-pub struct Pin {
+pub struct ReadView {
     pub shard: Shard,
     pub index: u64,
 }
 
+/// One page of a scan.
 pub struct Page {
+    /// The cursor of the next page, or `None` at the end of the shard.
     pub next: Option<String>,
     pub checksum: String,
     pub objects: Vec<(Id, Object)>,
-    pub lists: Vec<List>,
+    pub lists: Vec<ScannedList>,
 }
 
-/// A long list goes on in the first of the next page's.
+/// The part of a list that is on one page. A long list continues as the first list of the next page.
 #[derive(PartialEq)]
-pub struct List {
+pub struct ScannedList {
     pub id: Id,
     pub kind: LinkType,
     pub version: Version,
-    /// As it is stored, for the whole list.
+    /// The stored count of the whole list.
     pub count: u64,
     pub links: Vec<Link>,
 }
@@ -49,38 +52,38 @@ impl Cluster {
     pub async fn new(client: Client) -> Result<Cluster> {
         let info: redis::InfoDict = client.call(&cmd("INFO")).await?;
         let known = info.get("cluster_id").zip(info.get("shards"));
-        let (id, shards) = known.context("the server does not say which cluster it is")?;
+        let (id, shards) = known.context("the server's INFO does not identify its cluster")?;
         Ok(Cluster { client, id, shards: 0..shards })
     }
 
-    /// Does a job for each of these shards, a few at once.
-    pub async fn each<T>(
+    /// Runs `job` for each of these shards, a few at once. The results are in no particular order.
+    pub async fn for_each_shard<T>(
         &self,
         shards: Range<Shard>,
         job: impl AsyncFn(Shard) -> Result<T>,
     ) -> Result<Vec<T>> {
         let job = async |shard| job(shard).await.with_context(|| format!("shard {shard}"));
-        stream::iter(shards).map(&job).buffer_unordered(AT_ONCE).try_collect().await
+        stream::iter(shards).map(&job).buffer_unordered(CONCURRENT_SHARDS).try_collect().await
     }
 
-    /// Every type that has been defined, even a moment ago in another region.
+    /// Returns every link type, including one that was defined a moment ago in another region.
     pub async fn link_types(&self) -> Result<Vec<LinkType>> {
-        // It is answered only once the follower has caught up with the catalog.
-        self.reserve(self.shards.end, 0).await?;
+        // A follower answers this empty write only once it has caught up with the catalog.
+        self.reserve_ids(self.shards.end, 0).await?;
         Ok(self.client.link_types().await?)
     }
 
-    pub async fn pin(&self, shard: Shard) -> Result<Pin> {
-        Ok(Pin { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
+    pub async fn open_read_view(&self, shard: Shard) -> Result<ReadView> {
+        Ok(ReadView { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
     }
 
-    /// Returns once `to` has the other half of every link that `from` has written.
-    pub async fn drain(&self, from: Shard, to: Shard) -> Result<()> {
+    /// Returns once shard `to` has committed every inverse write that the outbox of `from` holds for it.
+    pub async fn drain_outbox(&self, from: Shard, to: Shard) -> Result<()> {
         self.admin_command(cmd("OUTBOX.DRAIN").arg(from).arg(to)).await.map(drop)
     }
 
-    /// The shard will hand out no id up to this one. Returns the highest that is now spoken for.
-    pub async fn reserve(&self, shard: Shard, id: Id) -> Result<Id> {
+    /// Stops the shard from allocating any id up to `id`. Returns the highest id that is now allocated or reserved.
+    pub async fn reserve_ids(&self, shard: Shard, id: Id) -> Result<Id> {
         self.admin_command(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
     }
 
@@ -88,23 +91,24 @@ impl Cluster {
         Ok(self.client.call::<(Shard, Value, Value)>(cmd("LOCATE").arg(id)).await?.0)
     }
 
-    /// Nearest first.
+    /// The nodes that hold the shard, nearest first.
     pub async fn replicas(&self, shard: Shard) -> Result<Vec<String>> {
         Ok(self.client.call(cmd("SHARD.REPLICAS").arg(shard)).await?)
     }
 
-    /// Pins the shard, and reads all of it from the nearest replica that is well. One that restarts or is new has no
-    /// pin, and then any other takes over, since all have the same pages.
+    /// Opens a read view of the shard, and visits all its pages. They come from the nearest healthy replica. A replica
+    /// that has restarted or is new lacks the view, and the scan then continues on any other replica.
     pub async fn scan(&self, shard: Shard, mut visit: impl FnMut(Page) -> Result<()>) -> Result<()> {
-        let (pin, mut next) = (self.pin(shard).await?, Some(Page::FIRST.to_owned()));
-        let mut stand_in: Option<String> = None;
+        let read_view = self.open_read_view(shard).await?;
+        let mut next = Some(Page::FIRST.to_owned());
+        let mut fallback_replica: Option<String> = None;
         while let Some(cursor) = next {
-            let options: Vec<_> = stand_in.iter().flat_map(|node| ["REPLICA", node]).collect();
-            let mut page = match self.page(pin, &cursor, &options).await {
+            let options: Vec<_> = fallback_replica.iter().flat_map(|node| ["REPLICA", node]).collect();
+            let mut page = match self.page(read_view, &cursor, &options).await {
                 Ok(page) => page,
                 Err(error) => {
-                    let (node, page) = self.page_from_any(pin, &cursor).await.ok_or(error)?;
-                    stand_in = Some(node);
+                    let (node, page) = self.page_from_any(read_view, &cursor).await.ok_or(error)?;
+                    fallback_replica = Some(node);
                     page
                 }
             };
@@ -114,24 +118,24 @@ impl Cluster {
         Ok(())
     }
 
-    pub async fn page(&self, pin: Pin, cursor: &str, options: &[&str]) -> Result<Page> {
+    pub async fn page(&self, read_view: ReadView, cursor: &str, options: &[&str]) -> Result<Page> {
         let mut command = cmd("SHARD.SCAN");
-        command.arg(pin.shard).arg(pin.index).arg(cursor).arg(options);
+        command.arg(read_view.shard).arg(read_view.index).arg(cursor).arg(options);
         let (next, checksum, objects, lists) = self.client.call(&command).await?;
         let objects = rows(objects, |(id, version, kind, data)| Ok((id, Object { version, kind, data })))?;
         let lists = rows(lists, |(id, name, inverse, version, count, links)| {
             let links = rows(links, |(id2, time, data)| Ok(Link { id2, time, data }))?;
-            Ok(List { id, kind: LinkType { name, inverse }, version, count, links })
+            Ok(ScannedList { id, kind: LinkType { name, inverse }, version, count, links })
         })?;
         Ok(Page { next, checksum, objects, lists })
     }
 
-    async fn page_from_any(&self, pin: Pin, cursor: &str) -> Option<(String, Page)> {
+    async fn page_from_any(&self, read_view: ReadView, cursor: &str) -> Option<(String, Page)> {
         let ask = async |node: String| {
-            let page = self.page(pin, cursor, &["REPLICA", &node]).await;
+            let page = self.page(read_view, cursor, &["REPLICA", &node]).await;
             page.map(|page| (node, page))
         };
-        let replicas = self.replicas(pin.shard).await.ok().filter(|replicas| !replicas.is_empty())?;
+        let replicas = self.replicas(read_view.shard).await.ok().filter(|replicas| !replicas.is_empty())?;
         select_ok(replicas.into_iter().map(|node| Box::pin(ask(node)))).await.ok().map(|(first, _)| first)
     }
 
@@ -144,7 +148,7 @@ impl Page {
     /// The cursor of the first page.
     pub const FIRST: &str = "0";
 
-    /// How many objects and links it has.
+    /// The number of objects and links on the page.
     pub fn rows(&self) -> usize {
         self.objects.len() + self.lists.iter().map(|list| list.links.len()).sum::<usize>()
     }

@@ -1,18 +1,18 @@
-//! Where in a record the parts of a row are, and what they may be.
+//! The flags that say which column holds each part of a row, and the parsing of numbers.
 
 use liana_client::Id;
 
-/// Says why a row is bad.
+/// The error says why a row is invalid.
 pub type Parsed<T> = Result<T, String>;
 
 /// A column is a name from the header, or a number from 1. In JSON lines, it is a field's name.
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Columns, by name or by number from 1")]
 pub struct Columns {
-    /// [default: the first column, or the field `id1`]
+    /// A link's source id [default: the first column, or the field `id1`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id1: Option<String>,
-    /// [default: the second column, or the field `id2`]
+    /// A link's destination id [default: the second column, or the field `id2`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id2: Option<String>,
     /// A link's time, as a whole number [default: `time` if there is one, or else now]
@@ -21,12 +21,13 @@ pub struct Columns {
     /// An object's id [default: the first column, or the field `id`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "links")]
     pub id: Option<String>,
-    /// [default: for a link, `data` if there is one; for an object, the other columns as JSON, unless the
+    /// The data [default: for a link, `data` if there is one; for an object, the other columns as JSON, unless the
     /// only one is `data`]
     #[arg(long, value_name = "COLUMN")]
     pub data: Option<String>,
 }
 
+/// Parses an id or a time. `what` names the value in the error.
 pub fn number(what: &str, text: &[u8]) -> Parsed<u64> {
     let digits = str::from_utf8(text.trim_ascii()).ok().filter(|text| !text.starts_with('+'));
     let number = digits.and_then(|digits| digits.parse().ok()).filter(|&number| number <= i64::MAX as Id);

@@ -1,4 +1,4 @@
-//! Which kind of file it is.
+//! Chooses a file's format and delimiter, from the flags or from the file's name.
 
 use std::path::Path;
 
@@ -10,13 +10,13 @@ pub enum Format {
 
 #[derive(Default, clap::Args)]
 pub struct Dialect {
-    /// [default: by the file's name]
+    /// The file's format [default: chosen by the file's extension]
     #[arg(long)]
     format: Option<Format>,
-    /// Between the columns of CSV: one character, or `tab` [default: a comma, or a tab for .tsv]
+    /// The CSV delimiter: one character, or `tab` [default: a comma, or a tab for .tsv]
     #[arg(long, value_name = "CHAR", value_parser = delimiter)]
     delimiter: Option<u8>,
-    /// CSV has no header line
+    /// The CSV file has no header line
     #[arg(long)]
     pub(super) no_header: bool,
 }
@@ -35,7 +35,7 @@ impl Dialect {
     }
 }
 
-/// Before any `.gz`.
+/// The file's extension, ignoring a final `.gz`.
 fn extension(path: &Path) -> String {
     let name = path.to_string_lossy().to_lowercase();
     name.trim_end_matches(".gz").rsplit_once('.').map_or("", |(_, extension)| extension).into()

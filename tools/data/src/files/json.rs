@@ -1,4 +1,4 @@
-//! JSON lines. Data is a string if it is UTF-8, and otherwise goes in `data_base64`.
+//! Reads and writes JSON lines. Data is a string in `data` if it is UTF-8, and otherwise goes in `data_base64`.
 
 use std::io::Write;
 
@@ -28,7 +28,7 @@ struct Line<'r> {
     data_base64: Option<String>,
 }
 
-/// The type is for a file that holds more than one.
+/// Writes one row. Pass `kind` if the file holds rows of more than one type.
 pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Result<()> {
     let numbers = match *row {
         Row::Object { id, .. } => [("id", id)].into(),
@@ -37,7 +37,7 @@ pub fn write(out: &mut impl Write, kind: Option<&str>, row: &Row) -> std::io::Re
         }
     };
     let data = str::from_utf8(row.data()).ok();
-    let data_base64 = data.is_none().then(|| BASE64_STANDARD.encode(row.data()));
+    let data_base64 = if data.is_none() { Some(BASE64_STANDARD.encode(row.data())) } else { None };
     serde_json::to_writer(&mut *out, &Line { kind, numbers, data, data_base64 })?;
     out.write_all(b"\n")
 }
@@ -69,7 +69,8 @@ impl<'l> Fields<'l> {
                 if is_raw { self.data(columns)? } else { serde_json::to_vec(&self.0).expect("it was JSON") };
             return Ok(Row::Object { id, data });
         }
-        let (id1, id2) = (id(&columns.id1, "id1")?, id(&columns.id2, "id2")?);
+        let id1 = id(&columns.id1, "id1")?;
+        let id2 = id(&columns.id2, "id2")?;
         let time =
             columns.time.as_ref().map(|name| self.require(name)).or_else(|| self.take("time")).transpose()?;
         let time = time.map(|time| number("the time", &time)).transpose()?;
@@ -90,14 +91,16 @@ impl<'l> Fields<'l> {
         self.take(name).unwrap_or_else(|| Err(format!("it has no field '{name}'")))
     }
 
-    /// What a string says, or any other value's own text. A null is as good as absent.
+    /// Removes a field, and returns a string's contents, or any other value's JSON. A null counts as absent.
     fn take(&mut self, name: &str) -> Option<Parsed<Vec<u8>>> {
         let text = self.0.shift_remove(name).map(RawValue::get).filter(|&text| text != "null")?;
-        Some(match text.starts_with('"') {
-            true => serde_json::from_str(text)
+        if !text.starts_with('"') {
+            return Some(Ok(text.into()));
+        }
+        Some(
+            serde_json::from_str(text)
                 .map(String::into_bytes)
                 .map_err(|_| format!("'{name}' is not Unicode")),
-            false => Ok(text.into()),
-        })
+        )
     }
 }

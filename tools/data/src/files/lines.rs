@@ -1,4 +1,4 @@
-//! A file's lines, counted.
+//! Reads a file line by line, and counts the lines. It decompresses gzip and skips a byte order mark.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, stdin};
@@ -8,14 +8,14 @@ use anyhow::{Context, Result, ensure};
 use flate2::bufread::MultiGzDecoder;
 use indicatif::ProgressBar;
 
-/// Room for the largest object, even if every byte of it is escaped.
+/// Enough for the largest object, even if every byte of it is escaped.
 const MAX_ROW: u64 = 16 << 20;
-const GZIP: &[u8] = &[0x1f, 0x8b];
+const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub struct Lines {
     pub name: String,
-    /// Of the last line that was read.
+    /// The number of the last line that was read, counting from 1.
     pub number: u64,
     input: Box<dyn BufRead>,
 }
@@ -33,7 +33,7 @@ impl Lines {
 
     pub fn new(name: &str, input: impl Read + 'static) -> std::io::Result<Lines> {
         let mut input: Box<dyn BufRead> = Box::new(BufReader::new(input));
-        if input.fill_buf()?.starts_with(GZIP) {
+        if input.fill_buf()?.starts_with(GZIP_MAGIC) {
             input = Box::new(BufReader::new(MultiGzDecoder::new(input)));
         }
         if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
@@ -60,14 +60,20 @@ impl Lines {
 
     /// Adds the next line to a row, always with a line break. Returns false at the end of the file.
     pub fn append_to(&mut self, row: &mut Vec<u8>) -> Result<bool> {
-        let place = || format!("{}:{}", self.name, self.number + 1);
+        let location = || format!("{}:{}", self.name, self.number + 1);
         let read = self.input.by_ref().take(MAX_ROW).read_until(b'\n', row);
-        if read.with_context(|| format!("{}: cannot read on from here", place()))? == 0 {
+        if read.with_context(|| format!("{}: cannot read the rest of the file", location()))? == 0 {
             return Ok(false);
         }
-        ensure!((row.len() as u64) < MAX_ROW, "{}: a row is over 16 MiB, or a quote is not closed", place());
+        ensure!(
+            (row.len() as u64) < MAX_ROW,
+            "{}: a row is over 16 MiB, or a quote is not closed",
+            location()
+        );
         self.number += 1;
-        row.extend((!row.ends_with(b"\n")).then_some(b'\n'));
+        if !row.ends_with(b"\n") {
+            row.push(b'\n');
+        }
         Ok(true)
     }
 }

@@ -1,42 +1,48 @@
-//! A file's rows, good and bad.
+//! Reads the rows of a CSV or JSON lines file, and says what is wrong with each invalid row.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow};
 
 use super::columns::{Columns, Parsed};
-use super::csv::{Layout, Splitter};
+use super::csv::{ColumnMap, Splitter};
 use super::format::{Dialect, Format};
 use super::json::Fields;
 use super::lines::Lines;
 use crate::row::Row;
 
-/// The line on which it starts, and the row or what is wrong with it.
-pub type Numbered = (u64, Parsed<Row>);
+/// The line on which a row starts, and the row or the reason why it is invalid.
+pub type NumberedRow = (u64, Parsed<Row>);
 
 pub struct Reader<'c> {
     lines: Lines,
     is_links: bool,
     columns: &'c Columns,
-    csv: Option<(Splitter, Layout)>,
+    csv: Option<(Splitter, ColumnMap)>,
     /// The first row of a CSV file without a header, which was read to count its columns.
-    first: Option<Numbered>,
+    first: Option<NumberedRow>,
 }
 
 impl<'c> Reader<'c> {
     /// Fails if the columns cannot be found.
     pub fn new(mut lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
-        let (name, mut csv, mut first) = (lines.name.clone(), None, None);
+        let name = lines.name.clone();
+        let mut csv = None;
+        let mut first = None;
         let format = dialect.format(Path::new(&name));
         let is_json = format.map_or_else(|| lines.starts_with(b'{'), |format| format == Format::Jsonl);
         if !is_json && let Some(text) = lines.next()? {
-            let (line, mut splitter) = (lines.number, Splitter::new(dialect.delimiter(Path::new(&name))));
-            let place = || format!("{name}:{line}");
+            let line = lines.number;
+            let mut splitter = Splitter::new(dialect.delimiter(Path::new(&name)));
+            let location = || format!("{name}:{line}");
             let record =
-                splitter.split(text, &mut lines)?.map_err(|reason| anyhow!(reason)).with_context(place)?;
-            let layout = Layout::new(&record, !dialect.no_header, is_links, columns).with_context(place)?;
-            first = dialect.no_header.then(|| (line, layout.row(record)));
-            csv = Some((splitter, layout));
+                splitter.split(text, &mut lines)?.map_err(|reason| anyhow!(reason)).with_context(location)?;
+            let column_map =
+                ColumnMap::new(&record, !dialect.no_header, is_links, columns).with_context(location)?;
+            if dialect.no_header {
+                first = Some((line, column_map.row(record)));
+            }
+            csv = Some((splitter, column_map));
         }
         Ok(Reader { lines, is_links, columns, csv, first })
     }
@@ -46,19 +52,19 @@ impl<'c> Reader<'c> {
     }
 
     pub fn describe(&self) -> String {
-        self.csv.as_ref().map_or("JSON lines".into(), |(_, layout)| layout.describe())
+        self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| column_map.describe())
     }
 
     /// Fails only if the rest of the file cannot be read.
-    pub fn next(&mut self) -> Result<Option<Numbered>> {
+    pub fn next(&mut self) -> Result<Option<NumberedRow>> {
         if self.first.is_some() {
             return Ok(self.first.take());
         }
         let Some(text) = self.lines.next()? else { return Ok(None) };
         let line = self.lines.number;
         let row = match &mut self.csv {
-            Some((splitter, layout)) => {
-                splitter.split(text, &mut self.lines)?.and_then(|record| layout.row(record))
+            Some((splitter, column_map)) => {
+                splitter.split(text, &mut self.lines)?.and_then(|record| column_map.row(record))
             }
             None => Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
         };
@@ -73,7 +79,7 @@ impl<'c> Reader<'c> {
 mod tests {
     use super::*;
 
-    fn read(name: &str, is_links: bool, text: &'static str) -> Result<Vec<Numbered>> {
+    fn read(name: &str, is_links: bool, text: &'static str) -> Result<Vec<NumberedRow>> {
         let (lines, columns) = (Lines::new(name, text.as_bytes())?, Columns::default());
         let mut reader = Reader::new(lines, &Dialect::default(), is_links, &columns)?;
         std::iter::from_fn(|| reader.next().transpose()).collect()

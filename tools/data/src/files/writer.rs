@@ -1,4 +1,4 @@
-//! Writes rows as the reader reads them.
+//! Writes rows in the formats that `reader` reads.
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Result, Write, stdout};
@@ -11,76 +11,79 @@ use super::format::{Dialect, Format};
 use super::json;
 use crate::row::Row;
 
-/// A file that gets its name only once it is whole and on the disk. It is gzipped if the name says so.
-pub struct Sink {
-    plain: Box<dyn Write>,
-    zipper: Option<GzEncoder<Vec<u8>>>,
-    /// Absent for a pipe or a device.
-    draft: Option<(PathBuf, PathBuf)>,
+/// A file that is written under a temporary name, and renamed once it is complete and synced. It is compressed if its
+/// name ends with `.gz`.
+pub struct OutputFile {
+    destination: Box<dyn Write>,
+    gzip: Option<GzEncoder<Vec<u8>>>,
+    /// The temporary path and the final path. `None` for a pipe or a device.
+    partial: Option<(PathBuf, PathBuf)>,
 }
 
-impl Sink {
-    /// What a file's name ends with until it is whole.
-    pub const DRAFT: &str = ".partial";
+impl OutputFile {
+    /// The suffix of the temporary name.
+    pub const PARTIAL_SUFFIX: &str = ".partial";
 
     /// `-` is standard output.
-    pub fn create(path: &Path) -> Result<BufWriter<Sink>> {
-        let mut draft = path.as_os_str().to_owned();
-        draft.push(Sink::DRAFT);
-        let (plain, draft): (Box<dyn Write>, _) = match fs::symlink_metadata(path) {
+    pub fn create(path: &Path) -> Result<BufWriter<OutputFile>> {
+        let mut partial = path.as_os_str().to_owned();
+        partial.push(OutputFile::PARTIAL_SUFFIX);
+        let (destination, partial): (Box<dyn Write>, _) = match fs::symlink_metadata(path) {
             _ if path == Path::new("-") => (Box::new(stdout()), None),
             Ok(found) if !found.is_file() => (Box::new(File::create(path)?), None),
-            _ => (Box::new(File::create(&draft)?), Some((draft.into(), path.into()))),
+            _ => (Box::new(File::create(&partial)?), Some((partial.into(), path.into()))),
         };
         let is_zipped = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"));
-        let zipper = is_zipped.then(|| GzEncoder::new(Vec::new(), Compression::fast()));
-        Ok(BufWriter::with_capacity(128 << 10, Sink { plain, zipper, draft }))
+        let gzip = if is_zipped { Some(GzEncoder::new(Vec::new(), Compression::fast())) } else { None };
+        Ok(BufWriter::with_capacity(128 << 10, OutputFile { destination, gzip, partial }))
     }
 
-    pub fn finish(buffered: BufWriter<Sink>) -> Result<()> {
-        let mut sink = buffered.into_inner()?;
-        if let Some(zipper) = sink.zipper.take() {
-            sink.plain.write_all(&zipper.finish()?)?;
+    pub fn finish(buffered: BufWriter<OutputFile>) -> Result<()> {
+        let mut output = buffered.into_inner()?;
+        if let Some(gzip) = output.gzip.take() {
+            output.destination.write_all(&gzip.finish()?)?;
         }
-        sink.flush()?;
-        let Some((draft, path)) = &sink.draft else { return Ok(()) };
-        File::open(draft)?.sync_all()?;
-        fs::rename(draft, path)?;
+        output.flush()?;
+        let Some((partial, path)) = &output.partial else { return Ok(()) };
+        File::open(partial)?.sync_all()?;
+        fs::rename(partial, path)?;
         File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
     }
 }
 
-impl Write for Sink {
+impl Write for OutputFile {
     fn write(&mut self, bytes: &[u8]) -> Result<usize> {
-        let Some(zipper) = &mut self.zipper else { return self.plain.write(bytes) };
-        let taken = zipper.write(bytes)?;
-        self.plain.write_all(&std::mem::take(zipper.get_mut())).map(|()| taken)
+        let Some(gzip) = &mut self.gzip else { return self.destination.write(bytes) };
+        let taken = gzip.write(bytes)?;
+        self.destination.write_all(&std::mem::take(gzip.get_mut())).map(|()| taken)
     }
 
     fn flush(&mut self) -> Result<()> {
-        self.plain.flush()
+        self.destination.flush()
     }
 }
 
-impl Drop for Sink {
+impl Drop for OutputFile {
     fn drop(&mut self) {
-        self.draft.iter().for_each(|(draft, _)| _ = fs::remove_file(draft));
+        if let Some((partial, _)) = &self.partial {
+            _ = fs::remove_file(partial);
+        }
     }
 }
 
 pub enum Writer {
-    /// Data goes in as it is, whatever its bytes.
-    Csv(Box<csv::Writer<BufWriter<Sink>>>),
-    Json(Box<BufWriter<Sink>>),
+    /// CSV holds the data's bytes unchanged, even if they are not UTF-8.
+    Csv(Box<csv::Writer<BufWriter<OutputFile>>>),
+    Json(Box<BufWriter<OutputFile>>),
 }
 
 impl Writer {
     pub fn create(path: &Path, dialect: &Dialect, is_links: bool) -> Result<Writer> {
-        let sink = Sink::create(path)?;
+        let output = OutputFile::create(path)?;
         if dialect.format(path) == Some(Format::Jsonl) {
-            return Ok(Writer::Json(Box::new(sink)));
+            return Ok(Writer::Json(Box::new(output)));
         }
-        let mut csv = csv::WriterBuilder::new().delimiter(dialect.delimiter(path)).from_writer(sink);
+        let mut csv = csv::WriterBuilder::new().delimiter(dialect.delimiter(path)).from_writer(output);
         if !dialect.no_header {
             csv.write_record(if is_links { &["id1", "id2", "time", "data"][..] } else { &["id", "data"] })?;
         }
@@ -89,7 +92,7 @@ impl Writer {
 
     pub fn write(&mut self, row: &Row) -> Result<()> {
         let csv = match self {
-            Writer::Json(sink) => return json::write(sink, None, row),
+            Writer::Json(output) => return json::write(output, None, row),
             Writer::Csv(csv) => csv,
         };
         let numbers = match *row {
@@ -101,9 +104,9 @@ impl Writer {
     }
 
     pub fn finish(self) -> Result<()> {
-        Sink::finish(match self {
+        OutputFile::finish(match self {
             Writer::Csv(csv) => csv.into_inner().map_err(|error| error.into_error())?,
-            Writer::Json(sink) => *sink,
+            Writer::Json(output) => *output,
         })
     }
 }

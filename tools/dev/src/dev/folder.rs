@@ -1,4 +1,4 @@
-//! DIR: the cluster file, and a folder for each node.
+//! The folder of a `liana dev` cluster, which holds the cluster file and a subfolder for each node.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -11,44 +11,45 @@ use liana_model::cluster::ClusterSpec;
 use rustix::fs::{FlockOperation, flock};
 
 use super::plan;
-use crate::shape;
+use crate::cluster_file;
 
 /// Long enough for the nodes of a `liana dev` that was killed just now to be gone.
-const LOCK_PATIENCE: Duration = Duration::from_secs(1);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This file exists from before a new cluster's file is written until its nodes have synced their first history.
 const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 
 /// A folder that no other `liana dev` is using.
-pub struct Folder {
+pub struct DevFolder {
     path: PathBuf,
     lock: File,
 }
 
-impl Folder {
-    /// Takes the folder, and makes it if it is missing.
-    pub fn take(path: &Path) -> Result<Folder> {
-        let open = || io::Result::Ok((File::open(path)?, std::path::absolute(path)?));
-        let (lock, absolute) = (fs::create_dir_all(path).and_then(|()| open()))
-            .with_context(|| format!("cannot use {} as a folder", path.display()))?;
-        let deadline = Instant::now() + LOCK_PATIENCE;
+impl DevFolder {
+    /// Locks the folder, and creates it if it is missing.
+    pub fn lock(path: &Path) -> Result<DevFolder> {
+        let unusable = || format!("cannot use {} as a folder", path.display());
+        fs::create_dir_all(path).with_context(unusable)?;
+        let lock = File::open(path).with_context(unusable)?;
+        let absolute = std::path::absolute(path).with_context(unusable)?;
+        let deadline = Instant::now() + LOCK_TIMEOUT;
         while flock(&lock, FlockOperation::NonBlockingLockExclusive).is_err() {
             ensure!(
                 Instant::now() < deadline,
-                "a liana dev is running in {} already; stop it, or use another --dir",
+                "a liana dev is already running in {}; stop it, or use another --dir",
                 path.display()
             );
             std::thread::sleep(Duration::from_millis(20));
         }
-        Ok(Folder { path: absolute, lock })
+        Ok(DevFolder { path: absolute, lock })
     }
 
-    /// The folder stays taken for as long as any process holds this open.
+    /// Returns another handle to the lock. The folder stays locked for as long as any process has a handle open.
     pub fn share_lock(&self) -> io::Result<File> {
         self.lock.try_clone()
     }
 
-    /// Refuses a folder that holds a cluster of another shape.
+    /// Fails if the folder holds a cluster that was created with other flags.
     pub fn check(&self, wanted: &ClusterSpec) -> Result<()> {
         let file = self.cluster_file();
         if !file.exists() {
@@ -63,14 +64,14 @@ impl Folder {
         }
     }
 
-    /// Saves a new cluster. One that is resumed keeps its file, and so its id.
-    pub fn settle(&self, cluster: &ClusterSpec) -> Result<()> {
+    /// Saves the file of a new cluster. A cluster that is being resumed keeps its file, and therefore its id.
+    pub fn create_cluster_if_new(&self, cluster: &ClusterSpec) -> Result<()> {
         let file = self.cluster_file();
         if file.exists() {
             return Ok(());
         }
         for node in &cluster.nodes {
-            let data = self.of_node(&node.name).join("data");
+            let data = self.node_folder(&node.name).join("data");
             ensure!(
                 !fs::read_dir(&data).is_ok_and(|mut entries| entries.next().is_some()),
                 "{} is missing, but {} is not empty; put the file back, or use another --dir",
@@ -80,7 +81,7 @@ impl Folder {
         }
         File::create(self.path.join(BOOTSTRAP_PENDING))?;
         self.lock.sync_all()?;
-        shape::save(cluster, &file)?;
+        cluster_file::save(cluster, &file)?;
         Ok(self.lock.sync_all()?)
     }
 
@@ -94,7 +95,8 @@ impl Folder {
         self.lock.sync_all()
     }
 
-    /// Makes the keys the first time. Such a cluster is for trials, so its admin's password is kept beside it.
+    /// Returns the key folder, which is created on first use. The cluster is only for development, so the admin's
+    /// password is saved beside it.
     pub fn keys(&self, cluster: &ClusterSpec) -> Result<liana_security::KeyFolder> {
         let keys = liana_security::KeyFolder::beside(&self.cluster_file());
         if !keys.0.exists() {
@@ -104,7 +106,7 @@ impl Folder {
                 .create(true)
                 .truncate(true)
                 .mode(0o600)
-                .open(self.client_settings())?;
+                .open(self.client_env_file())?;
             writeln!(
                 file,
                 "export LIANA_CA='{}'\nexport LIANA_PASSWORD='{password}'",
@@ -114,20 +116,21 @@ impl Folder {
         Ok(keys)
     }
 
-    /// The latest shape that any node has saved, or was added with.
-    pub fn present(&self) -> Result<ClusterSpec> {
+    /// The newest cluster config that any node has saved, or that was written when a node was added.
+    pub fn latest_config(&self) -> Result<ClusterSpec> {
         let epoch = |cluster: &ClusterSpec| cluster.changes.as_ref().map(|changes| changes.epoch);
         let saved = fs::read_dir(&self.path)?.flatten().map(|node| node.path().join("data/shape.toml"));
-        let later = saved.chain([self.grown_file()]).filter_map(|file| read(&file).ok()).max_by_key(epoch);
+        let later =
+            saved.chain([self.updated_cluster_file()]).filter_map(|file| read(&file).ok()).max_by_key(epoch);
         later.map_or_else(|| read(&self.cluster_file()), Ok)
     }
 
-    /// The cluster file of the nodes that were added.
-    pub fn grown_file(&self) -> PathBuf {
+    /// The cluster file for the nodes that `liana fault add` has added.
+    pub fn updated_cluster_file(&self) -> PathBuf {
         self.path.join("grown.toml")
     }
 
-    pub fn client_settings(&self) -> PathBuf {
+    pub fn client_env_file(&self) -> PathBuf {
         self.path.join("client.env")
     }
 
@@ -135,7 +138,7 @@ impl Folder {
         self.path.join("cluster.toml")
     }
 
-    pub fn of_node(&self, name: &str) -> PathBuf {
+    pub fn node_folder(&self, name: &str) -> PathBuf {
         self.path.join(name)
     }
 }

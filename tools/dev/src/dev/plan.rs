@@ -1,19 +1,20 @@
-//! From flags to a cluster: which nodes there are, and where each one listens.
+//! Turns the flags into a cluster config: which nodes there are, and where each node listens.
 
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
 
-use crate::shape::{self, Shape};
+use crate::cluster_file::{self, ReplicationArgs};
+use crate::relay::NodeSet;
 
-/// How many ports a cluster may use. When they run out, the next loopback address offers them again.
+/// How many ports a cluster may use. A larger cluster uses the same ports again on the next loopback address.
 const PORTS: usize = 1000;
 const MAX_PER_REGION: i64 = 4096;
 
-/// The flags that shape the cluster, and so must be the same whenever its folder is used.
+/// The flags that define the cluster. They must be the same whenever its folder is used.
 #[derive(Debug, clap::Args)]
-pub struct Layout {
+pub struct LayoutArgs {
     /// The regions' names
     #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
     #[arg(default_value = "virginia,oregon,frankfurt,singapore,sao-paulo")]
@@ -26,12 +27,13 @@ pub struct Layout {
     #[arg(default_value_t = 2)]
     followers: u16,
     #[command(flatten)]
-    shape: Shape,
+    replication: ReplicationArgs,
     /// The first follower's port. Every other port is one of the next 999
     #[arg(long, value_name = "P", default_value_t = 7379, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,
 }
 
+/// A cluster config, with the addresses that `liana dev` itself uses.
 pub struct Plan {
     pub cluster: ClusterSpec,
     pub relay: SocketAddr,
@@ -40,10 +42,10 @@ pub struct Plan {
     pub addresses: Vec<SocketAddr>,
 }
 
-impl Layout {
+impl LayoutArgs {
     /// The followers' client ports come first, so that they are P, P+1 and so on. Their cluster ports come last.
     pub fn plan(&self) -> Result<Plan> {
-        let needed = self.shape.leaders_needed(self.regions.len());
+        let needed = self.replication.leaders_needed(self.regions.len());
         let followers = self.each_region(Role::Follower, self.followers.into());
         let leaders = self.each_region(Role::Leader, self.leaders.map_or(needed, usize::from));
         let nodes: Vec<_> = followers.chain(leaders).collect();
@@ -51,15 +53,16 @@ impl Layout {
         let followers = self.regions.len() * usize::from(self.followers);
         let addresses = loopback_addresses(self.port, ports_for(nodes.len(), followers))?;
         let (services, rest) = addresses.split_at(nodes.len());
-        let (relay, control) = (rest[nodes.len()], rest[nodes.len() + 1]);
+        let relay = rest[nodes.len()];
+        let control = rest[nodes.len() + 1];
         let mut cluster_ports = rest[nodes.len() + 2..].iter().map(SocketAddr::to_string);
         let nodes =
             nodes.into_iter().zip(services).zip(rest).map(|(((region, role, number), service), http)| {
-                let node = shape::node(region, role, number, service.to_string(), http.to_string());
-                behind(relay, NodeSpec { cluster_client: cluster_ports.next(), ..node })
+                let node = cluster_file::node(region, role, number, service.to_string(), http.to_string());
+                behind_relay(relay, NodeSpec { cluster_client: cluster_ports.next(), ..node })
             });
         let cluster =
-            self.shape.cluster(self.regions.clone(), nodes.collect(), ClusterSpec::default_shards)?;
+            self.replication.cluster(self.regions.clone(), nodes.collect(), ClusterSpec::default_shards)?;
         Ok(Plan { cluster, relay, control, addresses })
     }
 
@@ -69,18 +72,25 @@ impl Layout {
 }
 
 impl Plan {
-    /// The next node of its kind in `present`, on the next ports.
-    pub fn newcomer(&self, present: &ClusterSpec, region: &str, role: Role) -> Result<NodeSpec> {
+    /// Describes the next node with this region and role, on the next unused ports.
+    pub fn next_node(&self, current: &ClusterSpec, region: &str, role: Role) -> Result<NodeSpec> {
         let number =
-            1 + present.nodes.iter().filter(|node| node.region == region && node.role == role).count();
-        let followers = present.nodes.iter().filter(|node| node.role == Role::Follower).count();
-        let used = ports_for(present.nodes.len(), followers);
+            1 + current.nodes.iter().filter(|node| node.region == region && node.role == role).count();
+        let followers = current.nodes.iter().filter(|node| node.role == Role::Follower).count();
+        let used = ports_for(current.nodes.len(), followers);
         let addresses = loopback_addresses(self.addresses[0].port(), used + 3)?;
         let address = |number: usize| addresses[used + number].to_string();
-        let cluster_client = (role == Role::Follower).then(|| address(2));
-        let node = shape::node(region, role, number, address(0), address(1));
-        Ok(behind(self.relay, NodeSpec { cluster_client, ..node }))
+        let cluster_client = if role == Role::Follower { Some(address(2)) } else { None };
+        let node = cluster_file::node(region, role, number, address(0), address(1));
+        Ok(behind_relay(self.relay, NodeSpec { cluster_client, ..node }))
     }
+}
+
+/// The nodes that have not been removed.
+pub fn active_nodes(cluster: &ClusterSpec) -> NodeSet {
+    let is_removed =
+        |node: usize| cluster.changes.iter().any(|changes| changes.removed.contains(&(node as u16)));
+    (0..cluster.nodes.len()).filter(|&node| !is_removed(node)).collect()
 }
 
 /// Each node has two ports and a follower has a third. The relay and its control take two more.
@@ -88,8 +98,8 @@ fn ports_for(nodes: usize, followers: usize) -> usize {
     2 * nodes + followers + 2
 }
 
-/// A leader listens where it did, but other nodes are told to reach it through the relay.
-fn behind(relay: SocketAddr, node: NodeSpec) -> NodeSpec {
+/// Keeps a leader's listening address, but tells the other nodes to connect to it through the relay.
+fn behind_relay(relay: SocketAddr, node: NodeSpec) -> NodeSpec {
     NodeSpec { peer: node.peer.as_ref().map(|_| relay.to_string()), peer_listen: node.peer.clone(), ..node }
 }
 
@@ -104,7 +114,8 @@ fn loopback_addresses(first: u16, count: usize) -> Result<Vec<SocketAddr>> {
     Ok((0..count).map(|index| (host(index), first + (index % PORTS) as u16).into()).collect())
 }
 
-/// The first flag that would have to change for `wanted` to be the cluster that was `made`, and to what.
+/// Compares an existing cluster with the one that the flags describe. Returns the first flag that differs, with the
+/// existing cluster's value.
 pub fn difference(made: &ClusterSpec, wanted: &ClusterSpec) -> Option<String> {
     let flags = |cluster: &ClusterSpec| {
         let each = |role| cluster.nodes.iter().filter(|n| n.role == role).count() / cluster.regions.len();
@@ -120,8 +131,11 @@ pub fn difference(made: &ClusterSpec, wanted: &ClusterSpec) -> Option<String> {
             format!("an --rtt of {:?}", cluster.rtt_ms),
         ]
     };
-    let flag = flags(made).into_iter().zip(flags(wanted)).find(|(made, wanted)| made != wanted);
-    flag.map(|(made, _)| made).or_else(|| (made.nodes != wanted.nodes).then(|| "other nodes".to_owned()))
+    if let Some((flag, _)) = flags(made).into_iter().zip(flags(wanted)).find(|(made, wanted)| made != wanted)
+    {
+        return Some(flag);
+    }
+    if made.nodes == wanted.nodes { None } else { Some("other nodes".to_owned()) }
 }
 
 #[cfg(test)]
@@ -134,8 +148,8 @@ mod tests {
     use super::*;
 
     fn plan(flags: &str) -> Result<Plan> {
-        let command = Layout::augment_args(Command::new("dev").no_binary_name(true));
-        Layout::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?.plan()
+        let command = LayoutArgs::augment_args(Command::new("dev").no_binary_name(true));
+        LayoutArgs::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?.plan()
     }
 
     #[test]

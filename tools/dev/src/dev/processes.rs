@@ -1,5 +1,7 @@
-//! The nodes' processes. Each action has taken effect when it returns, and passes over any node that it
-//! does not apply to, so that a region can be its target whatever state the nodes are in.
+//! Starts, stops and signals the nodes' processes.
+//!
+//! Each action has taken effect when it returns. It skips any node to which it does not apply, so a whole region can
+//! be its target whatever state the region's nodes are in.
 
 use std::fs::{self, File};
 use std::io;
@@ -12,15 +14,16 @@ use anyhow::{Context, Result};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
-use super::folder::Folder;
+use super::folder::DevFolder;
 use super::slow_disk::SlowDisk;
-use crate::relay::Target;
+use crate::relay::NodeSet;
 
-/// How long nodes get to stop by themselves.
-const GRACE: Duration = Duration::from_secs(3);
+/// How long the nodes get to shut down before they are killed.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Leads the nodes' process group, and kills it all when its input closes, which the kernel sees to however
-/// `liana dev` ends. It must outlast the SIGHUP that an orphaned group gets if a member is paused.
+/// A shell script that leads the nodes' process group, and kills the group when its standard input closes. The kernel
+/// closes that pipe however `liana dev` ends, so no node is left running. The script ignores the SIGHUP that an
+/// orphaned group receives if one of its members is paused.
 const WATCHDOG: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
 
 pub struct Processes {
@@ -34,7 +37,7 @@ struct Node {
     role: Role,
     folder: PathBuf,
     command: Command,
-    /// Until it is reaped, so its pid cannot be another's.
+    /// The process, until it is reaped. Its pid cannot be reused before then, so it is safe to signal.
     child: Option<Child>,
     /// The process runs only while it is neither paused by the operator nor stopped by a schedule.
     paused: bool,
@@ -51,30 +54,29 @@ impl Processes {
         Ok(Processes { nodes: Vec::new(), watchdog, slow_disk })
     }
 
-    /// Takes on those of the cluster's nodes that are new, and starts none.
-    pub fn enlist(
+    /// Prepares a command line for each node that is not yet known, without starting it.
+    pub fn register_new_nodes(
         &mut self,
-        folder: &Folder,
+        folder: &DevFolder,
         cluster: &ClusterSpec,
         flags: impl Fn(Role) -> Vec<String>,
     ) -> io::Result<()> {
         for NodeSpec { name, role, .. } in &cluster.nodes[self.nodes.len()..] {
             let is_added =
                 cluster.changes.as_ref().is_some_and(|changes| self.nodes.len() >= changes.first_nodes);
-            let (own, file) =
-                (folder.of_node(name), if is_added { folder.grown_file() } else { folder.cluster_file() });
+            let node_folder = folder.node_folder(name);
+            let file = if is_added { folder.updated_cluster_file() } else { folder.cluster_file() };
             let mut command = Command::new(std::env::current_exe()?);
             command.arg("serve").arg("--cluster").arg(file).args(["--node", name]);
-            command.arg("--data").arg(own.join("data")).args(flags(*role));
+            command.arg("--data").arg(node_folder.join("data")).args(flags(*role));
             command.stdin(folder.share_lock()?).process_group(self.watchdog.id() as i32);
             if let (Some(slow_disk), Role::Leader) = (&self.slow_disk, role) {
-                slow_disk.attach(&mut command, &own)?;
+                slow_disk.attach(&mut command, &node_folder)?;
             }
-            let (name, role) = (name.clone(), *role);
             self.nodes.push(Node {
-                name,
-                role,
-                folder: own,
+                name: name.clone(),
+                role: *role,
+                folder: node_folder,
                 command,
                 child: None,
                 paused: false,
@@ -84,11 +86,11 @@ impl Processes {
         Ok(())
     }
 
-    fn all(&self) -> Target {
+    fn all(&self) -> NodeSet {
         (0..self.nodes.len()).collect()
     }
 
-    pub fn start(&mut self, target: &Target) -> Result<()> {
+    pub fn start(&mut self, target: &NodeSet) -> Result<()> {
         for &index in target {
             let node = &mut self.nodes[index];
             if node.child.is_none() {
@@ -98,14 +100,14 @@ impl Processes {
         Ok(())
     }
 
-    pub fn kill(&mut self, target: &Target) {
+    pub fn kill(&mut self, target: &NodeSet) {
         self.signal(target, Signal::KILL);
         for mut child in target.iter().filter_map(|&index| self.nodes[index].child.take()) {
             let _ = child.wait();
         }
     }
 
-    pub fn pause(&mut self, target: &Target) -> Result<()> {
+    pub fn pause(&mut self, target: &NodeSet) -> Result<()> {
         target.iter().for_each(|&index| self.nodes[index].paused = true);
         self.signal(target, Signal::STOP);
         // The kernel reports a stop once every thread has stopped. NOWAIT leaves an exit for `reap` to find.
@@ -116,23 +118,25 @@ impl Processes {
         Ok(())
     }
 
-    pub fn resume(&mut self, target: &Target) {
+    pub fn resume(&mut self, target: &NodeSet) {
         target.iter().for_each(|&index| self.nodes[index].paused = false);
         let running = target.iter().copied().filter(|&index| !self.nodes[index].stalled).collect();
         self.signal(&running, Signal::CONT);
     }
 
     /// Stops these nodes, and ends the stalls of all others. It does not wait for the signals to take effect.
-    pub fn stall_only(&mut self, stalled: &Target) {
+    pub fn stall_only(&mut self, stalled: &NodeSet) {
         for index in 0..self.nodes.len() {
-            let (node, stalls) = (&mut self.nodes[index], stalled.contains(&index));
+            let node = &mut self.nodes[index];
+            let stalls = stalled.contains(&index);
             if std::mem::replace(&mut node.stalled, stalls) != stalls && !node.paused {
-                self.signal(&Target::from([index]), if stalls { Signal::STOP } else { Signal::CONT });
+                self.signal(&NodeSet::from([index]), if stalls { Signal::STOP } else { Signal::CONT });
             }
         }
     }
 
-    /// The CPU time of a node's living threads. The process's own total counts only in steps of 10 ms.
+    /// The CPU time of a node's running threads. The total that Linux reports for the process has a resolution of only
+    /// 10 ms.
     pub fn cpu_time(&self, node: usize) -> Duration {
         let of_thread = |thread: fs::DirEntry| {
             let statistics = fs::read_to_string(thread.path().join("schedstat")).ok()?;
@@ -143,7 +147,7 @@ impl Processes {
         threads.into_iter().flatten().flatten().filter_map(of_thread).sum()
     }
 
-    pub fn slow_disks(&self, target: &Target, delay: Duration) -> Result<()> {
+    pub fn slow_disks(&self, target: &NodeSet, delay: Duration) -> Result<()> {
         let slow_disk = self.slow_disk.as_ref().context("start the cluster with liana dev --disk-faults")?;
         for node in target.iter().map(|&index| &self.nodes[index]).filter(|node| node.role == Role::Leader) {
             slow_disk.set_delay(&node.folder, delay)?;
@@ -155,19 +159,19 @@ impl Processes {
         if self.slow_disk.is_some() { self.slow_disks(&self.all(), Duration::ZERO) } else { Ok(()) }
     }
 
-    /// An account of each node that has died by itself since the last call.
+    /// Describes each node that has exited by itself since the last call.
     pub fn reap(&mut self) -> Vec<String> {
         self.nodes.iter_mut().filter_map(Node::reap).collect()
     }
 
-    fn signal(&self, target: &Target, signal: Signal) {
+    fn signal(&self, target: &NodeSet, signal: Signal) {
         for pid in self.pids(target) {
-            // One that has just died is no matter.
+            // The process may have just exited, which does no harm.
             let _ = kill_process(pid, signal);
         }
     }
 
-    fn pids(&self, target: &Target) -> impl Iterator<Item = Pid> {
+    fn pids(&self, target: &NodeSet) -> impl Iterator<Item = Pid> {
         target.iter().filter_map(|&index| self.nodes[index].child.as_ref()).map(Pid::from_child)
     }
 }
@@ -175,31 +179,33 @@ impl Processes {
 impl Drop for Processes {
     fn drop(&mut self) {
         let all = self.all();
-        // Two signals stop a node at once, since there is nobody to hand over to. Two of a kind could arrive as one.
+        // A second signal makes a node stop without handing over its primaries, which is right because every node is
+        // stopping. The signals differ because the kernel may merge two of the same kind.
         self.signal(&all, Signal::TERM);
         self.signal(&all, Signal::INT);
         self.signal(&all, Signal::CONT);
-        let deadline = Instant::now() + GRACE;
+        let deadline = Instant::now() + SHUTDOWN_TIMEOUT;
         while self.pids(&all).next().is_some() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
             self.reap();
         }
         self.kill(&all);
-        // Waiting closes its input first.
+        // `wait` first closes the watchdog's standard input, which ends the watchdog.
         let _ = self.watchdog.wait();
     }
 }
 
 impl Node {
     fn start(&mut self) -> io::Result<()> {
-        (self.paused, self.stalled) = (false, false);
+        self.paused = false;
+        self.stalled = false;
         fs::create_dir_all(self.folder.join("data"))?;
         let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
         let child = self.child.insert(self.command.stdout(log.try_clone()?).stderr(log).spawn()?);
-        // By a rename, so that nobody reads half a pid.
-        let draft = self.folder.join("pid.new");
-        fs::write(&draft, format!("{}\n", child.id()))?;
-        fs::rename(draft, self.folder.join("pid"))
+        // The rename makes sure that no reader sees a partly written pid.
+        let temporary = self.folder.join("pid.new");
+        fs::write(&temporary, format!("{}\n", child.id()))?;
+        fs::rename(temporary, self.folder.join("pid"))
     }
 
     fn reap(&mut self) -> Option<String> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-/// The file in a leader's folder that holds its present delay.
+/// The file in a leader's folder that holds its current delay.
 const DELAY_FILE: &str = "disk-delay";
 
 /// The compiled library.
@@ -27,7 +27,7 @@ impl SlowDisk {
         Ok(SlowDisk(library))
     }
 
-    /// Has `command` preload the library, with no delay at first.
+    /// Makes `command` preload the library, with no delay at first.
     pub fn attach(&self, command: &mut Command, node_folder: &Path) -> io::Result<()> {
         fs::create_dir_all(node_folder)?;
         command.env("LD_PRELOAD", &self.0).env("LIANA_DISK_DELAY_FILE", node_folder.join(DELAY_FILE));

@@ -1,4 +1,4 @@
-//! What is wrong with the network just now, and what that does to bytes.
+//! The network faults in force, and their effect on the delivery of bytes.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -6,18 +6,18 @@ use std::time::Duration;
 use rand::Rng;
 
 const PACKET_BYTES: usize = 1460;
-/// Linux sends a lost packet again after a round trip and this much, and waits twice as long each time.
+/// Linux retransmits a lost packet after one round trip plus this margin, and doubles the wait each time.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSIONS: u32 = 4;
 
-/// Nodes, by their places in the cluster file.
-pub type Target = BTreeSet<usize>;
+/// A set of nodes, by their indexes in the cluster file.
+pub type NodeSet = BTreeSet<usize>;
 
 #[derive(Default)]
 pub struct Faults {
-    pub isolated: BTreeSet<Target>,
-    /// From, and to.
-    pub cuts: BTreeSet<(Target, Target)>,
+    pub isolated: BTreeSet<NodeSet>,
+    /// One-way network partitions, each as its senders and its receivers.
+    pub cuts: BTreeSet<(NodeSet, NodeSet)>,
     pub degradation: Degradation,
 }
 
@@ -29,10 +29,11 @@ pub struct Degradation {
 }
 
 impl Faults {
-    /// The nodes of an isolated region still reach each other.
+    /// Whether traffic from one node to another is blocked. The nodes inside an isolated region still reach each
+    /// other.
     pub fn blocks(&self, from: usize, to: usize) -> bool {
         self.isolated.iter().any(|inside| inside.contains(&from) != inside.contains(&to))
-            || self.cuts.iter().any(|(senders, hearers)| senders.contains(&from) && hearers.contains(&to))
+            || self.cuts.iter().any(|(senders, receivers)| senders.contains(&from) && receivers.contains(&to))
     }
 }
 
@@ -60,8 +61,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_isolated_region_is_whole_inside_and_so_is_the_rest_of_the_world() {
-        let faults = Faults { isolated: [Target::from([0, 1])].into(), ..Faults::default() };
+    fn isolating_a_region_blocks_only_the_traffic_that_crosses_its_border() {
+        let faults = Faults { isolated: [NodeSet::from([0, 1])].into(), ..Faults::default() };
         assert!(faults.blocks(0, 2) && faults.blocks(2, 1));
         assert!(!faults.blocks(0, 1) && !faults.blocks(2, 3));
     }

@@ -1,10 +1,11 @@
 //! The network between the nodes of `liana dev`.
 //!
-//! Every node dials the relay, and names itself and the leader that it wants in its first line. The relay
-//! passes the bytes on late, or holds them, but never drops some and delivers others: TCP would not.
+//! Every node connects to the relay instead of to a leader. The first line that it sends names itself and the leader
+//! that it wants, and the relay then connects to that leader. The relay delays bytes, or holds them during a network
+//! partition, but it never drops some bytes and delivers later ones, because TCP does not.
 
+mod direction;
 mod faults;
-mod path;
 #[cfg(test)]
 mod tests;
 
@@ -16,13 +17,13 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-pub use faults::{Degradation, Faults, Target};
-use path::Path;
+use direction::Direction;
+pub use faults::{Degradation, Faults, NodeSet};
 
 const MAX_GREETING: usize = 4096;
-/// For a dialler to greet, and for a paused leader whose backlog is full to accept.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-/// After a heal, every node dials at once.
+/// The time for a node to send its first line, and for a paused leader whose backlog is full to accept a connection.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The listen backlog is large because every node reconnects at once when a network partition heals.
 const BACKLOG: u32 = 4096;
 
 pub struct Relay {
@@ -39,12 +40,12 @@ impl Relay {
         relay
     }
 
-    /// Nodes keep their places as a cluster grows.
-    pub fn grow(&self, cluster: ClusterSpec) {
+    /// Replaces the cluster config after a node is added. The existing nodes keep their indexes.
+    pub fn set_cluster(&self, cluster: ClusterSpec) {
         self.cluster.send_replace(cluster);
     }
 
-    /// The change holds for every byte that is sent after this returns.
+    /// Changes the faults. The change applies to every byte that is sent after this returns.
     pub fn change(&self, change: impl FnOnce(&mut Faults)) {
         self.faults.send_modify(change);
     }
@@ -52,55 +53,61 @@ impl Relay {
     async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
             match listener.accept().await {
-                Ok((dialler, _)) => drop(tokio::spawn(self.clone().serve(dialler))),
-                // Out of descriptors, most likely. Some will come free.
+                Ok((initiator, _)) => drop(tokio::spawn(self.clone().serve(initiator))),
+                // The process has probably run out of file descriptors, and some will be closed soon.
                 Err(_) => sleep(Duration::from_millis(50)).await,
             }
         }
     }
 
-    async fn serve(self: Arc<Self>, mut dialler: TcpStream) -> Option<()> {
-        let greeting = timeout(DIAL_TIMEOUT, read_greeting(&mut dialler)).await.ok()??;
-        let (from, to) = self.ends(&greeting)?;
+    async fn serve(self: Arc<Self>, mut initiator: TcpStream) -> Option<()> {
+        let greeting = timeout(CONNECT_TIMEOUT, read_greeting(&mut initiator)).await.ok()??;
+        let (from, to) = self.parse_endpoints(&greeting)?;
         let address = self.cluster.borrow().nodes[to].peer_listen.clone()?;
-        let (mut out, mut back) = (self.path(from, to), self.path(to, from));
-        if out.is_cut() || back.is_cut() {
-            // A handshake needs both directions. This socket lasts only as long as the dialler's own.
-            while !path::read(&mut dialler).await.is_empty() {}
+        let mut out = self.direction(from, to);
+        let mut back = self.direction(to, from);
+        if out.is_blocked() || back.is_blocked() {
+            // A TCP handshake needs both directions, so this connection never opens. Its bytes are discarded until the
+            // initiator gives up.
+            while !direction::read(&mut initiator).await.is_empty() {}
             return None;
         }
-        let Ok(Ok(mut target)) = timeout(DIAL_TIMEOUT, TcpStream::connect(address)).await else {
-            out.cross().await;
-            back.cross().await;
+        let Ok(Ok(mut target)) = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await else {
+            // A refusal reaches the initiator after one round trip.
+            out.wait_one_way().await;
+            back.wait_one_way().await;
             return None;
         };
-        dialler.set_nodelay(true).and(target.set_nodelay(true)).ok()?;
-        let (from_dialler, to_dialler) = dialler.split();
+        initiator.set_nodelay(true).and(target.set_nodelay(true)).ok()?;
+        let (from_initiator, to_initiator) = initiator.split();
         let (from_target, to_target) = target.split();
-        // Both sockets stay open until both directions are over, or a reset would cross a cut.
+        // Both sockets stay open until both directions have ended. Otherwise a TCP reset could cross a network
+        // partition.
         tokio::join!(
-            out.carry(Some(greeting), from_dialler, to_target),
-            back.carry(None, from_target, to_dialler)
+            out.forward(Some(greeting), from_initiator, to_target),
+            back.forward(None, from_target, to_initiator)
         );
         Some(())
     }
 
-    /// The nodes that `LIANA/N CLUSTER FROM TO ...` names.
-    fn ends(&self, greeting: &[u8]) -> Option<(usize, usize)> {
+    /// Returns the indexes of the two nodes that the line `LIANA/N CLUSTER FROM TO ...` names.
+    fn parse_endpoints(&self, greeting: &[u8]) -> Option<(usize, usize)> {
         let line = greeting.split(|byte| *byte == b'\n').next()?;
-        let place = |name| self.cluster.borrow().nodes.iter().position(|node| node.name == name);
+        let index_of = |name| self.cluster.borrow().nodes.iter().position(|node| node.name == name);
         match str::from_utf8(line).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
-            [protocol, _, from, to, ..] if protocol.starts_with("LIANA/") => Some((place(from)?, place(to)?)),
+            [protocol, _, from, to, ..] if protocol.starts_with("LIANA/") => {
+                Some((index_of(from)?, index_of(to)?))
+            }
             _ => None,
         }
     }
 
-    fn path(&self, from: usize, to: usize) -> Path {
+    fn direction(&self, from: usize, to: usize) -> Direction {
         let ClusterSpec { regions, nodes, rtt_ms, .. } = &*self.cluster.borrow();
         let region = |node: usize| regions.iter().position(|region| *region == nodes[node].region);
-        let apart = region(from).zip(region(to)).filter(|(a, b)| a != b);
-        let round_trip = apart.map(|(a, b)| Duration::from_secs_f64(rtt_ms[a][b] / 1000.0));
-        Path { from, to, round_trip, faults: self.faults.subscribe() }
+        let different_regions = region(from).zip(region(to)).filter(|(a, b)| a != b);
+        let round_trip = different_regions.map(|(a, b)| Duration::from_secs_f64(rtt_ms[a][b] / 1000.0));
+        Direction { from, to, round_trip, faults: self.faults.subscribe() }
     }
 }
 
@@ -111,11 +118,11 @@ pub fn listen(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// The first line, and whatever came with it.
-async fn read_greeting(dialler: &mut TcpStream) -> Option<Vec<u8>> {
+/// Reads the first line, and any bytes that arrive with it.
+async fn read_greeting(initiator: &mut TcpStream) -> Option<Vec<u8>> {
     let mut greeting = Vec::new();
     while !greeting.contains(&b'\n') {
-        let more = path::read(dialler).await;
+        let more = direction::read(initiator).await;
         if more.is_empty() || greeting.len() > MAX_GREETING {
             return None;
         }

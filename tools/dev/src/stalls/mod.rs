@@ -14,7 +14,7 @@ pub use quota::Quota;
 pub use rotation::Rotation;
 pub use trace::Trace;
 
-use crate::relay::Target;
+use crate::relay::NodeSet;
 
 pub enum Schedule {
     Rotation(Rotation),
@@ -36,8 +36,8 @@ impl Stalls {
         &mut self,
         now: Instant,
         cpu_time: impl Fn(usize) -> Duration,
-    ) -> (Target, Option<Instant>) {
-        let mut stopped = Target::new();
+    ) -> (NodeSet, Option<Instant>) {
+        let mut stopped = NodeSet::new();
         let next_changes = self.0.iter_mut().filter_map(|(began, schedule)| {
             let elapsed = now - *began;
             let next_change = match schedule {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::relay::Target;
+use crate::relay::NodeSet;
 
 /// How often a running node's CPU time is read.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(1);
@@ -12,7 +12,8 @@ pub struct Quota {
     period: Duration,
     /// Seconds of CPU for each period.
     allowance: f64,
-    /// What is left of that. Sampling lets a node overrun, and then this is negative until later periods repay it.
+    /// What is left of the allowance. A node can overrun between two samples, and the balance is then negative until
+    /// later periods repay it.
     balance: f64,
     next_period: Duration,
     last_cpu_time: Duration,
@@ -24,12 +25,12 @@ impl Quota {
         Quota { node, period, allowance, balance: allowance, next_period: period, last_cpu_time: cpu_time }
     }
 
-    /// Adds the node if it is stopped now. Returns when to look again.
+    /// Adds the node if it is stopped now. Returns the time of the next sample.
     pub fn advance(
         &mut self,
         elapsed: Duration,
         cpu_time: impl Fn(usize) -> Duration,
-        stopped: &mut Target,
+        stopped: &mut NodeSet,
     ) -> Duration {
         let cpu_time = cpu_time(self.node);
         self.balance -= cpu_time.saturating_sub(self.last_cpu_time).as_secs_f64();

@@ -1,10 +1,10 @@
-//! Stalls at a fixed interval, of one node at a time.
+//! Stalls one node at a time, in rotation, at a fixed interval.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::relay::Target;
+use crate::relay::NodeSet;
 
 pub struct Rotation {
     nodes: Vec<usize>,
@@ -20,13 +20,13 @@ impl Rotation {
     }
 
     /// Adds the node that is stopped now, if any. Returns the time of the next change.
-    pub fn advance(&self, elapsed: Duration, stopped: &mut Target) -> Duration {
-        let turn = (elapsed.as_nanos() / self.interval.as_nanos()) as u32;
-        let start = self.interval * turn;
+    pub fn advance(&self, elapsed: Duration, stopped: &mut NodeSet) -> Duration {
+        let round = (elapsed.as_nanos() / self.interval.as_nanos()) as u32;
+        let start = self.interval * round;
         if elapsed >= start + self.length {
             return start + self.interval;
         }
-        stopped.insert(self.nodes[turn as usize % self.nodes.len()]);
+        stopped.insert(self.nodes[round as usize % self.nodes.len()]);
         start + self.length
     }
 }

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use crate::relay::Target;
+use crate::relay::NodeSet;
 
 /// No recording is longer than this, so sums of times cannot overflow.
-const LONGEST_MS: f64 = 1e12;
+const MAX_TIME_MS: f64 = 1e12;
 
 #[derive(Deserialize)]
 struct Row {
@@ -26,18 +26,20 @@ struct Stall {
 }
 
 pub struct Trace {
-    /// In order of their starts.
+    /// The stalls that have not begun, earliest first.
     upcoming: VecDeque<Stall>,
     current: Vec<Stall>,
 }
 
 impl Trace {
-    /// Reads CSV, and leaves out its first `skip`. `node_of` gives the node that stands for a machine, if any does.
+    /// Parses a CSV recording, and skips its first `skip` of time. `node_of` maps a machine's name to a node, or to
+    /// `None` if the machine is to be ignored.
     pub fn parse(csv: impl Read, skip: Duration, node_of: impl Fn(&str) -> Option<usize>) -> Result<Trace> {
         let mut stalls = Vec::new();
         for row in csv::Reader::from_reader(csv).deserialize() {
             let row: Row = row.context("the columns must be machine,start_ms,length_ms")?;
-            let (start, length) = (duration(row.start_ms)?, duration(row.length_ms)?);
+            let start = duration(row.start_ms)?;
+            let length = duration(row.length_ms)?;
             if let Some((node, start)) = node_of(&row.machine).zip(start.checked_sub(skip)) {
                 stalls.push(Stall { node, start, end: start + length });
             }
@@ -51,7 +53,7 @@ impl Trace {
     }
 
     /// Adds the nodes that are stopped now. Returns the time of the next change, unless the trace has ended.
-    pub fn advance(&mut self, elapsed: Duration, stopped: &mut Target) -> Option<Duration> {
+    pub fn advance(&mut self, elapsed: Duration, stopped: &mut NodeSet) -> Option<Duration> {
         let begun = self.upcoming.partition_point(|stall| stall.start <= elapsed);
         self.current.extend(self.upcoming.drain(..begun));
         self.current.retain(|stall| stall.end > elapsed);
@@ -62,6 +64,6 @@ impl Trace {
 }
 
 fn duration(ms: f64) -> Result<Duration> {
-    ensure!((0.0..=LONGEST_MS).contains(&ms), "{ms} is not a time in milliseconds");
+    ensure!((0.0..=MAX_TIME_MS).contains(&ms), "{ms} is not a time in milliseconds");
     Ok(Duration::from_secs_f64(ms / 1e3))
 }

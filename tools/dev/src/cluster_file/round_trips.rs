@@ -1,4 +1,4 @@
-//! How far apart regions are.
+//! The round-trip times between regions.
 
 use std::fs;
 use std::path::Path;
@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 
 const PLACES: [&str; 5] = ["virginia", "oregon", "frankfurt", "singapore", "sao-paulo"];
 
-/// Round figures for cloud regions in those places.
+/// Approximate round-trip times between cloud regions in those places.
 const BETWEEN_PLACES_MS: [[f64; 5]; 5] = [
     [0.0, 65.0, 90.0, 215.0, 115.0],
     [65.0, 0.0, 140.0, 165.0, 175.0],
@@ -16,7 +16,7 @@ const BETWEEN_PLACES_MS: [[f64; 5]; 5] = [
     [115.0, 175.0, 205.0, 325.0, 0.0],
 ];
 
-/// For a region whose name says nothing of its place: about an ocean away.
+/// The round-trip time to a region with any other name, which is about the width of an ocean.
 const ELSEWHERE_MS: f64 = 80.0;
 
 pub fn realistic(regions: &[String]) -> Vec<Vec<f64>> {
@@ -41,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn places_keep_their_distances_in_any_order_and_company() {
+    fn known_regions_keep_their_round_trips_whatever_the_other_regions_are() {
         let regions = ["frankfurt", "mars", "virginia"].map(String::from);
         assert_eq!(realistic(&regions), [[0.0, 80.0, 90.0], [80.0, 0.0, 80.0], [90.0, 80.0, 0.0]]);
     }

@@ -1,4 +1,4 @@
-//! One direction of one connection.
+//! Forwards one direction of one connection, with delay.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -16,19 +16,19 @@ use tokio::time::{Instant, sleep_until};
 use super::faults::Faults;
 
 const READ_BYTES: usize = 256 << 10;
-/// What a path between regions may hold: enough for 100 MB/s over the longest default link.
+/// The most bytes in flight between regions, which is enough for 100 MB/s at the longest default round trip.
 const WAN_WINDOW: usize = 16 << 20;
 
-/// The way from one node to another.
-pub struct Path {
+/// One direction of a connection between two nodes.
+pub struct Direction {
     pub from: usize,
     pub to: usize,
-    /// None inside a region.
+    /// `None` if both nodes are in the same region.
     pub round_trip: Option<Duration>,
     pub faults: watch::Receiver<Faults>,
 }
 
-/// Bytes that were read together. No bytes mean the end of the stream, which travels as they do.
+/// Bytes that were read together. An empty segment marks the end of the stream, and is delayed like any other.
 struct Segment {
     arrival: Instant,
     bytes: Vec<u8>,
@@ -36,58 +36,59 @@ struct Segment {
 }
 
 impl Segment {
-    fn weight(&self) -> usize {
+    fn memory_size(&self) -> usize {
         self.bytes.len() + size_of::<Segment>()
     }
 }
 
-impl Path {
-    pub fn is_cut(&self) -> bool {
+impl Direction {
+    pub fn is_blocked(&self) -> bool {
         self.faults.borrow().blocks(self.from, self.to)
     }
 
-    /// Passes on `first` and then all that `sender` says, until its end is delivered or `hearer` is gone.
+    /// Forwards `first` and then everything from `sender`, until the end of the stream is delivered or `receiver`
+    /// closes.
     ///
-    /// Only the oldest segment is ever delivered, so the stream keeps its order whatever the delays are. A
-    /// full window stops the reading, and so in time the sender.
-    pub async fn carry(
+    /// Only the oldest segment is ever delivered, so the stream keeps its order whatever the delays are. When the
+    /// window is full, reading stops, which eventually blocks the sender.
+    pub async fn forward(
         mut self,
         first: Option<Vec<u8>>,
         mut sender: ReadHalf<'_>,
-        mut hearer: WriteHalf<'_>,
+        mut receiver: WriteHalf<'_>,
     ) {
         let window = if self.round_trip.is_some() { WAN_WINDOW } else { READ_BYTES };
-        let mut flight = VecDeque::from_iter(first.map(|bytes| self.launch(bytes)));
-        let mut held: usize = flight.iter().map(Segment::weight).sum();
+        let mut in_flight = VecDeque::from_iter(first.map(|bytes| self.schedule(bytes)));
+        let mut held: usize = in_flight.iter().map(Segment::memory_size).sum();
         let mut ended = false;
         loop {
             tokio::select! {
                 biased;
-                Some(outcome) = async { Some(self.deliver(flight.front_mut()?, &mut hearer).await) } => {
-                    if outcome.is_err() || flight[0].bytes.is_empty() {
+                Some(outcome) = async { Some(self.deliver(in_flight.front_mut()?, &mut receiver).await) } => {
+                    if outcome.is_err() || in_flight[0].bytes.is_empty() {
                         return;
                     }
-                    if flight[0].delivered == flight[0].bytes.len() {
-                        held -= flight[0].weight();
-                        flight.pop_front();
+                    if in_flight[0].delivered == in_flight[0].bytes.len() {
+                        held -= in_flight[0].memory_size();
+                        in_flight.pop_front();
                     }
                 }
                 bytes = read(&mut sender), if !ended && held < window => {
                     ended = bytes.is_empty();
-                    let segment = self.launch(bytes);
-                    held += segment.weight();
-                    flight.push_back(segment);
+                    let segment = self.schedule(bytes);
+                    held += segment.memory_size();
+                    in_flight.push_back(segment);
                 }
             }
         }
     }
 
-    /// Takes as long as a packet that is sent now, which a cut holds back.
-    pub async fn cross(&mut self) {
-        self.wait_for(self.launch(Vec::new()).arrival).await;
+    /// Waits for as long as a packet sent now would take to arrive, including any network partition.
+    pub async fn wait_one_way(&mut self) {
+        self.wait_for(self.schedule(Vec::new()).arrival).await;
     }
 
-    fn launch(&self, bytes: Vec<u8>) -> Segment {
+    fn schedule(&self, bytes: Vec<u8>) -> Segment {
         let travel = self.round_trip.map_or(Duration::ZERO, |round_trip| {
             self.faults.borrow().degradation.travel_time(round_trip, bytes.len(), &mut rand::rng())
         });
@@ -95,12 +96,12 @@ impl Path {
     }
 
     /// Writes some of the segment once it has arrived. If this is cancelled, nothing was written.
-    async fn deliver(&mut self, segment: &mut Segment, hearer: &mut WriteHalf<'_>) -> io::Result<()> {
+    async fn deliver(&mut self, segment: &mut Segment, receiver: &mut WriteHalf<'_>) -> io::Result<()> {
         self.wait_for(segment.arrival).await;
         if segment.bytes.is_empty() {
-            return hearer.shutdown().await;
+            return receiver.shutdown().await;
         }
-        segment.delivered += hearer.write(&segment.bytes[segment.delivered..]).await?;
+        segment.delivered += receiver.write(&segment.bytes[segment.delivered..]).await?;
         Ok(())
     }
 
@@ -109,7 +110,7 @@ impl Path {
         if arrival > Instant::now() {
             sleep_until(arrival).await;
         }
-        if self.is_cut() {
+        if self.is_blocked() {
             // This fails only when the relay is being shut down.
             let _ = self.faults.wait_for(|faults| !faults.blocks(self.from, self.to)).await;
         }

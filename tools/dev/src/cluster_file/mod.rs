@@ -1,4 +1,4 @@
-//! The flags that `liana init` and `liana dev` share, and the cluster file that they lead to.
+//! The flags that `liana init` and `liana dev` share, and the cluster file that results from them.
 
 mod round_trips;
 
@@ -9,19 +9,22 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive};
 
-/// How a cluster keeps its data.
+/// How a cluster divides and replicates its data.
 #[derive(Debug, clap::Args)]
-pub struct Shape {
-    /// The largest loss that writes outlive [default: region with three regions or more, else node]
+pub struct ReplicationArgs {
+    /// The largest failure that the cluster survives and still takes writes [default: region with three regions or
+    /// more, else node]
     #[arg(long, value_name = "region|node|nothing", value_parser = parse_survive)]
     survive: Option<Survive>,
     /// Copies of each shard in each region
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
     copies: u8,
-    /// Shards, fixed for the cluster's life [default: about 256 for `init`, and four for each leader for `dev`]
+    /// The number of shards, which cannot be changed later [default: about 256 for `init`, and four for each leader
+    /// for `dev`]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
-    /// JSON: a square array of round trips in ms, in the order of the regions [default: realistic figures]
+    /// A JSON file with a square array of round-trip times in ms, in the order of the regions [default: realistic
+    /// figures]
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
 }
@@ -35,7 +38,7 @@ fn parse_survive(word: &str) -> Result<Survive, &'static str> {
     }
 }
 
-impl Shape {
+impl ReplicationArgs {
     /// The fewest leaders that each of that many regions must have.
     pub fn leaders_needed(&self, regions: usize) -> usize {
         self.survive(regions).leaders_needed(self.copies.into())
@@ -45,7 +48,8 @@ impl Shape {
         self.survive.unwrap_or(if regions >= 3 { Survive::Region } else { Survive::Node })
     }
 
-    /// A valid cluster of these nodes, with a new id. `default_shards` is given the numbers of regions and of leaders.
+    /// Builds and validates the config of a new cluster. `default_shards` is called with the numbers of regions and
+    /// leaders.
     pub fn cluster(
         &self,
         regions: Vec<String>,
@@ -67,7 +71,7 @@ impl Shape {
             changes: None,
         };
         cluster.validate()?;
-        // A fault's target is either, so a name must not be both.
+        // A fault's target may be a region or a node, so no name may be both.
         for NodeSpec { name, .. } in &cluster.nodes {
             ensure!(!cluster.regions.contains(name), "'{name}' would name both a region and a node");
         }
@@ -75,12 +79,14 @@ impl Shape {
     }
 }
 
-/// The node `REGION-ROLE-NUMBER`. Its `service` address is for peers if it is a leader, else for clients.
+/// Describes the node `REGION-ROLE-NUMBER`. Its `service` address is for other nodes if it is a leader, and for
+/// clients if it is a follower.
 pub fn node(region: &str, role: Role, number: usize, service: String, http: String) -> NodeSpec {
     NodeSpec::new(format!("{region}-{}-{number}", role.as_str()), role, region, service, http)
 }
 
-/// Writes a new cluster file. It never replaces one: the id in it is the key to that cluster's disks.
+/// Writes a new cluster file. It never replaces an existing file, because nodes refuse disks that have another cluster
+/// id.
 pub fn save(cluster: &ClusterSpec, path: &Path) -> Result<()> {
     let text = toml::to_string(cluster)?;
     let write = |mut file: File| file.write_all(text.as_bytes()).and_then(|()| file.sync_all());

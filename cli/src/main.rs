@@ -76,7 +76,7 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
-/// Exits silently when the reader of standard output has closed it, as in `liana export | head`.
+/// Exits silently when the reader of standard output has closed it, as in `liana check | head`.
 ///
 /// SIGPIPE would end most programs then, but it must stay ignored here because of the sockets, so `println!` panics
 /// instead. This hook turns that panic into the exit status that SIGPIPE gives.

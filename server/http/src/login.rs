@@ -24,7 +24,7 @@ const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
 #[derive(Clone, Copy)]
 pub struct CertificateRole(pub Access);
 
-/// Puts every route that the router has behind a password.
+/// Requires a password or a client certificate on every route of the router, except for the health probes.
 pub fn require_login(router: Router, users: Users) -> Router {
     router.layer(middleware::from_fn_with_state(Arc::new(users), middleware))
 }

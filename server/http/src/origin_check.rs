@@ -27,7 +27,7 @@ pub struct Endpoint {
     pub loopback: bool,
 }
 
-/// The least role that may make the request.
+/// The lowest role that may make the request.
 pub fn required_access(request: &Request) -> Access {
     match (request.method(), request.uri().path()) {
         (_, path) if path.starts_with("/v1/admin/") => Access::Admin,

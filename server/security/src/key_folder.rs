@@ -61,7 +61,8 @@ impl KeyFolder {
                 .map(|address| host_of(address).to_owned()),
         );
         names.dedup();
-        let (mut certificate, key) = (CertificateParams::new(names)?, KeyPair::generate()?);
+        let key = KeyPair::generate()?;
+        let mut certificate = CertificateParams::new(names)?;
         certificate.distinguished_name.push(DnType::CommonName, &node.name);
         certificate.use_authority_key_identifier_extension = true;
         let pem = certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem();
@@ -76,7 +77,8 @@ impl KeyFolder {
     /// Signs a certificate that has the admin role at the nodes' HTTP addresses. Whoever holds the authority's key
     /// could already impersonate any node, so this grants nothing new. The certificate's key is never written to disk.
     pub fn operator(&self, cluster: &ClusterSpec) -> Result<Credentials> {
-        let (mut certificate, key) = (CertificateParams::new([OPERATOR.to_owned()])?, KeyPair::generate()?);
+        let key = KeyPair::generate()?;
+        let mut certificate = CertificateParams::new([OPERATOR.to_owned()])?;
         certificate.distinguished_name.push(DnType::CommonName, "operator");
         let chain = vec![certificate.signed_by(&key, &self.issuer(cluster)?)?.into()];
         let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
@@ -125,7 +127,8 @@ impl KeyFolder {
 
     /// Writes a file atomically, readable only by its owner.
     fn write(&self, name: &str, text: &str) -> Result<()> {
-        let (temporary, path) = (self.0.join(format!("{name}.new")), self.0.join(name));
+        let temporary = self.0.join(format!("{name}.new"));
+        let path = self.0.join(name);
         let write = || {
             let mut file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;

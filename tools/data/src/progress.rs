@@ -16,7 +16,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// `length` is in whatever the caller advances the bar by, such as bytes or shards, or 0 if unknown.
+    /// `length` is the total in the caller's unit, such as bytes or shards, or 0 if the total is unknown.
     pub fn new(length: u64) -> Progress {
         let template = match length {
             0 => "{spinner} {msg}",

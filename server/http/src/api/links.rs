@@ -102,7 +102,7 @@ pub async fn get_by_ids(
     Path((id1, kind, ids)): Path<(Decimal, Name, String)>,
     Query(_, options): Query<NoParameters, ReadOptions>,
 ) -> Result<Response> {
-    // One more than the limit is enough for the follower to refuse.
+    // Passing on one id more than the limit is enough to make the follower refuse the command.
     let mut ids = ids.split(',').take(MAX_IDS + 1).map(|id| Decimal::try_from(id.to_owned()));
     let command = ids.try_fold(on_list("LINK.GET", Path((id1, kind))), |command, id| Ok(command.word(id?)));
     read(follower, command.map_err(|reason: &str| ApiError::malformed(reason))?, options).await

@@ -30,9 +30,13 @@ pub(crate) fn members(topology: Reply) -> Result<Vec<Member>> {
     topology.each(|node| {
         let [name, role, region, client, http] = node.fields()?;
         let role = if role.text()? == Role::Leader.as_str() { Role::Leader } else { Role::Follower };
-        let (name, region, client, http) =
-            (name.text()?, region.text()?, client.text_or_nil()?, http.text()?);
-        Ok(Member { name, role, region, client, http })
+        Ok(Member {
+            name: name.text()?,
+            role,
+            region: region.text()?,
+            client: client.text_or_nil()?,
+            http: http.text()?,
+        })
     })
 }
 

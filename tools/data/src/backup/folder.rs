@@ -24,7 +24,7 @@ const CHECKSUMS: &str = "SHA256SUMS";
 pub struct Manifest {
     pub format: u32,
     pub cluster: String,
-    /// Unix seconds. Every write that was acknowledged before then is in the backup.
+    /// When the backup began, in Unix seconds. It includes every write that was acknowledged before then.
     pub began: u64,
     pub shards: Shard,
     /// Each link type, with its inverse.
@@ -32,7 +32,7 @@ pub struct Manifest {
     /// The highest id that `OBJ.ADD` had allocated.
     pub last_id: Id,
     pub objects: u64,
-    /// A link and its inverse are one row.
+    /// The number of links. A link and its inverse count as one.
     pub links: u64,
 }
 

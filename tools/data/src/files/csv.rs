@@ -124,7 +124,7 @@ impl ColumnMap {
         })
     }
 
-    /// Tells the user which columns are used, and which are not.
+    /// Describes which columns are used, and which are not.
     pub fn describe(&self) -> String {
         let first = if self.id2.is_some() { "id1" } else { "id" };
         let parts = [(first, Some(self.id)), ("id2", self.id2), ("time", self.time), ("data", self.data)];

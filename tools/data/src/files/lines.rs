@@ -21,7 +21,7 @@ pub struct Lines {
 }
 
 impl Lines {
-    /// `-` is standard input. The bar advances by the bytes that are read from the file.
+    /// Opens a file, or standard input if the path is `-`. The bar advances by the bytes that are read from the file.
     pub fn open(path: &Path, bar: &ProgressBar) -> Result<Lines> {
         let name = path.display().to_string();
         let open = || match name.as_str() {

@@ -24,7 +24,7 @@ pub struct Reader<'c> {
 }
 
 impl<'c> Reader<'c> {
-    /// Fails if the columns cannot be found.
+    /// Detects the format, and reads the header of a CSV file. Fails if the columns cannot be found.
     pub fn new(mut lines: Lines, dialect: &Dialect, is_links: bool, columns: &'c Columns) -> Result<Self> {
         let name = lines.name.clone();
         let mut csv = None;
@@ -55,7 +55,7 @@ impl<'c> Reader<'c> {
         self.csv.as_ref().map_or("JSON lines".into(), |(_, column_map)| column_map.describe())
     }
 
-    /// Fails only if the rest of the file cannot be read.
+    /// Returns the next row, valid or not. Fails only if the rest of the file cannot be read.
     pub fn next(&mut self) -> Result<Option<NumberedRow>> {
         if self.first.is_some() {
             return Ok(self.first.take());

@@ -24,7 +24,7 @@ impl OutputFile {
     /// The suffix of the temporary name.
     pub const PARTIAL_SUFFIX: &str = ".partial";
 
-    /// `-` is standard output.
+    /// Creates a file, or uses standard output if the path is `-`.
     pub fn create(path: &Path) -> Result<BufWriter<OutputFile>> {
         let mut partial = path.as_os_str().to_owned();
         partial.push(OutputFile::PARTIAL_SUFFIX);

@@ -146,7 +146,8 @@ impl RunningCluster<'_> {
         let named = |&index: &usize| nodes[index].name == name || nodes[index].region == name;
         let target: NodeSet = (0..nodes.len()).filter(named).collect();
         if target.is_empty() {
-            let (regions, example) = (regions.join(", "), &nodes[0].name);
+            let regions = regions.join(", ");
+            let example = &nodes[0].name;
             bail!("'{name}' is neither a region ({regions}) nor a node (such as {example})");
         }
         Ok(target)

@@ -22,7 +22,7 @@ static const volatile uint32_t *delay_us = &no_delay;
 
 // The leader reads the page cache with preadv2, and does not go through libc for that. Refusing the call sends every
 // read the way that it would go if the graph were larger than memory.
-static void refuse_reads_of_the_page_cache(void) {
+static void block_page_cache_reads(void) {
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 0, 1),
@@ -39,7 +39,7 @@ __attribute__((constructor)) static void start(void) {
     if (mapped == MAP_FAILED) abort();
     close(file);
     delay_us = mapped;
-    refuse_reads_of_the_page_cache();
+    block_page_cache_reads();
 }
 
 static void wait_for_disk(void) {

@@ -120,7 +120,7 @@ impl Direction {
 /// The next bytes, or none if the stream has ended or broken.
 pub async fn read(sender: &mut (impl AsyncRead + Unpin)) -> Vec<u8> {
     thread_local! {
-        /// One for each thread, so that an idle connection holds no buffer.
+        /// The buffer belongs to the thread, so that an idle connection holds none.
         static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
     }
     poll_fn(|context| {

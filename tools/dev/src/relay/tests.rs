@@ -56,7 +56,7 @@ impl Network {
         initiator
     }
 
-    /// The follower's end and the leader's.
+    /// Returns the follower's socket and the leader's socket.
     async fn connect(&self, from: usize) -> (TcpStream, TcpStream) {
         let initiator = self.dial(from).await;
         let (mut leader, _) = self.leader.accept().await.unwrap();

@@ -32,8 +32,8 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// Parses a CSV recording, and skips its first `skip` of time. `node_of` maps a machine's name to a node, or to
-    /// `None` if the machine is to be ignored.
+    /// Parses a CSV recording, from the time `skip` onwards. `node_of` maps a machine's name to a node, or to `None`
+    /// if the machine is to be ignored.
     pub fn parse(csv: impl Read, skip: Duration, node_of: impl Fn(&str) -> Option<usize>) -> Result<Trace> {
         let mut stalls = Vec::new();
         for row in csv::Reader::from_reader(csv).deserialize() {

@@ -56,10 +56,8 @@ impl Reservation {
     pub fn grow_to(&mut self, bytes: usize) -> bool {
         let held = self.units.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
         if bytes >= self.exempt_below && bytes / UNIT > held && !self.is_refused {
-            match (
-                self.budget.0.clone().try_acquire_many_owned((bytes / UNIT - held) as u32),
-                &mut self.units,
-            ) {
+            let acquired = self.budget.0.clone().try_acquire_many_owned((bytes / UNIT - held) as u32);
+            match (acquired, &mut self.units) {
                 (Ok(more), Some(units)) => units.merge(more),
                 (Ok(more), units) => *units = Some(more),
                 (Err(_), units) => {

@@ -13,7 +13,7 @@ const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct InFlightArgs {
-    /// The maximum number of unanswered writes. A lower number disturbs a cluster that is in use less
+    /// The maximum number of unanswered writes. Lower it to put less load on a cluster that is in use
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
 }

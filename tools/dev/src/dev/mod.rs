@@ -55,8 +55,8 @@ pub struct Args {
 /// Runs the cluster until SIGINT or SIGTERM.
 pub fn run(args: Args) -> Result<()> {
     let plan = args.layout.plan()?;
-    // Nothing is created until every check has passed. The folder is checked before the ports, because another `liana
-    // dev` in the same folder is the likeliest reason why the ports are in use.
+    // Nothing is created until every check has passed. The folder is checked before the ports, because a cluster that
+    // is already running in the folder is the likeliest reason why the ports are in use.
     let mut existing = None;
     if args.dir.exists() {
         let folder = DevFolder::lock(&args.dir)?;

@@ -46,9 +46,19 @@ third_of_need() {
 }
 
 # measure is one run under the faults in force. It sets $score, and $outcome for people to read.
+# The report ends with the late seconds, each with what the machine and the threads were doing.
 measure() {
-    offer 70 "$length" ${RUN_FLAGS:-} >"$scratch/run.txt"
+    local warm_up=2 start generator witness
+    start=$(($(date +%s) + 1))
+    offer 70 "$length" --start-at $start --warm-up $warm_up ${RUN_FLAGS:-} >"$scratch/run.txt" &
+    generator=$!
+    sleep 0.5
+    benchmarks/python/witness.py watch "$scratch" $((length + warm_up + 2)) "$(pgrep -P $generator)" &
+    witness=$!
+    wait $generator
     fault heal
+    wait $witness
+    benchmarks/python/witness.py tell "$scratch" $((start + warm_up)) >>"$scratch/run.txt"
     score=$(figure worst-region) outcome=$(figure on-time)
 }
 
@@ -77,7 +87,7 @@ run_once() {
         ;;
     leader-kill)
         local victim=virginia-leader-$((run % 2 + 1))
-        (sleep $((2 + length / 5)) && fault kill "$victim" && sleep $((length / 3)) && fault start "$victim") &
+        (sleep $((3 + length / 5)) && fault kill "$victim" && sleep $((length / 3)) && fault start "$victim") &
         measure
         wait $!
         await_ready
@@ -118,6 +128,9 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
     # The replay's one region has as many generator threads as the usual three have in all.
     threads=$usual_threads
     [ "$row" != replay ] || threads=$((3 * usual_threads))
+    # A client gathers reads only while it is busy, so more clients cost the servers more. The search must have as many as the flood.
+    flood_threads=$((2 * usual_threads))
+    case $row in overload | deep-overload) threads=$flood_threads ;; esac
     case $row in
     none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | shared-overload) new_cluster "$usual_shape" usual_peak ;;
     overload | deep-overload) server_cores=$(((3 * cores + 7) / 8)) new_cluster "$usual_shape" pinned_peak ;;

@@ -31,7 +31,7 @@ offer() {
 flood() {
     local seconds=${1:-15} multiple=${2:-2}
     # The usual generators could not offer twice as much.
-    threads=$((2 * threads)) offer $((100 * multiple)) $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
+    threads=${flood_threads:-$((2 * threads))} offer $((100 * multiple)) $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
     echo "$multiple times the highest rate for $seconds s: $(benchmarks/python/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
 }
 

@@ -43,6 +43,9 @@ pub struct Tally {
 pub struct Second {
     pub renders: u64,
     pub on_time: u64,
+    /// The renders that ended in an error. The others that were not on time were answered late.
+    #[serde(default)]
+    pub failed: u64,
     /// The most that the generator itself was late in starting one.
     pub start_delay_ms: u64,
 }
@@ -56,6 +59,7 @@ impl Second {
         Second {
             renders: self.renders + other.renders,
             on_time: self.on_time + other.on_time,
+            failed: self.failed + other.failed,
             start_delay_ms: self.start_delay_ms.max(other.start_delay_ms),
         }
     }
@@ -71,6 +75,7 @@ impl Tally {
     }
 
     pub fn record_render(&mut self, due: Duration, latency: Result<Duration, Failure>) {
+        let failed = u64::from(latency.is_err());
         let latency = latency.unwrap_or_else(|failure| {
             self.failed += 1;
             self.note_error(failure);
@@ -79,7 +84,7 @@ impl Tally {
         self.latency.record(latency);
         self.add_second(
             due.as_secs() as usize,
-            Second { renders: 1, on_time: (latency <= DEADLINE).into(), start_delay_ms: 0 },
+            Second { renders: 1, on_time: (latency <= DEADLINE).into(), failed, start_delay_ms: 0 },
         );
     }
 

@@ -27,6 +27,7 @@
 usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
 replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
 length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} pinned_peak=${PINNED_RATE:-} results=() usual_threads=$threads
+pinned_cores=$(((3 * cores + 7) / 8))
 figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
 # new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
@@ -128,12 +129,17 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
     # The replay's one region has as many generator threads as the usual three have in all.
     threads=$usual_threads
     [ "$row" != replay ] || threads=$((3 * usual_threads))
-    # A client gathers reads only while it is busy, so more clients cost the servers more. The search must have as many as the flood.
-    flood_threads=$((2 * usual_threads))
-    case $row in overload | deep-overload) threads=$flood_threads ;; esac
+    flood_threads=
+    case $row in overload | deep-overload)
+        # A client gathers reads only while it is busy, so more clients cost the servers more. The search, the flood and the
+        # calm after it must therefore have the same number.
+        threads=$(((cores - pinned_cores) / 3 > 0 ? (cores - pinned_cores) / 3 : 1))
+        flood_threads=$threads
+        ;;
+    esac
     case $row in
     none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | shared-overload) new_cluster "$usual_shape" usual_peak ;;
-    overload | deep-overload) server_cores=$(((3 * cores + 7) / 8)) new_cluster "$usual_shape" pinned_peak ;;
+    overload | deep-overload) server_cores=$pinned_cores new_cluster "$usual_shape" pinned_peak ;;
     leader-disk)
         [ -n "$usual_peak" ] || new_cluster "$usual_shape" usual_peak
         new_cluster "$usual_shape --disk-faults" usual_peak

@@ -54,10 +54,12 @@ def flood(report, peak, length):
     """The report is of a flood of that many seconds, and of what came after it."""
     during = [second for seconds in regions(report) for second in seconds[: int(length)]]
     per_second = sum(second["on_time"] for second in during) / int(length)
+    failed = sum(second["failed"] for second in during) / sum(second["renders"] for second in during)
     delay = max(second["start_delay_ms"] for second in during)
     return (
-        f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate (the generators were "
-        f"at most {delay} ms behind); after it, {recovery(report, 0.999, int(length))}"
+        f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate ({failed:.0%} of renders "
+        f"failed, and the generators were at most {delay} ms behind); "
+        f"after it, {recovery(report, 0.999, int(length))}"
     )
 
 

@@ -7,6 +7,8 @@ export const TICK_MS = 5;
 const LATE_AFTER = 4;
 const SHORTEST_PENALTY = 10;
 const LONGEST_PENALTY = 2000;
+// A penalty reaches this after five ejections in a row.
+const CHRONIC_PENALTY = 160;
 const PENALTY_HALF_LIFE = 200;
 const OVERLOAD_LASTS = 200;
 // A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
@@ -44,6 +46,10 @@ class Follower {
 
   get isBusy(): boolean {
     return this.#strain > BUSY_STRAIN;
+  }
+
+  get isChronicallySlow(): boolean {
+    return this.#lastPenalty >= CHRONIC_PENALTY;
   }
 
   observe(): void {
@@ -103,7 +109,9 @@ export class Monitor {
     for (const follower of all) {
       // If most of the others are busy, or one sheds load, they cannot take this follower's reads.
       const othersAreBusy = busy - Number(follower.isBusy) > (all.length - 1) >> 1;
-      follower.advise(!othersAreBusy && overloaded.every((it) => it === follower));
+      // But they have been carrying the reads of a chronically slow follower, which may be why they are busy.
+      const othersHaveRoom = !othersAreBusy || follower.isChronicallySlow;
+      follower.advise(othersHaveRoom && overloaded.every((it) => it === follower));
     }
     keepEnoughFollowers(all);
     this.avoided = new Set(

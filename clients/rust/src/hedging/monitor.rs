@@ -11,6 +11,8 @@ const LATE_AFTER: usize = 4;
 /// A follower that has caught up is avoided for this long still. The time doubles with each ejection.
 const SHORTEST_PENALTY: u32 = 10;
 const LONGEST_PENALTY: u32 = 2000;
+/// A penalty reaches this after five ejections in a row. Such a follower is chronically slow.
+const CHRONIC_PENALTY: u32 = 160;
 /// The next penalty halves after this many ticks of prompt service.
 const PENALTY_HALF_LIFE: u32 = 200;
 /// Each tick in which a follower has owed a reply for half that long adds this to its strain, and each other tick takes one off.
@@ -91,9 +93,10 @@ impl Monitor {
             (self.count(Health::is_busy), self.count(|health| health.overloaded_for > 0));
         for health in &mut self.followers {
             // If most of the others are busy, or one sheds load, they cannot take this follower's reads. Each would be a miss.
+            // But the others have been carrying the reads of a chronically slow follower, and that may be why they are busy.
             let others_are_busy = busy - usize::from(health.is_busy()) > others / 2;
             let others_shed = overloaded > usize::from(health.overloaded_for > 0);
-            health.advise(!others_are_busy && !others_shed);
+            health.advise((!others_are_busy || health.is_chronically_slow()) && !others_shed);
         }
         self.keep_enough_followers();
     }
@@ -124,6 +127,10 @@ impl Health {
 
     fn is_busy(&self) -> bool {
         self.strain > BUSY_STRAIN
+    }
+
+    fn is_chronically_slow(&self) -> bool {
+        self.last_penalty >= CHRONIC_PENALTY
     }
 
     fn observe(&mut self, now: Progress) {
@@ -241,6 +248,18 @@ mod tests {
         let mut region = Region::new(2);
         (0..20).for_each(|_| _ = (region.run(4, &[1]), region.run(4, &[])));
         assert_eq!(avoided(&region.run(40, &[0])), 0);
+    }
+
+    #[test]
+    fn a_chronically_slow_follower_is_ejected_again_although_the_others_are_busy() {
+        let mut region = Region::new(4);
+        (0..600).for_each(|_| _ = (region.run(14, &[0]), region.run(6, &[])));
+        while region.monitor.advice(0).avoid {
+            region.run(3, &[1, 2, 3]);
+            region.run(1, &[]);
+        }
+        assert!(region.monitor.followers[1..].iter().all(Health::is_busy));
+        assert!(region.run(5, &[0])[4].hedge);
     }
 
     #[test]

@@ -13,6 +13,8 @@ TICK_SECONDS = 0.005
 LATE_AFTER = 4
 SHORTEST_PENALTY = 10
 LONGEST_PENALTY = 2000
+# A penalty reaches this after five ejections in a row.
+CHRONIC_PENALTY = 160
 PENALTY_HALF_LIFE = 200
 OVERLOAD_LASTS = 200
 # A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
@@ -52,6 +54,9 @@ class Follower:
 
     def is_busy(self) -> bool:
         return self._strain > BUSY_STRAIN
+
+    def is_chronically_slow(self) -> bool:
+        return self._last_penalty >= CHRONIC_PENALTY
 
     def observe(self) -> None:
         is_slow = self.progress.replied < self._history[LATE_AFTER // 2].sent
@@ -117,7 +122,9 @@ class Monitor:
         for follower in followers:
             # If most of the others are busy, or one sheds load, they cannot take this follower's reads.
             others_are_busy = busy - follower.is_busy() > (len(followers) - 1) // 2
-            follower.advise(not others_are_busy and overloaded == (follower.overloaded_for > 0))
+            # But they have been carrying the reads of a chronically slow follower, which may be why they are busy.
+            others_have_room = not others_are_busy or follower.is_chronically_slow()
+            follower.advise(others_have_room and overloaded == (follower.overloaded_for > 0))
         self._keep_enough_followers()
         self.avoided = {address for address, follower in self.followers.items() if follower.avoided_for}
 

@@ -122,7 +122,7 @@ class Monitor:
         for follower in followers:
             # If most of the others are busy, or one sheds load, they cannot take this follower's reads.
             others_are_busy = busy - follower.is_busy() > (len(followers) - 1) // 2
-            # But they have been carrying the reads of a chronically slow follower, which may be why they are busy.
+            # But they have been carrying a chronically slow follower's reads, which may be why they are busy.
             others_have_room = not others_are_busy or follower.is_chronically_slow()
             follower.advise(others_have_room and overloaded == (follower.overloaded_for > 0))
         self._keep_enough_followers()

@@ -1,18 +1,18 @@
-//! A stock Redis connection, on which every command of a pipeline gets its own reply or its own error.
+//! A stock Redis client, wrapped so that every command of a pipeline gets its own reply or its own error.
 
 use std::time::Duration;
 
 use redis::{Cmd, Connection, RedisResult, Value};
 
-/// The server answers within five seconds. The rest is slack for a busy machine.
+/// The server answers within five seconds. The rest of this timeout is slack for a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(20);
-/// The code that stands for a connection that could not be made, or that broke.
+/// The error code that this client reports when it cannot connect, or when its connection breaks.
 pub const DISCONNECTED: &str = "DISCONNECTED";
 
-/// An error starts with its code.
+/// A reply, or an error text whose first word is the error code.
 pub type Reply = Result<Value, String>;
 
-/// It connects when it is first used, and again after an error.
+/// A client of one local port. It connects when it is first used, and reconnects after an error.
 pub struct Client {
     port: u16,
     connection: Option<Connection>,
@@ -33,7 +33,10 @@ impl Client {
     }
 
     fn exchange(&mut self, packed: &[Vec<u8>], replies: &mut Vec<Reply>) -> RedisResult<()> {
-        let mut connection = self.connection.take().map_or_else(|| self.connect(), Ok)?;
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.connect()?,
+        };
         connection.send_packed_command(&packed.concat())?;
         for _ in packed {
             replies.push(match connection.recv_response()? {
@@ -56,7 +59,8 @@ impl Client {
     }
 }
 
-/// Whether the error declines to answer. Any other, such as an undefined type, makes a claim about the data.
+/// Whether the error only declines to answer. Any other error, such as "undefined type", is a claim about the
+/// data.
 pub fn is_refusal(error: &str) -> bool {
     ["UNAVAILABLE", "OVERLOADED", "UNKNOWN", DISCONNECTED].iter().any(|code| error.starts_with(code))
 }

@@ -1,4 +1,4 @@
-//! The processes under test: a lone `liana serve`, or three leaders and a follower.
+//! Starts and stops the processes under test: either a single `liana serve`, or three leaders and a follower.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -11,23 +11,24 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
 use crate::client::Client;
-use crate::trial::{FailureKind, Trial, Verdict};
+use crate::trial::{FailureKind, Trial, TrialResult};
 
 pub const SHARDS: u16 = 4;
-/// The shard that holds the link types comes after the others.
+/// The number of the catalog shard, which holds the link types. It comes after the data shards.
 pub const CATALOG: u16 = SHARDS;
 const CLUSTER_FILE: &str = "cluster.toml";
 
+/// Which processes a trial runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shape {
-    Lone,
+pub enum Deployment {
+    SingleServer,
     ThreeVoters,
 }
 
-/// Its nodes are killed when it is dropped.
+/// The nodes of one trial. They are killed when the cluster is dropped.
 pub struct Cluster<'a> {
     pub trial: &'a Trial,
-    pub shape: Shape,
+    pub deployment: Deployment,
     /// The leaders come first, and the last node serves the clients.
     pub nodes: Vec<Node>,
 }
@@ -38,13 +39,14 @@ pub struct Node {
     process: Option<Child>,
 }
 
-/// What a run of the program printed, and whether it succeeded.
+/// What one `liana` command printed, and whether it succeeded.
 pub struct Output {
     pub succeeded: bool,
     pub stdout: String,
     pub stderr: String,
 }
 
+/// The parts of the output of `liana status --json` that the trials use.
 #[derive(Default, Deserialize)]
 pub struct Status {
     #[serde(skip)]
@@ -67,32 +69,36 @@ struct ShardStatus {
     state: String,
 }
 
-impl Shape {
+impl Deployment {
     pub fn describe(self) -> &'static str {
         match self {
-            Shape::Lone => "lone server",
-            Shape::ThreeVoters => "three voters",
+            Deployment::SingleServer => "single server",
+            Deployment::ThreeVoters => "three voters",
         }
     }
 }
 
 impl<'a> Cluster<'a> {
-    /// The nodes will keep their data under `root`. None is started.
-    pub fn new(trial: &'a Trial, shape: Shape, root: &Path) -> Verdict<Cluster<'a>> {
-        let names: &[_] = match shape {
-            Shape::Lone => &["lone"],
-            Shape::ThreeVoters => &["a-leader-1", "a-leader-2", "a-leader-3", "a-follower-1"],
+    /// Prepares a cluster whose nodes keep their data under `root`. It does not start the nodes.
+    pub fn new(trial: &'a Trial, deployment: Deployment, root: &Path) -> TrialResult<Cluster<'a>> {
+        let names: &[_] = match deployment {
+            Deployment::SingleServer => &["server"],
+            Deployment::ThreeVoters => &["a-leader-1", "a-leader-2", "a-leader-3", "a-follower-1"],
         };
         let nodes = names.iter().map(|&name| Node { name, data: root.join(name), process: None }).collect();
-        let cluster = Cluster { trial, shape, nodes };
-        if shape == Shape::ThreeVoters {
+        let cluster = Cluster { trial, deployment, nodes };
+        if deployment == Deployment::ThreeVoters {
             let leaders = [2, 4, 6].map(|offset| format!("--leader a=127.0.0.1:{}", trial.port + offset));
-            let (leaders, follower) = (leaders.join(" "), format!("--follower a=127.0.0.1:{}", trial.port));
-            cluster.run(&format!("init --insecure --shards {SHARDS} {leaders} {follower}"))?.require()?;
+            let leaders = leaders.join(" ");
+            let follower = format!("--follower a=127.0.0.1:{}", trial.port);
+            cluster
+                .run(&format!("init --insecure --shards {SHARDS} {leaders} {follower}"))?
+                .require_success()?;
         }
         Ok(cluster)
     }
 
+    /// The indices of all nodes.
     pub fn all(&self) -> Vec<usize> {
         (0..self.nodes.len()).collect()
     }
@@ -105,9 +111,11 @@ impl<'a> Cluster<'a> {
     pub fn start(&mut self) -> Result<()> {
         for index in self.all() {
             let Node { name, data, process: None } = &self.nodes[index] else { continue };
-            let role = match self.shape {
-                Shape::Lone => format!("--port {} --http-port {}", self.trial.port, self.trial.port + 1),
-                Shape::ThreeVoters => format!("--cluster {CLUSTER_FILE} --node {name}"),
+            let role = match self.deployment {
+                Deployment::SingleServer => {
+                    format!("--port {} --http-port {}", self.trial.port, self.trial.port + 1)
+                }
+                Deployment::ThreeVoters => format!("--cluster {CLUSTER_FILE} --node {name}"),
             };
             let log = File::options().create(true).append(true).open(self.log_of(name))?;
             let mut command = self.command(&format!("serve --memory 32MiB {role} --data"));
@@ -118,11 +126,11 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    /// Starts the history of a new cluster whose nodes are running. A lone server does that by itself, and so do the
-    /// releases that lack the command, on which the judge is tried.
-    pub fn bootstrap(&self) -> Verdict {
-        if self.shape == Shape::ThreeVoters && self.run("help bootstrap")?.succeeded {
-            self.run(&format!("bootstrap --cluster {CLUSTER_FILE}"))?.require()?;
+    /// Runs `liana bootstrap` on a new cluster whose nodes are running. A single server bootstraps itself. So
+    /// do old releases that lack the command, which the trials are run against to show that they can fail.
+    pub fn bootstrap(&self) -> TrialResult {
+        if self.deployment == Deployment::ThreeVoters && self.run("help bootstrap")?.succeeded {
+            self.run(&format!("bootstrap --cluster {CLUSTER_FILE}"))?.require_success()?;
         }
         Ok(())
     }
@@ -133,7 +141,8 @@ impl<'a> Cluster<'a> {
         }
     }
 
-    pub fn stop(&mut self, nodes: &[usize], signal: Signal) -> Verdict {
+    /// Sends the signal to the nodes, and waits until they have exited.
+    pub fn stop(&mut self, nodes: &[usize], signal: Signal) -> TrialResult {
         self.signal(nodes, signal);
         for &index in nodes {
             let Node { name, process, .. } = &mut self.nodes[index];
@@ -147,14 +156,16 @@ impl<'a> Cluster<'a> {
         Ok(())
     }
 
-    /// The last line of a node that has ended by itself with an error, if one has.
-    pub fn exit_message(&mut self) -> Verdict<Option<String>> {
+    /// The last log line of a node that has exited by itself, if there is such a node. Death by a signal
+    /// fails the trial.
+    pub fn exit_message(&mut self) -> TrialResult<Option<String>> {
         for index in self.all() {
             let Node { name, process: Some(process), .. } = &mut self.nodes[index] else { continue };
-            let (name, Some(status)) = (*name, process.try_wait()?) else { continue };
+            let name = *name;
+            let Some(status) = process.try_wait()? else { continue };
             self.nodes[index].process = None;
             let log = fs::read_to_string(self.log_of(name))?;
-            let message = format!("{name} ended ({status}): {}", log.lines().last().unwrap_or_default());
+            let message = format!("{name} exited ({status}): {}", log.lines().last().unwrap_or_default());
             self.trial.note(&message);
             return match status.signal() {
                 Some(_) => Err(FailureKind::Crashed.because(message)),
@@ -165,17 +176,17 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn status(&self) -> Result<Status> {
-        let output = self.ask("status --json")?;
+        let output = self.run_connected("status --json")?;
         let status: Status = serde_json::from_str(&output.stdout).unwrap_or_default();
         Ok(Status { is_healthy: output.succeeded, ..status })
     }
 
-    /// Runs one of the program's commands against the node that serves clients.
-    pub fn ask(&self, arguments: &str) -> Result<Output> {
+    /// Runs a `liana` command with `--connect` set to the node that serves clients.
+    pub fn run_connected(&self, arguments: &str) -> Result<Output> {
         self.run(&format!("{arguments} --connect 127.0.0.1:{}", self.trial.port))
     }
 
-    /// Runs the program in the trial's folder. A run that outlasts the trial's patience is killed.
+    /// Runs a `liana` command in the trial's folder. The command is killed if it exceeds the trial's timeout.
     pub fn run(&self, arguments: &str) -> Result<Output> {
         let [stdout, stderr] = ["stdout", "stderr"].map(|name| self.trial.path(name));
         let mut command = self.command(arguments);
@@ -206,7 +217,7 @@ impl Drop for Cluster<'_> {
 }
 
 impl Output {
-    pub fn require(self) -> Result<Output> {
+    pub fn require_success(self) -> Result<Output> {
         anyhow::ensure!(self.succeeded, "a command failed: {}", self.stderr.trim());
         Ok(self)
     }

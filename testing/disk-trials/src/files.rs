@@ -1,11 +1,11 @@
-//! Looks at the files of a data folder, with no knowledge of their formats.
+//! Inspects the files of a data folder, with no knowledge of their formats.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-/// The files that are not empty, with their lengths, in order.
+/// The paths and lengths of all nonempty files under the folder, sorted by path.
 pub fn files_under(folder: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     let mut files = Vec::new();
     for entry in fs::read_dir(folder).into_iter().flatten() {
@@ -20,7 +20,8 @@ pub fn files_under(folder: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
     Ok(files)
 }
 
-/// Whether any file ends in a sector of zeros, as one does whose length was saved before its data.
+/// Whether any file ends in a sector of zeros. That happens when a file's length reaches the disk before its
+/// data.
 pub fn has_torn_file(folder: &Path) -> io::Result<bool> {
     let mut sector = [0; 512];
     for (path, length) in files_under(folder)? {

@@ -1,11 +1,20 @@
-//! Tests the promise of no silent loss on real processes, real RocksDB and a real file system.
+//! Tests promise 9, "no silent loss", with real processes, real RocksDB and a real file system.
 //!
-//! The tool shares no code with the server. It runs the `liana` program, writes through a stock Redis client, and
-//! records every acknowledged write in a [ledger]. It then either [damages files](damage) or [cuts the power](power),
-//! and compares what the nodes answer with the ledger.
+//! A *trial* starts the `liana` program, writes through a stock Redis client, and records every acknowledged
+//! write in a [`ledger`]. It then injects a disk fault, and compares the nodes' answers with the ledger.
+//! There are two kinds of trial:
 //!
-//! A seed fixes a trial's cluster, writes and faults. It does not fix the timing, and so not the exact bytes of the
-//! files. The folder of a trial that fails is therefore kept, with the nodes' logs and an account of each step.
+//! - A [`damage`] trial corrupts, truncates or deletes random files. The nodes may then refuse reads, but
+//!   must never answer wrongly, and must report what they have lost.
+//! - A [`power`] trial cuts the power of the nodes' file system. The nodes must then lose nothing at all.
+//!
+//! The tool shares no code with the server, and knows nothing of its file formats.
+//!
+//! A seed fixes a trial's cluster, writes and faults. It does not fix the timing, so the exact bytes of the
+//! files differ between runs. The folder of a failed trial is therefore kept, with the nodes' logs and a
+//! `trial.log` of each step.
+
+#![warn(missing_docs)]
 
 mod client;
 mod cluster;
@@ -24,10 +33,12 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, ValueEnum};
 
+/// Damages the files of real Liana nodes or cuts their power, and checks that no write is silently lost
 #[derive(Parser)]
 struct Arguments {
+    /// The kind of fault to inject
     kind: Kind,
-    /// How many trials to run. A trial of power cuts has three cuts, and three more if it has three voters
+    /// How many trials to run. A power trial has three power cuts, or six if it has three voters
     #[arg(long, default_value_t = 10)]
     trials: u64,
     /// The first trial's seed
@@ -36,22 +47,22 @@ struct Arguments {
     /// How many trials run at once [default: one for each core, up to 16]
     #[arg(long)]
     jobs: Option<NonZero<u16>>,
-    /// The program to test [default: the `liana` beside this one]
+    /// The program to test [default: the `liana` in this program's folder]
     #[arg(long, value_name = "FILE")]
     liana: Option<PathBuf>,
-    /// The first port. Each job takes ten
+    /// The first port to use. Each job uses ten ports
     #[arg(long, default_value_t = 14_000)]
     port: u16,
     /// How long the nodes may take to start, to heal, or to report a loss
     #[arg(long, value_name = "SECONDS", default_value_t = 90)]
-    patience: u64,
+    timeout: u64,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Kind {
     /// Random damage to random files
     Damage,
-    /// Power cuts on ext4. They need root and loop devices, and are skipped without them
+    /// Power cuts on ext4. These trials need root and loop devices, and are skipped otherwise
     Power,
 }
 

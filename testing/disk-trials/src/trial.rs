@@ -13,17 +13,19 @@ use tempfile::TempDir;
 
 /// The lines of the summary under which a trial that passed is counted.
 pub type Outcomes = Vec<String>;
-pub type Verdict<T = ()> = Result<T, Failure>;
+/// The result of a step of a trial. Any error fails the trial.
+pub type TrialResult<T = ()> = Result<T, Failure>;
 
 pub struct Trial {
     pub seed: u64,
     pub program: PathBuf,
     /// The first of the trial's ports.
     pub port: u16,
-    pub patience: Duration,
+    /// How long any one wait may take.
+    pub timeout: Duration,
     folder: TempDir,
-    account: File,
-    began: Instant,
+    log: File,
+    started_at: Instant,
 }
 
 #[derive(Debug)]
@@ -38,7 +40,7 @@ pub enum FailureKind {
     HealthyWhileRefusing,
     NotHealed,
     ShardLost,
-    LossNotNamed,
+    LossNotReported,
     NotRecovered,
     LostMoreThanAnnounced,
     FalseDamage,
@@ -48,10 +50,10 @@ pub enum FailureKind {
 }
 
 impl Trial {
-    pub fn new(seed: u64, program: PathBuf, port: u16, patience: Duration) -> Result<Trial> {
+    pub fn new(seed: u64, program: PathBuf, port: u16, timeout: Duration) -> Result<Trial> {
         let folder = TempDir::with_prefix(format!("liana-trial-{seed}-"))?;
-        let account = File::create(folder.path().join("account"))?;
-        Ok(Trial { seed, program, port, patience, folder, account, began: Instant::now() })
+        let log = File::create(folder.path().join("trial.log"))?;
+        Ok(Trial { seed, program, port, timeout, folder, log, started_at: Instant::now() })
     }
 
     pub fn rng(&self) -> SmallRng {
@@ -62,18 +64,25 @@ impl Trial {
         self.folder.path().join(name)
     }
 
-    /// Adds a line to the account that is kept if the trial fails.
+    /// Adds a line to `trial.log`, which is kept if the trial fails.
     pub fn note(&self, line: impl Display) {
-        _ = writeln!(&self.account, "{:7.2} s  {line}", self.began.elapsed().as_secs_f64());
+        _ = writeln!(&self.log, "{:7.2} s  {line}", self.started_at.elapsed().as_secs_f64());
     }
 
     pub fn keep(self) -> PathBuf {
         self.folder.keep()
     }
 
-    /// Repeats the attempt until it gives a value, or the trial's patience ends.
-    pub fn wait_for<T>(&self, mut attempt: impl FnMut() -> Verdict<Option<T>>) -> Verdict<Option<T>> {
-        let deadline = Instant::now() + self.patience;
+    /// Repeats the test until it is true. Returns false if the trial's timeout ends first.
+    pub fn wait_until(&self, mut test: impl FnMut() -> TrialResult<bool>) -> TrialResult<bool> {
+        let attempt = || if test()? { Ok(Some(())) } else { Ok(None) };
+        Ok(self.wait_for(attempt)?.is_some())
+    }
+
+    /// Repeats the attempt, with backoff, until it returns a value. Returns `None` if the trial's timeout
+    /// ends first.
+    pub fn wait_for<T>(&self, mut attempt: impl FnMut() -> TrialResult<Option<T>>) -> TrialResult<Option<T>> {
+        let deadline = Instant::now() + self.timeout;
         let mut pause = Duration::from_millis(10);
         loop {
             let value = attempt()?;
@@ -93,14 +102,14 @@ impl FailureKind {
 
     pub fn describe(self) -> &'static str {
         match self {
-            FailureKind::WrongAnswer => "an acknowledged write was lost in silence, or read back wrong",
+            FailureKind::WrongAnswer => "an acknowledged write was silently lost, or read back wrong",
             FailureKind::HealthyWhileRefusing => "the status was healthy while reads were refused",
             FailureKind::NotHealed => "the nodes did not heal by themselves",
             FailureKind::ShardLost => "a shard was lost although a majority of its voters had no damage",
-            FailureKind::LossNotNamed => "the nodes neither healed nor named what was lost",
+            FailureKind::LossNotReported => "the nodes neither healed nor reported what was lost",
             FailureKind::NotRecovered => "`liana recover` did not bring the shards back",
             FailureKind::LostMoreThanAnnounced => "`liana recover` lost more than it had announced",
-            FailureKind::FalseDamage => "a power cut was taken for damage",
+            FailureKind::FalseDamage => "a power cut was mistaken for damage",
             FailureKind::NotStarted => "a node that should run would not start, or stopped",
             FailureKind::Crashed => "a node crashed",
             FailureKind::Setup => "the trial could not be set up",

@@ -2,45 +2,58 @@
 
 use crate::replica::{Index, Term};
 
+/// The size of one scenario. These limits make the number of states finite.
 #[derive(Clone, Copy, Debug)]
 pub struct Bounds {
+    /// The name by which the command line selects the scenario.
     pub name: &'static str,
+    /// The state in which the scenario begins.
     pub start: Start,
+    /// The number of replicas in the shard.
     pub voters: usize,
-    /// The highest term, and the longest log, in each history.
+    /// The highest term in each history.
     pub terms: Term,
+    /// The length of the longest log in each history.
     pub entries: Index,
     /// How many messages may be delayed at a time. Any number may be lost.
     pub delayed: usize,
     /// How many restarts may happen, apart from those that faults cause. `None` sets no limit.
     pub restarts: Option<u8>,
+    /// The kinds of fault that may happen.
     pub faults: &'static [Fault],
-    /// A replica is faulty from its fault until it has caught up.
+    /// How many replicas may be faulty at the same time. A replica is faulty from its fault until it has
+    /// caught up.
     pub faulty_at_once: usize,
-    pub faults_in_all: Option<u8>,
+    /// How many faults may happen in one run. `None` sets no limit.
+    pub total_faults: Option<u8>,
     /// Whether the operator may recover the shard, once, at any moment and from any copy.
     pub recovery: bool,
 }
 
+/// The initial state of a scenario.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Start {
     /// Every disk is empty, and the operator has yet to bootstrap the cluster.
     Empty,
-    /// Every replica has caught up, and the primary has just stepped down. Terms and entries count from here.
+    /// Every replica has caught up, and the primary has just stepped down. Terms and entries are counted from
+    /// here.
     Running,
-    /// The operator has just recovered the shard from A's copy, and the other nodes have not heard of that.
+    /// The operator has just recovered the shard from node A's copy, and the other nodes do not know that
+    /// yet.
     Recovered,
 }
 
+/// A way for a replica to lose data that it had synced.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
-    /// The node restarts with an earlier copy of its disk, flags and all, and cannot tell.
+    /// The node restarts with an earlier copy of its whole disk, and cannot detect that.
     OldDisk,
     /// The node restarts with an earlier state of its disk, and notices that synced writes are missing.
     Rollback,
     /// The node restarts with an empty disk.
     Wipe,
-    /// The replica finds unreadable rows and starts again with only its history id. The node's links stay up.
+    /// The replica finds unreadable rows, and is reset to only its history id. The node's connections stay
+    /// open.
     Damage,
 }
 

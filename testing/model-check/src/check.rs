@@ -7,21 +7,26 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::Rules;
 use crate::bounds::Bounds;
-use crate::cluster::{Action, Cluster, Milestone, Shard};
+use crate::cluster::{Action, Cluster, Milestone, ShardModel};
 use crate::properties::Invariant;
 
 /// What a search looks for.
 #[derive(Clone, Copy, Debug)]
 pub enum Goal {
+    /// A state that violates any invariant.
     AnyViolation,
+    /// A state that violates this invariant.
     Violation(Invariant),
+    /// A state that has reached this milestone.
     Example(Milestone),
 }
 
+/// The result of a search or of a set of random walks.
 pub struct Outcome {
-    /// Distinct states, up to the names of the nodes. If nothing was found, these are all that can be reached.
+    /// The number of distinct states visited, ignoring the names of the nodes. If a search found nothing, it
+    /// visited every reachable state.
     pub states: usize,
-    /// The steps to a state that was looked for.
+    /// The steps that lead to the goal, if the goal was found.
     pub trace: Option<Vec<Action>>,
     /// The invariants that fail at the end of the trace.
     pub violated: Vec<Invariant>,
@@ -34,7 +39,7 @@ impl fmt::Display for Outcome {
         };
         write!(
             formatter,
-            "{} states, and {} steps that break {:?}",
+            "{} states, and a trace of {} steps that violates {:?}",
             self.states,
             trace.len(),
             self.violated
@@ -43,27 +48,31 @@ impl fmt::Display for Outcome {
     }
 }
 
-/// With one thread, the trace is a shortest one.
+/// Explores states until it finds the goal or has visited them all. With one thread, the trace is as short as
+/// possible.
 pub fn search(rules: Rules, bounds: Bounds, goal: Goal, threads: usize) -> Outcome {
-    let shard = Shard { rules, bounds, keeps_milestones: matches!(goal, Goal::Example(_)) };
+    let model = ShardModel { rules, bounds, keeps_milestones: matches!(goal, Goal::Example(_)) };
     let checker =
-        Search { shard, goal }.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_bfs().join();
+        Search { model, goal }.checker().threads(threads).finish_when(HasDiscoveries::Any).spawn_bfs().join();
     let path = checker.discovery(GOAL);
     Outcome {
         states: checker.unique_state_count(),
-        violated: path.iter().flat_map(|path| violations(&shard, path.last_state())).collect(),
+        violated: path.iter().flat_map(|path| violations(&model, path.last_state())).collect(),
         trace: path.map(|path| path.into_actions()),
     }
 }
 
-pub(crate) fn violations<'a>(shard: &'a Shard, cluster: &'a Cluster) -> impl Iterator<Item = Invariant> + 'a {
-    Invariant::value_variants().iter().copied().filter(|invariant| !invariant.holds(shard, cluster))
+pub(crate) fn violations<'a>(
+    model: &'a ShardModel,
+    cluster: &'a Cluster,
+) -> impl Iterator<Item = Invariant> + 'a {
+    Invariant::value_variants().iter().copied().filter(|invariant| !invariant.holds(model, cluster))
 }
 
 const GOAL: &str = "goal";
 
 struct Search {
-    shard: Shard,
+    model: ShardModel,
     goal: Goal,
 }
 
@@ -72,25 +81,25 @@ impl Model for Search {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
-        vec![self.shard.initial_state()]
+        vec![self.model.initial_state()]
     }
 
     fn actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {
-        self.shard.possible_actions(cluster, actions);
+        self.model.possible_actions(cluster, actions);
     }
 
     fn next_state(&self, cluster: &Cluster, action: Action) -> Option<Cluster> {
         let mut next = *cluster;
-        self.shard.apply(&mut next, action);
-        (next != *cluster).then_some(next)
+        self.model.apply(&mut next, action);
+        if next == *cluster { None } else { Some(next) }
     }
 
     fn properties(&self) -> Vec<Property<Search>> {
         // The checker ends the search at the first state in which its only property fails.
         vec![Property::always(GOAL, |search: &Search, cluster| match search.goal {
-            Goal::AnyViolation => violations(&search.shard, cluster).next().is_none(),
-            Goal::Violation(invariant) => invariant.holds(&search.shard, cluster),
-            Goal::Example(milestone) => !cluster.record.has_reached(milestone),
+            Goal::AnyViolation => violations(&search.model, cluster).next().is_none(),
+            Goal::Violation(invariant) => invariant.holds(&search.model, cluster),
+            Goal::Example(milestone) => !cluster.ghost.has_reached(milestone),
         })]
     }
 }

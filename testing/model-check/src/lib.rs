@@ -1,23 +1,28 @@
 //! A model of one shard, which a model checker explores in every state that it can reach within given bounds.
 //!
-//! Raft assumes that a disk never forgets. Liana does not, and adds these rules:
+//! Raft assumes that a disk never loses synced data. Liana does not assume that, and adds these rules:
 //!
-//! - A replica that starts is *recovering*, because its disk may be old and it cannot tell. Its vote or
-//!   acknowledgment counts only if every voter gives the same. It stops recovering when it applies an entry that
-//!   carries its boot nonce, or wins an election.
-//! - A replica that *knows* that it has lost data is also *rebuilding*, which it records on its disk. Unanimity
-//!   counts only if the voters that are not rebuilding are a majority.
-//! - Only an operator starts a *history*: by bootstrapping a new cluster, or by recovering from one copy.
+//! - A replica that has just started is *recovering*, because its disk may be old and it cannot tell. Its
+//!   vote or acknowledgment counts only if all voters agree. It stops recovering when it wins an election, or
+//!   when it applies an entry that carries its *boot nonce*: a random number that it drew at its start, which
+//!   proves that the entry is newer than the start.
+//! - A replica that knows that it has lost data is also *rebuilding*, and records that on its disk. Even a
+//!   unanimous decision counts only if the voters that are not rebuilding are a majority.
+//! - Only an operator starts a *history*, either by bootstrapping a new cluster or by recovering from one
+//!   copy.
 //!
 //! The model shares no code with the server. It is small enough to read as a specification:
 //!
-//! - [`replica`] is the protocol: what one replica stores, sends, and does with each message.
-//! - [`cluster`] is the world around the replicas: the network, the faults and the operator.
-//! - [`properties`] says what must always be true, and what must be possible.
-//! - [`Rule`] names each part of the protocol that can be switched off, to show that the checker then objects.
-//! - [`scenarios`] holds the bounds. [`check`] explores them, and [`random_walk`] samples wider ones.
+//! - [`replica`] is the protocol: what one replica stores, what it sends, and how it handles each message.
+//! - [`cluster`] is the environment of the replicas: the network, the faults and the operator.
+//! - [`properties`] holds the invariants, which must be true in every state.
+//! - [`Rule`] names each part of the protocol that can be switched off, to show that an invariant then fails.
+//! - [`scenarios`] holds the bounds. [`check`] explores small scenarios completely, and [`random_walk`]
+//!   samples larger scenarios.
 //!
-//! The server's side of these rules is in `core/store/src/replica`. Whoever changes one must change the other.
+//! The server implements these rules in `core/store`. A change to either must be made in both.
+
+#![warn(missing_docs)]
 
 pub mod bounds;
 pub mod check;

@@ -17,7 +17,7 @@ enum Command {
     Explore {
         #[command(flatten)]
         choice: Choice,
-        /// [default: one for each core]
+        /// How many threads to use [default: one for each core]
         #[arg(long)]
         threads: Option<usize>,
     },
@@ -25,16 +25,17 @@ enum Command {
     Sample {
         #[command(flatten)]
         choice: Choice,
+        /// How many random walks to take through each scenario
         #[arg(long, default_value_t = 200_000)]
         walks: u64,
     },
-    /// Switches off each rule in turn, and prints what goes wrong
+    /// Switches off each rule in turn, and prints a shortest trace that then violates an invariant
     Counterexamples,
 }
 
 #[derive(clap::Args)]
 struct Choice {
-    /// Names from src/scenarios.rs [default: all]
+    /// The scenarios to check, by their names in src/scenarios.rs [default: all]
     scenarios: Vec<String>,
     /// A rule to switch off
     #[arg(long)]
@@ -53,7 +54,8 @@ fn main() -> ExitCode {
             choice.check(&SAMPLED, |rules, bounds| walk(rules, bounds, 0..walks))
         }
         Command::Counterexamples => Rule::value_variants().iter().all(|&rule| {
-            let ((bounds, invariant), rules) = (rule.is_needed_for(), Rules { without: Some(rule) });
+            let (bounds, invariant) = rule.is_needed_for();
+            let rules = Rules { without: Some(rule) };
             let title = format!("{} without {rule:?}", bounds.name);
             report(&title, || search(rules, bounds, Goal::Violation(invariant), 1)).trace.is_some()
         }),

@@ -1,19 +1,19 @@
 //! The parts of the protocol that a check can switch off.
 
-/// Each variant's comment says what the model does *without* the rule.
+/// A rule of the protocol. Each variant's comment says what the model does *without* the rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
     /// A recovering voter's vote counts like any other.
     VoteFilter,
     /// A recovering voter's acknowledgment counts like any other.
     AcknowledgmentFilter,
-    /// A replica stops recovering once it has applied all that some primary has committed.
+    /// A replica stops recovering once it has applied everything that some primary has committed.
     BootNonce,
     /// A replica that is reset without a restart of its node keeps its nonce.
     NewNonceAfterReset,
-    /// A unanimous vote counts however many voters are rebuilding.
+    /// A unanimous vote counts no matter how many voters are rebuilding.
     IntactMajorityVotes,
-    /// A unanimous acknowledgment counts however many voters are rebuilding.
+    /// A unanimous acknowledgment counts no matter how many voters are rebuilding.
     IntactMajorityAcknowledges,
     /// A restart clears the rebuilding flag.
     DurableRebuildingFlag,
@@ -23,12 +23,12 @@ pub enum Rule {
     RefuseSameTermPreVote,
     /// A rebuilding replica takes the commit index from a heartbeat.
     RebuildingIgnoresHeartbeatCommit,
-    /// A rebuilding replica never stands for election.
-    RebuildingMayStand,
+    /// A rebuilding replica never campaigns.
+    RebuildingMayCampaign,
     /// The operator may repeat a bootstrap after an election, as long as no replica has applied an entry.
     BootstrapOnlyBeforeElection,
-    /// A node obeys an order to bootstrap although it has restarted since `liana bootstrap` looked at it.
-    OrderExpiresAtRestart,
+    /// A node obeys a bootstrap request even if it has restarted since `liana bootstrap` inspected it.
+    BootstrapRequestExpiresAtRestart,
     /// The sole voter of an unfinished recovery is not marked as rebuilding when it restarts.
     RecoveryEndsAtRestart,
 }
@@ -36,10 +36,12 @@ pub enum Rule {
 /// The whole protocol, or all of it but one rule.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rules {
+    /// The rule that is switched off, if any.
     pub without: Option<Rule>,
 }
 
 impl Rules {
+    /// Whether the rule is switched on.
     pub fn has(self, rule: Rule) -> bool {
         self.without != Some(rule)
     }

@@ -1,7 +1,7 @@
 //! The scenarios in which the model is explored.
 //!
-//! Each further term, entry, voter or delayed message multiplies the states by about ten. So no scenario is large
-//! in every way, and each spends its states on one question.
+//! Each additional term, entry, voter or delayed message multiplies the number of states by about ten. So no
+//! scenario is large in every dimension, and each scenario is designed to answer one question.
 
 use crate::Rule;
 use crate::bounds::Fault::{self, Damage, OldDisk, Rollback, Wipe};
@@ -22,12 +22,14 @@ pub const ONE_FAULT: Bounds = Bounds {
     restarts: Some(0),
     faults: ANY_FAULT,
     faulty_at_once: 1,
-    faults_in_all: Some(1),
+    total_faults: Some(1),
     recovery: false,
 };
 
+/// One fault, and any number of restarts.
 pub const RESTARTS: Bounds = Bounds { name: "restarts", entries: 1, restarts: None, ..ONE_FAULT };
 
+/// One damaged replica, with a message that can be delayed until after the damage.
 pub const DELAYS: Bounds = Bounds { name: "delays", entries: 1, delayed: 1, faults: &[Damage], ..ONE_FAULT };
 
 /// Any number of replicas lose everything, any number of times.
@@ -35,13 +37,15 @@ pub const DETECTED_LOSSES: Bounds = Bounds {
     name: "detected-losses",
     faults: &[Wipe, Damage],
     faulty_at_once: 3,
-    faults_in_all: None,
+    total_faults: None,
     ..ONE_FAULT
 };
 
+/// A new cluster whose bootstrap may be interrupted by restarts and losses, and may be repeated.
 pub const BOOTSTRAP: Bounds =
     Bounds { name: "bootstrap", start: Start::Empty, entries: 1, restarts: None, ..DETECTED_LOSSES };
 
+/// One fault just after the operator has recovered the shard.
 pub const RECOVERY: Bounds = Bounds { name: "recovery", start: Start::Recovered, terms: 1, ..ONE_FAULT };
 
 const RECOVERY_IN_TWO_TERMS: Bounds =
@@ -53,8 +57,8 @@ pub const SMALL: [Bounds; 6] = [ONE_FAULT, RESTARTS, DELAYS, DETECTED_LOSSES, BO
 /// The scenarios that `make model-check` explores as well.
 pub const LARGE: [Bounds; 12] = [
     RECOVERY_IN_TWO_TERMS,
-    Bounds { name: "one-fault-at-a-time", faults_in_all: None, ..RESTARTS },
-    Bounds { name: "two-faults-in-turn", faults_in_all: Some(2), ..ONE_FAULT },
+    Bounds { name: "one-fault-at-a-time", total_faults: None, ..RESTARTS },
+    Bounds { name: "two-faults-in-turn", total_faults: Some(2), ..ONE_FAULT },
     Bounds { name: "one-fault-and-restarts", restarts: None, ..ONE_FAULT },
     Bounds { name: "one-fault-in-three-terms", terms: 3, ..ONE_FAULT },
     Bounds { name: "one-fault-with-delays", faults: ANY_FAULT, ..DELAYS },
@@ -69,13 +73,13 @@ pub const LARGE: [Bounds; 12] = [
         entries: 1,
         faults: &[Wipe],
         faulty_at_once: 2,
-        faults_in_all: Some(2),
+        total_faults: Some(2),
         ..ONE_FAULT
     },
 ];
 
 const WIDE: Bounds =
-    Bounds { terms: 5, entries: 4, delayed: 2, restarts: None, faults_in_all: None, ..ONE_FAULT };
+    Bounds { terms: 5, entries: 4, delayed: 2, restarts: None, total_faults: None, ..ONE_FAULT };
 const WIDE_LOSSES: Bounds = Bounds { start: Start::Empty, faults: DETECTED_FAULTS, recovery: true, ..WIDE };
 
 /// The scenarios that have too many states to visit, and are sampled by random walks.
@@ -95,13 +99,13 @@ impl Rule {
             Rule::AcknowledgmentFilter => (ONE_FAULT, Invariant::NoContradiction),
             Rule::RefuseSameTermPreVote => (ONE_FAULT, Invariant::OnePrimaryPerTerm),
             Rule::RebuildingIgnoresHeartbeatCommit => (ONE_FAULT, Invariant::NoContradiction),
-            Rule::RebuildingMayStand => (RESTARTS, Invariant::NoDeadlock),
+            Rule::RebuildingMayCampaign => (RESTARTS, Invariant::NoDeadlock),
             Rule::NewNonceAfterReset => (DETECTED_LOSSES, Invariant::NoSilentLoss),
             Rule::IntactMajorityVotes | Rule::IntactMajorityAcknowledges => {
                 (DETECTED_LOSSES, Invariant::NoContradiction)
             }
             Rule::DurableRebuildingFlag => (BOOTSTRAP, Invariant::NoSilentLoss),
-            Rule::OrderExpiresAtRestart | Rule::BootstrapOnlyBeforeElection => {
+            Rule::BootstrapRequestExpiresAtRestart | Rule::BootstrapOnlyBeforeElection => {
                 (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
             }
             Rule::ExplicitBootstrap => (BOOTSTRAP, Invariant::NoSecondHistory),

@@ -151,8 +151,8 @@ mod the_checker_finds_a_counterexample_without {
     }
 
     #[test]
-    fn letting_a_rebuilding_replica_stand() {
-        switch_off(Rule::RebuildingMayStand);
+    fn letting_a_rebuilding_replica_campaign() {
+        switch_off(Rule::RebuildingMayCampaign);
     }
 
     #[test]
@@ -161,8 +161,8 @@ mod the_checker_finds_a_counterexample_without {
     }
 
     #[test]
-    fn the_expiry_of_an_order_to_bootstrap_at_a_restart() {
-        switch_off(Rule::OrderExpiresAtRestart);
+    fn the_expiry_of_a_bootstrap_request_at_a_restart() {
+        switch_off(Rule::BootstrapRequestExpiresAtRestart);
     }
 
     #[test]

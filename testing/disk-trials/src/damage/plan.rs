@@ -4,55 +4,66 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rustix::process::Signal;
 
-use crate::cluster::Shape;
+use crate::cluster::Deployment;
 
 const LEADERS: usize = 3;
+/// The index of the follower, which comes after the leaders.
+const FOLLOWER: usize = LEADERS;
 
+/// Everything that is random about a trial's damage, except the choice of files and bytes.
 #[derive(Debug)]
 pub struct Plan {
-    pub shape: Shape,
-    /// Restarts before the damage. Each turns the write-ahead log into a generation of tables.
+    pub deployment: Deployment,
+    /// How many restarts precede the damage. Each restart turns the write-ahead log into a generation of
+    /// tables.
     pub restarts: usize,
-    /// Large writes before the damage. A few flush the Raft log's buffer; many flush the graph's, and trim the log.
+    /// How many 1 MiB writes precede the damage. A few flush the Raft log's write buffer. Many also flush the
+    /// graph's write buffer, and trim the log.
     pub megabytes: usize,
     /// A leader that is down during the last writes, so that they have only two copies.
-    pub laggard: Option<usize>,
+    pub lagging_leader: Option<usize>,
     /// The nodes whose folders are damaged.
     pub victims: Vec<usize>,
     /// How many times each victim's folder is damaged.
-    pub blows: usize,
-    /// A victim that loses its whole folder instead.
+    pub damage_count: usize,
+    /// A victim whose whole folder is deleted instead.
     pub wiped: Option<usize>,
-    /// What stops the victims before the damage. With `None`, they go on running.
+    /// The signal that stops the victims before the damage. With `None`, they keep running.
     pub signal: Option<Signal>,
-    /// The other nodes are stopped too, so that no follower remembers what was committed.
+    /// Whether the other nodes are stopped too, so that no follower remembers what was committed.
     pub stops_all: bool,
-    /// How often the victims are killed soon after they start, which may be in the middle of a repair.
+    /// How many times the victims are killed soon after they start, which may interrupt a repair.
     pub interruptions: usize,
 }
 
 impl Plan {
     pub fn draw(rng: &mut impl Rng) -> Plan {
-        let shape = if rng.random_ratio(1, 3) { Shape::Lone } else { Shape::ThreeVoters };
+        let deployment =
+            if rng.random_ratio(1, 3) { Deployment::SingleServer } else { Deployment::ThreeVoters };
         let mut victims = vec![0];
-        if shape == Shape::ThreeVoters {
+        if deployment == Deployment::ThreeVoters {
             victims = (0..LEADERS).collect();
             victims.shuffle(rng);
             victims.truncate(pick(rng, &[1, 1, 2, 3, 3]));
         }
         let signal = pick(rng, &[Some(Signal::KILL), Some(Signal::KILL), Some(Signal::TERM), None]);
-        let is_cluster = shape == Shape::ThreeVoters;
-        let wiped = (is_cluster && signal.is_some() && rng.random_ratio(1, 10)).then_some(victims[0]);
+        let is_cluster = deployment == Deployment::ThreeVoters;
+        let wiped =
+            if is_cluster && signal.is_some() && rng.random_ratio(1, 10) { Some(victims[0]) } else { None };
         if is_cluster && rng.random_ratio(1, 8) {
-            victims.push(LEADERS);
+            victims.push(FOLLOWER);
         }
         Plan {
-            shape,
+            deployment,
             restarts: rng.random_range(0..=3),
             megabytes: pick(rng, &[0, 0, 0, 0, 0, 6, 6, 40]),
-            laggard: (is_cluster && rng.random_ratio(1, 4)).then(|| rng.random_range(0..LEADERS)),
+            lagging_leader: if is_cluster && rng.random_ratio(1, 4) {
+                Some(rng.random_range(0..LEADERS))
+            } else {
+                None
+            },
             victims,
-            blows: pick(rng, &[1, 1, 2, 3, 8]),
+            damage_count: pick(rng, &[1, 1, 2, 3, 8]),
             wiped,
             signal,
             stops_all: signal.is_some() && rng.random_bool(0.5),
@@ -62,13 +73,15 @@ impl Plan {
 
     /// Whether every shard keeps an undamaged majority of its voters, and so must heal without an operator.
     pub fn spares_a_majority(&self) -> bool {
-        self.shape == Shape::ThreeVoters && self.damaged_leaders() == 1
+        self.deployment == Deployment::ThreeVoters && self.damaged_leaders() == 1
     }
 
     pub fn describe(&self) -> String {
-        match self.shape {
-            Shape::Lone => self.shape.describe().into(),
-            Shape::ThreeVoters => format!("{}, {} damaged", self.shape.describe(), self.damaged_leaders()),
+        match self.deployment {
+            Deployment::SingleServer => self.deployment.describe().into(),
+            Deployment::ThreeVoters => {
+                format!("{}, {} damaged", self.deployment.describe(), self.damaged_leaders())
+            }
         }
     }
 

@@ -1,26 +1,28 @@
-//! Does what the runbook tells an operator to do about lost shards, and holds `liana recover` to its word.
+//! Recovers lost shards as the runbook instructs, and checks that `liana recover` loses no more than it
+//! announces.
 //!
-//! For each shard, the command names the copy that it chose, how far that copy had come, and which ranges of ids it
-//! could not read. Only writes after that point, and items in those ranges, may be lost.
+//! For each shard, the command reports which copy it chose, which version that copy had reached, and which
+//! ranges of ids it could not read. Only the writes after that version, and the items in those ranges, may be
+//! lost.
 
 use serde::Deserialize;
 
 use crate::cluster::{CATALOG, Cluster};
 use crate::ledger::{Difference, Id, Item, Version};
-use crate::trial::{FailureKind, Verdict};
-use crate::workload::{Loader, define_types, other_side};
+use crate::trial::{FailureKind, TrialResult};
+use crate::workload::{Loader, define_types, inverse_of};
 
-/// From best to worst.
+/// How a trial that passed ended, ordered from best to worst.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Ending {
+pub enum RecoveryOutcome {
     Healed,
     RecoveredWhole,
     RecoveredWithLoss,
     StartedEmpty,
 }
 
-/// The parts of the output of `liana recover --json` that say what may be lost. They are declared again here, so that
-/// the judge shares no code with the server.
+/// The parts of the output of `liana recover --json` that say what may be lost. These types are declared
+/// again here, so that the trials share no code with the server.
 #[derive(Deserialize)]
 struct Report {
     steps: Vec<Step>,
@@ -28,11 +30,11 @@ struct Report {
 
 #[derive(Deserialize)]
 struct Step {
-    copy: Copy,
+    copy: ShardCopy,
 }
 
 #[derive(Deserialize)]
-struct Copy {
+struct ShardCopy {
     shard: u16,
     position: Position,
     unapplied: u64,
@@ -54,20 +56,20 @@ enum Unreadable {
     Unverified,
 }
 
-impl Ending {
+impl RecoveryOutcome {
     pub fn describe(self) -> &'static str {
         match self {
-            Ending::Healed => "served everything without an operator",
-            Ending::RecoveredWhole => "refused; recovered with nothing lost",
-            Ending::RecoveredWithLoss => "refused; recovered, and lost only what was announced",
-            Ending::StartedEmpty => "refused; no copy of some shard was left, as announced",
+            RecoveryOutcome::Healed => "served everything without an operator",
+            RecoveryOutcome::RecoveredWhole => "refused; recovered with nothing lost",
+            RecoveryOutcome::RecoveredWithLoss => "refused; recovered, and lost only what was announced",
+            RecoveryOutcome::StartedEmpty => "refused; no copy of some shard was left, as announced",
         }
     }
 }
 
-impl Copy {
+impl ShardCopy {
     /// The version up to which the item's writes must survive.
-    fn keeps(&self, item: Item) -> Version {
+    fn surviving_version(&self, item: Item) -> Version {
         let may_hold = |part: &Unreadable| match *part {
             Unreadable::Items { first, last } => (first..=last).contains(&item.id()),
             Unreadable::Links { first, last } => {
@@ -84,8 +86,9 @@ impl Copy {
     }
 }
 
-/// Returns whether the writes were made. The scrub may find more of the damage at any time, and so lose a shard.
-pub fn unless_lost(writes: Verdict) -> Verdict<bool> {
+/// Returns whether the writes succeeded. A lost shard is not a failure here, because the scrub may find more
+/// of the damage at any time.
+pub fn succeeded_unless_lost(writes: TrialResult) -> TrialResult<bool> {
     match writes {
         Err(failure) if failure.kind == FailureKind::ShardLost => Ok(false),
         other => other.map(|()| true),
@@ -93,52 +96,58 @@ pub fn unless_lost(writes: Verdict) -> Verdict<bool> {
 }
 
 /// Recovers every lost shard, and lets the ledger allow the losses that were announced.
-pub fn recover(cluster: &Cluster, loader: &mut Loader) -> Verdict<Ending> {
-    cluster.trial.note(cluster.ask("recover")?.stdout);
-    // The command changes nothing while a leader is too busy with a repair to list its copies.
-    let order = || {
-        let output = cluster.ask("recover --all --empty --accept-loss --json")?;
-        Ok(Some(output).filter(|output| !output.stderr.contains("--ignore-unreachable")))
+pub fn recover(cluster: &Cluster, loader: &mut Loader) -> TrialResult<RecoveryOutcome> {
+    cluster.trial.note(cluster.run_connected("recover")?.stdout);
+    // While a leader is too busy with a repair to list its copies, the command changes nothing and suggests
+    // `--ignore-unreachable`. Retry until every leader has answered.
+    let attempt = || {
+        let output = cluster.run_connected("recover --all --empty --accept-loss --json")?;
+        if output.stderr.contains("--ignore-unreachable") { Ok(None) } else { Ok(Some(output)) }
     };
-    let output = cluster.trial.wait_for(order)?;
+    let output = cluster.trial.wait_for(attempt)?;
     let output =
         output.ok_or_else(|| FailureKind::NotRecovered.because("a leader never listed its copies"))?;
     cluster.trial.note(&output.stdout);
-    // More damage may come to light meanwhile. The next verdict then finds the shard lost, and this runs again.
+    // More damage may be found during the recovery. The next check then finds the shard lost, and recovers it
+    // again.
     let must_repeat = output.stderr.contains("run `liana recover` again");
     if !output.succeeded && !must_repeat {
         return Err(FailureKind::NotRecovered.because(output.stderr.trim()));
     }
     let Report { steps } = serde_json::from_str(&output.stdout)?;
     for Step { copy } in &steps {
-        loader.allow_loss(copy.shard, |item| copy.keeps(item));
+        loader.allow_loss(copy.shard, |item| copy.surviving_version(item));
     }
     // The link types may be among the losses.
     if steps.iter().any(|step| step.copy.shard == CATALOG) {
-        unless_lost(define_types(cluster))?;
+        succeeded_unless_lost(define_types(cluster))?;
     }
     Ok(if steps.iter().any(|step| step.copy.is_empty()) {
-        Ending::StartedEmpty
+        RecoveryOutcome::StartedEmpty
     } else {
-        Ending::RecoveredWhole
+        RecoveryOutcome::RecoveredWhole
     })
 }
 
-/// Takes what survived as the truth from now on, and repairs the links that have lost one side.
-pub fn accept_losses(cluster: &Cluster, loader: &mut Loader, lost: Vec<Difference>) -> Verdict<Ending> {
+/// Makes the surviving data the ledger's new baseline, and repairs the links that have lost their inverse.
+pub fn accept_losses(
+    cluster: &Cluster,
+    loader: &mut Loader,
+    lost: Vec<Difference>,
+) -> TrialResult<RecoveryOutcome> {
     cluster.trial.note(format!("{} objects and links have lost writes", lost.len()));
     loader.ledger.forbid_losses();
     for difference in &lost {
-        loader.ledger.restart_from(difference.cell, difference.found);
+        loader.ledger.restart_from(difference.register, difference.found);
     }
     // The repair may make either side agree with the other.
-    for Difference { cell, found, .. } in &lost {
-        if let Some(other) = other_side(*cell) {
-            loader.ledger.record_unacknowledged(*cell, loader.ledger.last_acknowledged(other));
+    for Difference { register, found, .. } in &lost {
+        if let Some(other) = inverse_of(*register) {
+            loader.ledger.record_unacknowledged(*register, loader.ledger.last_acknowledged(other));
             loader.ledger.record_unacknowledged(other, *found);
         }
     }
-    let repair = cluster.ask("check --repair")?;
+    let repair = cluster.run_connected("check --repair")?;
     cluster.trial.note(format!("{}{}", repair.stdout, repair.stderr));
-    Ok(if lost.is_empty() { Ending::RecoveredWhole } else { Ending::RecoveredWithLoss })
+    Ok(if lost.is_empty() { RecoveryOutcome::RecoveredWhole } else { RecoveryOutcome::RecoveredWithLoss })
 }

@@ -1,45 +1,47 @@
-//! Reads every item of the ledger back.
+//! Reads back every item in the ledger, and compares each answer with what was written.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
 use redis::{Cmd, cmd, from_redis_value};
 
-use super::{Cell, History, Id, Item, Ledger, State, Value, Version};
+use super::{Id, Item, Ledger, Register, State, Value, Version, WriteHistory};
 use crate::client::{Client, is_refusal};
-use crate::trial::{FailureKind, Verdict};
+use crate::trial::{FailureKind, TrialResult};
 
-/// No list is longer.
+/// The limit for reading a list. No list in the workload is longer.
 const LIMIT: usize = 10_000;
 
 type Links = Vec<(Id, u64, Vec<u8>)>;
 
+/// The reads of one read-back that did not simply return the expected value.
 #[derive(Default)]
 pub struct Audit {
-    /// Each with its error.
+    /// The items whose reads were refused, each with its error.
     pub refused: BTreeMap<Item, String>,
-    /// Cells whose state the ledger does not allow.
+    /// The registers whose state the ledger does not allow.
     pub differences: Vec<Difference>,
-    /// Cells that have lost writes, as a recovery announced that they might.
+    /// The registers that have lost writes, within the loss that a recovery announced.
     pub announced: Vec<Difference>,
     /// Answers that no loss can explain, such as a list whose count is not its length.
     pub malformed: Vec<String>,
 }
 
+/// A register whose state is not the result of its last write.
 pub struct Difference {
-    pub cell: Cell,
+    pub register: Register,
     pub found: State,
-    history: History,
+    history: WriteHistory,
 }
 
 impl Ledger {
-    /// Without `fresh`, the reads have no options, and so may lag behind the last writes.
+    /// Reads every item. Unless `fresh` is true, the reads have no options and so may miss the latest writes.
     pub fn audit(&self, client: &mut Client, fresh: bool) -> Audit {
         let commands: Vec<_> = self.items.keys().map(|&item| read(item, fresh)).collect();
         let mut audit = Audit::default();
-        for ((&item, cells), reply) in self.items.iter().zip(client.pipeline(&commands)) {
+        for ((&item, registers), reply) in self.items.iter().zip(client.pipeline(&commands)) {
             match reply.and_then(|reply| parse(item, reply)) {
-                Ok(found) => audit.compare(item, cells, &found),
+                Ok(found) => audit.compare(item, registers, &found),
                 Err(error) if is_refusal(&error) => _ = audit.refused.insert(item, error),
                 Err(error) => audit.malformed.push(format!("{item:?}: {error}")),
             }
@@ -49,7 +51,7 @@ impl Ledger {
 }
 
 fn read(item: Item, fresh: bool) -> Cmd {
-    let option = fresh.then_some("FRESH");
+    let option = if fresh { Some("FRESH") } else { None };
     match item {
         Item::Object(id) => cmd("OBJ.GET").arg((id, option)).take(),
         Item::List(id, kind) => cmd("LINK.RANGE").arg((id, kind, 0, LIMIT, option)).take(),
@@ -57,12 +59,12 @@ fn read(item: Item, fresh: bool) -> Cmd {
 }
 
 fn parse(item: Item, reply: redis::Value) -> Result<BTreeMap<Id, Value>, String> {
-    let garbled = |error| format!("a garbled reply: {error}");
+    let malformed = |error| format!("a malformed reply: {error}");
     if let Item::Object(_) = item {
-        let object: Option<(Version, String, Vec<u8>)> = from_redis_value(reply).map_err(garbled)?;
+        let object: Option<(Version, String, Vec<u8>)> = from_redis_value(reply).map_err(malformed)?;
         return Ok(object.into_iter().map(|(_, _, data)| (0, Value::new(0, &data))).collect());
     }
-    let (_, count, links): (Version, usize, Links) = from_redis_value(reply).map_err(garbled)?;
+    let (_, count, links): (Version, usize, Links) = from_redis_value(reply).map_err(malformed)?;
     let found: BTreeMap<_, _> =
         links.iter().map(|(id2, time, data)| (*id2, Value::new(*time, data))).collect();
     if count != links.len() || count != found.len() {
@@ -75,21 +77,22 @@ fn parse(item: Item, reply: redis::Value) -> Result<BTreeMap<Id, Value>, String>
 }
 
 impl Audit {
-    fn compare(&mut self, item: Item, cells: &BTreeMap<Id, History>, found: &BTreeMap<Id, Value>) {
-        let never_written = History::default();
-        for id2 in cells.keys().chain(found.keys()).collect::<BTreeSet<_>>() {
-            let (history, found) = (cells.get(id2).unwrap_or(&never_written), found.get(id2).copied());
+    fn compare(&mut self, item: Item, registers: &BTreeMap<Id, WriteHistory>, found: &BTreeMap<Id, Value>) {
+        let never_written = WriteHistory::default();
+        for id2 in registers.keys().chain(found.keys()).collect::<BTreeSet<_>>() {
+            let history = registers.get(id2).unwrap_or(&never_written);
+            let found = found.get(id2).copied();
             if history.is_current(found) {
                 continue;
             }
             let list =
                 if history.may_go_back_to(found) { &mut self.announced } else { &mut self.differences };
-            list.push(Difference { cell: (item, *id2), found, history: history.clone() });
+            list.push(Difference { register: (item, *id2), found, history: history.clone() });
         }
     }
 
-    /// Fails if any answer was wrong. Refusals are left to the caller.
-    pub fn require_right(self) -> Verdict<Audit> {
+    /// Fails if any answer was wrong. The caller decides whether the refusals are acceptable.
+    pub fn require_correct(self) -> TrialResult<Audit> {
         let wrong = self.malformed.len() + self.differences.len();
         match self.malformed.first().cloned().or(self.differences.first().map(Difference::to_string)) {
             Some(first) => Err(FailureKind::WrongAnswer.because(format!("{wrong} in all, such as {first}"))),
@@ -111,12 +114,15 @@ impl Display for Difference {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let writes = &self.history.acknowledged;
         let shown = match writes.iter().rposition(|write| write.1 == self.found) {
-            Some(place) => format!("is as after write {}", place + 1),
+            Some(index) => format!("has the value of write {}", index + 1),
             None if self.found.is_none() => "is absent".into(),
             None => "has a value that was never written".into(),
         };
         let versions: Vec<_> = writes.iter().map(|write| write.0).collect();
-        write!(formatter, "{:?} {shown}; the writes had versions up to {versions:?}", self.cell)?;
-        self.history.kept.map_or(Ok(()), |kept| write!(formatter, ", and those up to {kept} were to be kept"))
+        write!(formatter, "{:?} {shown}; the writes had versions up to {versions:?}", self.register)?;
+        if let Some(kept) = self.history.kept {
+            write!(formatter, ", and the writes up to version {kept} had to survive")?;
+        }
+        Ok(())
     }
 }

@@ -1,8 +1,8 @@
-//! The record of what was written, and so of what each read may answer.
+//! The ledger records what was written, and so decides what each read may return.
 //!
-//! The unit of the record is a *cell*: an object, or one link of one list. A cell keeps every value that it has been
-//! given, so that after a recovery the judge can tell an announced step back from a value that nobody wrote. It also
-//! keeps the values of writes that got no acknowledgment, which a read may show or not.
+//! The ledger tracks *registers*. A register is an object, or one link of one list. Each register keeps every
+//! value that it was given, so that after a recovery the checker can tell an announced rollback from a value
+//! that nobody wrote. It also keeps the values of unacknowledged writes, which a read may or may not show.
 
 mod audit;
 
@@ -13,38 +13,41 @@ pub use audit::{Audit, Difference};
 pub type Id = u64;
 pub type Version = u64;
 
-/// What one read asks for.
+/// An object or a list, which is what one read returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Item {
     Object(Id),
     List(Id, &'static str),
 }
 
-/// The second id is that of a link's other end, and 0 for an object.
-pub type Cell = (Item, Id);
+/// An item, and the id2 of a link within that item. For an object, the id2 is 0.
+pub type Register = (Item, Id);
 
-/// `None` stands for an absent object or link.
+/// The content of a register. `None` means that the object or link is absent.
 pub type State = Option<Value>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Value {
-    /// It is 0 for an object.
+    /// The link's time, or 0 for an object.
     pub time: u64,
+    /// A hash of the data.
     pub digest: u64,
 }
 
+/// The writes to one register.
 #[derive(Clone, Debug, Default)]
-pub struct History {
-    /// Oldest first. Each state had been written by the time that the cell's shard reached the version beside it.
+pub struct WriteHistory {
+    /// Oldest first. Each state had been written by the time that the register's shard reached the paired
+    /// version.
     acknowledged: Vec<(Version, State)>,
     unacknowledged: Vec<State>,
-    /// A recovery has announced that the writes above this version may be lost.
+    /// If this is set, a recovery has announced that the writes above this version may be lost.
     kept: Option<Version>,
 }
 
 #[derive(Default)]
 pub struct Ledger {
-    items: BTreeMap<Item, BTreeMap<Id, History>>,
+    items: BTreeMap<Item, BTreeMap<Id, WriteHistory>>,
 }
 
 impl Item {
@@ -60,46 +63,48 @@ impl Value {
     }
 }
 
-impl History {
+impl WriteHistory {
     /// Whether a read may show this state if nothing has been lost.
     fn is_current(&self, state: State) -> bool {
         self.last_acknowledged() == state || self.unacknowledged.contains(&state)
     }
 
-    /// Whether a loss that was announced would leave this state.
+    /// Whether the announced loss can have left this state.
     fn may_go_back_to(&self, state: State) -> bool {
         let Some(kept) = self.kept else { return false };
         let (safe, exposed) =
-            self.acknowledged.split_at(self.acknowledged.partition_point(|it| it.0 <= kept));
-        safe.last().and_then(|it| it.1) == state || exposed.iter().any(|it| it.1 == state)
+            self.acknowledged.split_at(self.acknowledged.partition_point(|write| write.0 <= kept));
+        safe.last().and_then(|write| write.1) == state || exposed.iter().any(|write| write.1 == state)
     }
 
     fn last_acknowledged(&self) -> State {
-        self.acknowledged.last().and_then(|it| it.1)
+        self.acknowledged.last().and_then(|write| write.1)
     }
 }
 
 impl Ledger {
-    pub fn record_acknowledged(&mut self, cell: Cell, version: Version, state: State) {
-        let history = self.history(cell);
-        // A delete that finds nothing answers with an old version, or 0.
+    pub fn record_acknowledged(&mut self, register: Register, version: Version, state: State) {
+        let history = self.history(register);
+        // A delete that finds nothing returns an old version, or 0. Keep the list sorted by version
+        // regardless.
         let version = history.acknowledged.last().map_or(version, |last| version.max(last.0));
         history.acknowledged.push((version, state));
         history.unacknowledged.clear();
     }
 
-    pub fn record_unacknowledged(&mut self, cell: Cell, state: State) {
-        self.history(cell).unacknowledged.push(state);
+    pub fn record_unacknowledged(&mut self, register: Register, state: State) {
+        self.history(register).unacknowledged.push(state);
     }
 
-    pub fn last_acknowledged(&self, (item, id2): Cell) -> State {
+    pub fn last_acknowledged(&self, (item, id2): Register) -> State {
         self.items.get(&item)?.get(&id2)?.last_acknowledged()
     }
 
-    /// Lets each item lose its writes above the version that `kept` gives for it, if it gives one.
+    /// Allows each item to lose its writes above the version that `kept` returns. `None` allows no further
+    /// loss.
     pub fn allow_loss(&mut self, kept: impl Fn(Item) -> Option<Version>) {
-        for (&item, cells) in &mut self.items {
-            for history in cells.values_mut() {
+        for (&item, registers) in &mut self.items {
+            for history in registers.values_mut() {
                 history.kept = history.kept.into_iter().chain(kept(item)).min();
             }
         }
@@ -109,12 +114,12 @@ impl Ledger {
         self.items.values_mut().flat_map(BTreeMap::values_mut).for_each(|history| history.kept = None);
     }
 
-    /// Takes the state that a recovery has left as the cell's first and only one.
-    pub fn restart_from(&mut self, cell: Cell, state: State) {
-        self.history(cell).acknowledged = vec![(0, state)];
+    /// Replaces the register's acknowledged writes with the state that a recovery left.
+    pub fn restart_from(&mut self, register: Register, state: State) {
+        self.history(register).acknowledged = vec![(0, state)];
     }
 
-    fn history(&mut self, (item, id2): Cell) -> &mut History {
+    fn history(&mut self, (item, id2): Register) -> &mut WriteHistory {
         self.items.entry(item).or_default().entry(id2).or_default()
     }
 }
@@ -125,12 +130,12 @@ mod tests {
 
     #[test]
     fn only_the_writes_above_the_announced_version_may_be_undone() {
-        let [first, second, third, stranger] = [1, 2, 3, 4].map(|time| Some(Value::new(time, b"")));
+        let [first, second, third, never_written] = [1, 2, 3, 4].map(|time| Some(Value::new(time, b"")));
         let allowed = |kept| {
             let acknowledged = vec![(10, first), (20, second), (30, third)];
-            let history = History { acknowledged, kept, ..History::default() };
-            [None, first, second, third, stranger]
-                .map(|it| history.is_current(it) || history.may_go_back_to(it))
+            let history = WriteHistory { acknowledged, kept, ..WriteHistory::default() };
+            [None, first, second, third, never_written]
+                .map(|state| history.is_current(state) || history.may_go_back_to(state))
         };
         assert_eq!(allowed(None), [false, false, false, true, false]);
         assert_eq!(allowed(Some(20)), [false, false, true, true, false]);

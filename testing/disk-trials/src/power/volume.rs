@@ -16,7 +16,7 @@ const SHUTDOWN: Opcode = opcode::read::<u32>(b'X', 125);
 const NO_LOG_FLUSH: u32 = 2;
 const UNMOUNT_ATTEMPTS: usize = 100;
 
-/// It has ext4's default options, and is unmounted when dropped.
+/// A mounted ext4 image with the default options. It is unmounted when it is dropped.
 pub struct Volume {
     image: PathBuf,
     pub root: PathBuf,
@@ -32,12 +32,13 @@ impl Volume {
         Ok(volume)
     }
 
-    /// From now on nothing reaches the disk, and every write and sync fails.
+    /// Shuts the file system down. Nothing more reaches the disk, and every later write and sync fails.
     #[allow(unsafe_code)]
     pub fn cut_power(&self) -> Result<()> {
         let root = File::open(&self.root)?;
         ensure!(root.metadata()?.dev() != self.image.metadata()?.dev(), "the image is not mounted");
-        // SAFETY: this request reads one u32 through its pointer, although its number says that it writes one.
+        // SAFETY: this request reads one u32 through its pointer, although its number says that it writes
+        // one.
         unsafe { ioctl(&root, Setter::<SHUTDOWN, u32>::new(NO_LOG_FLUSH)) }.context("cannot shut ext4 down")
     }
 
@@ -51,7 +52,8 @@ impl Volume {
         run(Command::new("mount").args(["-o", "loop"]).arg(&self.image).arg(&self.root))
     }
 
-    /// A child that another trial is starting holds this process's open files for a moment.
+    /// Retries for a while, because a child process that another trial is spawning briefly inherits this
+    /// process's open files.
     fn unmount(&self) -> Result<()> {
         let unmount = || run(Command::new("umount").arg(&self.root));
         for _ in 0..UNMOUNT_ATTEMPTS {

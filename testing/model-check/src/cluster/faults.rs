@@ -1,12 +1,12 @@
-//! Restarts, which lose nothing that was synced and may happen any number of times, and faults, which lose data.
+//! Restarts, which lose nothing that was synced, and faults, which lose synced data.
 
-use super::{Action, Cluster, Milestone, Shard};
+use super::{Action, Cluster, Milestone, ShardModel};
 use crate::Rule;
 use crate::bounds::Fault;
-use crate::node_set::Node;
+use crate::node_set::{Node, NodeSet};
 use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica, Role};
 
-impl Shard {
+impl ShardModel {
     pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
         let Replica { disk, role, .. } = cluster.replica(node);
         if self.bounds.restarts.is_none_or(|limit| cluster.restarts_so_far < limit) {
@@ -15,7 +15,7 @@ impl Shard {
                 actions.push(Action::PowerCut(node));
             }
         }
-        if self.bounds.faults_in_all.is_some_and(|limit| cluster.faults_so_far == limit) {
+        if self.bounds.total_faults.is_some_and(|limit| cluster.faults_so_far == limit) {
             return;
         }
         if cluster.old_disk.is_none() && self.bounds.faults.iter().any(|fault| fault.needs_old_disk()) {
@@ -29,16 +29,18 @@ impl Shard {
     }
 
     pub(super) fn fail(&self, cluster: &mut Cluster, node: Node, fault: Fault) {
-        // A node that has set a damaged copy aside declines to bootstrap. The server keeps no copy that is empty,
-        // so for a replica with no entries yet this is an assumption. See journal/model-checking.md.
+        // A node that has quarantined a damaged copy declines to bootstrap. The server does not keep an empty
+        // copy, so for a replica with no entries the model assumes this. See journal/model-checking.md.
         if fault == Fault::Damage {
-            cluster.bootstrap_orders.set(node, false);
+            cluster.bootstrap_requests.set(node, false);
         }
         match fault {
             Fault::OldDisk | Fault::Rollback => {
                 let (_, disk) = cluster.old_disk.take().expect("the disk was copied");
                 self.restart(cluster, node, disk);
-                cluster.replicas[node.index()].disk.rebuilding |= fault == Fault::Rollback;
+                if fault == Fault::Rollback {
+                    cluster.replicas[node.index()].disk.rebuilding = true;
+                }
             }
             Fault::Wipe if self.rules.has(Rule::ExplicitBootstrap) => {
                 self.restart(cluster, node, Disk::empty(History::None))
@@ -46,15 +48,16 @@ impl Shard {
             Fault::Wipe => self.restart(cluster, node, Disk::bootstrapped()),
             Fault::Damage => self.reset(cluster, node, Disk::empty(cluster.replica(node).disk.history)),
         }
-        cluster.record.reach(Milestone::DataLost);
-        // What no bound limits is not counted, since the count would only multiply the states.
+        cluster.ghost.reach(Milestone::DataLost);
+        // Faults are counted only if a bound limits them, because a count multiplies the number of states.
         if self.bounds.faulty_at_once < self.bounds.voters {
             cluster.faulty.set(node, true);
         }
-        if let Some(limit) = self.bounds.faults_in_all {
+        if let Some(limit) = self.bounds.total_faults {
             cluster.faults_so_far += 1;
             if cluster.faults_so_far == limit {
-                (cluster.old_disk, cluster.faulty) = Default::default();
+                cluster.old_disk = None;
+                cluster.faulty = NodeSet::default();
             }
         }
     }
@@ -62,7 +65,9 @@ impl Shard {
     pub(super) fn restart_without_fault(&self, cluster: &mut Cluster, node: Node, unsynced_entries: Index) {
         let mut disk = cluster.replica(node).disk;
         disk.log = disk.prefix(disk.last_index() - unsynced_entries);
-        cluster.restarts_so_far += u8::from(self.bounds.restarts.is_some());
+        if self.bounds.restarts.is_some() {
+            cluster.restarts_so_far += 1;
+        }
         self.restart(cluster, node, disk);
     }
 
@@ -70,16 +75,17 @@ impl Shard {
         if !self.rules.has(Rule::DurableRebuildingFlag) && disk.history != History::None {
             disk.rebuilding = false;
         }
-        // The disk may be older than the return of the other voters, and a sole voter would elect itself.
+        // The disk may date from before the other voters were restored, and a sole voter would then elect
+        // itself.
         if disk.membership == Membership::SoleVoter && self.rules.has(Rule::RecoveryEndsAtRestart) {
             disk.rebuilding = true;
         }
         cluster.replicas[node.index()] = Replica::start(disk);
         cluster.outdate_nonce(node);
-        cluster.break_links(node);
-        cluster.record.note_restart(node);
-        if self.rules.has(Rule::OrderExpiresAtRestart) {
-            cluster.bootstrap_orders.set(node, false);
+        cluster.break_connections(node);
+        cluster.ghost.note_restart(node);
+        if self.rules.has(Rule::BootstrapRequestExpiresAtRestart) {
+            cluster.bootstrap_requests.set(node, false);
         }
     }
 
@@ -93,10 +99,14 @@ impl Shard {
 }
 
 impl Cluster {
-    /// The node has drawn a new nonce, which no existing entry or message carries.
+    /// Gives the node a new boot nonce, by marking every existing copy of its nonce as outdated.
     pub(super) fn outdate_nonce(&mut self, node: Node) {
         let outdate_log = |log: &mut Log| log.iter_mut().for_each(|entry| entry.nonces.set(node, false));
-        let outdate = |nonce: &mut Option<Nonce>| *nonce = nonce.and(Some(Nonce::Outdated));
+        let outdate = |nonce: &mut Option<Nonce>| {
+            if nonce.is_some() {
+                *nonce = Some(Nonce::Outdated);
+            }
+        };
         for replica in &mut self.replicas {
             outdate_log(&mut replica.disk.log);
             outdate(&mut replica.progress[node.index()].recovering);

@@ -1,13 +1,14 @@
-//! The world around the replicas: a state of the whole cluster, and every step that leads out of it.
+//! The environment of the replicas: the state of the whole cluster, and every step that can change that
+//! state.
 
 mod faults;
+mod ghost;
 mod network;
 mod operator;
-mod record;
 mod symmetry;
 
-pub use network::Fate;
-pub use record::{Milestone, Record};
+pub use ghost::{GhostState, Milestone};
+pub use network::Delivery;
 use tinyvec::ArrayVec;
 
 use crate::bounds::{Bounds, Fault, Start};
@@ -15,79 +16,113 @@ use crate::node_set::{MAX_NODES, Node, NodeSet};
 use crate::replica::{Config, Disk, History, Message, Replica, Request, Role};
 use crate::{Rule, Rules};
 
+/// The capacity for delayed messages. No scenario may allow more.
 pub const MAX_DELAYED: usize = 2;
 
+/// One atomic step of the model. A trace is a list of these steps.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
+    /// The node's election timeout fires.
     TimeOut(Node),
     /// A whole round of pre-votes, with no message lost or delayed.
     AskAllForPreVotes(Node),
+    /// A primary appends an entry to its log.
     Propose(Node),
+    /// The sole voter of a recovered shard appends the entry that makes every node a voter again.
     RestoreVoters(Node),
+    /// A replica sends a request.
     Send {
+        /// The sender.
         from: Node,
+        /// The receiver.
         to: Node,
+        /// What the sender asks.
         request: Request,
-        fate: Fate,
+        /// What the network does with the request and its reply.
+        delivery: Delivery,
     },
+    /// The network delivers a delayed message.
     Deliver {
+        /// The sender of the delayed message.
         from: Node,
+        /// The receiver.
         to: Node,
-        fate: Fate,
+        /// What the network does with the reply.
+        delivery: Delivery,
     },
+    /// The network drops a delayed message.
     Lose {
+        /// The sender of the delayed message.
         from: Node,
+        /// The node that never receives it.
         to: Node,
     },
     /// A node learns of a later history from a peer's status report, or from a follower.
-    HearOf(Node, History),
+    LearnHistory(Node, History),
+    /// The node restarts with its disk intact.
     Restart(Node),
     /// A primary restarts without its last entry, which it had sent but not yet synced.
     PowerCut(Node),
-    /// Saves the disk that a later fault will bring back.
+    /// The node's disk is copied, so that a later fault can restore the copy.
     CopyDisk(Node),
+    /// The node suffers a fault.
     Fail(Node, Fault),
-    OrderBootstrap,
+    /// `liana bootstrap` finds the cluster new, and sends a bootstrap request to every node.
+    RequestBootstrap,
+    /// The node receives its bootstrap request.
     Bootstrap(Node),
+    /// The operator runs `liana recover`, and chooses this node's copy.
     Recover(Node),
 }
 
-/// [`symmetry`] implements `Hash`, by which the checker tells states apart.
+/// One state of the model. The `symmetry` module implements `Hash`, by which the checker tells states apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cluster {
+    /// The replica of each node.
     pub replicas: ArrayVec<[Replica; MAX_NODES]>,
+    /// The messages that the network is holding back, at most one for each sender and receiver.
     pub delayed: ArrayVec<[Message; MAX_DELAYED]>,
-    /// For each node, the peers that have restarted without its noticing yet.
-    broken_links: [NodeSet; MAX_NODES],
+    /// For each node, the peers whose restart the node has not noticed yet.
+    broken_connections: [NodeSet; MAX_NODES],
+    /// The copy that [`Action::CopyDisk`] made, and the node that it belongs to.
     old_disk: Option<(Node, Disk)>,
     /// The nodes that have lost data and have not caught up since.
     faulty: NodeSet,
     faults_so_far: u8,
     restarts_so_far: u8,
-    /// The nodes to which an order to bootstrap is on its way.
-    bootstrap_orders: NodeSet,
-    pub record: Record,
+    /// The nodes to which a bootstrap request is in flight.
+    bootstrap_requests: NodeSet,
+    /// The facts about the past that the invariants need.
+    pub ghost: GhostState,
 }
 
 /// One model: the protocol, and the bounds within which it is explored.
 #[derive(Clone, Copy, Debug)]
-pub struct Shard {
+pub struct ShardModel {
+    /// The protocol rules that are switched on.
     pub rules: Rules,
+    /// The scenario.
     pub bounds: Bounds,
-    /// Milestones multiply the states, so only the search for examples of progress keeps them.
+    /// Whether states remember their milestones. Milestones multiply the states, so only a search for a
+    /// milestone keeps them.
     pub keeps_milestones: bool,
 }
 
-impl Shard {
+impl ShardModel {
+    /// All nodes of the scenario.
     pub fn nodes(&self) -> NodeSet {
         NodeSet::first(self.bounds.voters)
     }
 
+    /// The configuration of the replica on node `me`.
     pub fn config(&self, me: Node) -> Config {
         Config { me, nodes: self.nodes(), rules: self.rules }
     }
 
+    /// The state from which every trace starts.
     pub fn initial_state(&self) -> Cluster {
+        assert!(self.bounds.voters <= MAX_NODES, "the scenario has too many voters");
+        assert!(self.bounds.delayed <= MAX_DELAYED, "the scenario delays too many messages");
         let replica = match self.bounds.start {
             Start::Empty => Replica::start(Disk::empty(History::None)),
             Start::Running | Start::Recovered => {
@@ -102,6 +137,7 @@ impl Shard {
         cluster
     }
 
+    /// Appends every step that the protocol and the bounds allow in this state.
     pub fn possible_actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {
         for node in self.nodes().iter() {
             self.replica_actions(cluster, node, actions);
@@ -112,8 +148,9 @@ impl Shard {
     }
 
     fn replica_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
-        let (replica, config) = (cluster.replica(node), self.config(node));
-        if replica.may_stand(config) && replica.disk.term < self.bounds.terms {
+        let replica = cluster.replica(node);
+        let config = self.config(node);
+        if replica.may_campaign(config) && replica.disk.term < self.bounds.terms {
             actions.push(Action::TimeOut(node));
             if replica.possible_requests(config) == [Request::PreVote] {
                 actions.push(Action::AskAllForPreVotes(node));
@@ -127,6 +164,7 @@ impl Shard {
         }
     }
 
+    /// Takes one step, which must be among the [`ShardModel::possible_actions`].
     pub fn apply(&self, cluster: &mut Cluster, action: Action) {
         let were_recovering = self.nodes().filter(|node| cluster.replica(node).recovering);
         match action {
@@ -138,28 +176,28 @@ impl Shard {
             Action::RestoreVoters(node) => {
                 self.step(cluster, node, |replica, config| replica.propose(config, true))
             }
-            Action::Send { from, to, request, fate } => self.send(cluster, from, to, request, fate),
-            Action::Deliver { from, to, fate } => self.deliver_delayed(cluster, from, to, fate),
+            Action::Send { from, to, request, delivery } => self.send(cluster, from, to, request, delivery),
+            Action::Deliver { from, to, delivery } => self.deliver_delayed(cluster, from, to, delivery),
             Action::Lose { from, to } => cluster.lose_delayed(from, to),
-            Action::HearOf(node, history) => self.follow_history(cluster, node, history),
+            Action::LearnHistory(node, history) => self.follow_history(cluster, node, history),
             Action::Restart(node) => self.restart_without_fault(cluster, node, 0),
             Action::PowerCut(node) => self.restart_without_fault(cluster, node, 1),
             Action::CopyDisk(node) => cluster.old_disk = Some((node, cluster.replica(node).disk)),
             Action::Fail(node, fault) => self.fail(cluster, node, fault),
-            Action::OrderBootstrap => cluster.bootstrap_orders = self.nodes(),
+            Action::RequestBootstrap => cluster.bootstrap_requests = self.nodes(),
             Action::Bootstrap(node) => self.bootstrap(cluster, node),
             Action::Recover(node) => self.recover(cluster, node),
         }
         if self.bounds.delayed == 0 {
             self.end_all_delays(cluster);
         }
-        self.forget_what_cannot_matter(cluster, were_recovering);
+        self.normalize(cluster, were_recovering);
     }
 
-    /// Merges states that no later step could tell apart.
-    fn forget_what_cannot_matter(&self, cluster: &mut Cluster, were_recovering: NodeSet) {
+    /// Erases details that no later step depends on, so that equivalent states are explored only once.
+    fn normalize(&self, cluster: &mut Cluster, were_recovering: NodeSet) {
         if !self.keeps_milestones {
-            cluster.record.forget_milestones();
+            cluster.ghost.forget_milestones();
         }
         if self.rules.has(Rule::NewNonceAfterReset) {
             let has_used_nonce = |node| !cluster.replica(node).recovering;
@@ -174,7 +212,7 @@ impl Shard {
         let replica = &mut cluster.replicas[node.index()];
         let before = *replica;
         let result = act(replica, self.config(node));
-        cluster.record.observe(&before, replica, self.nodes());
+        cluster.ghost.observe(&before, replica, self.nodes());
         if !replica.recovering {
             cluster.faulty.set(node, false);
         }
@@ -183,6 +221,7 @@ impl Shard {
 }
 
 impl Cluster {
+    /// The replica on this node.
     pub fn replica(&self, node: Node) -> &Replica {
         &self.replicas[node.index()]
     }

@@ -1,14 +1,14 @@
 //! Symmetry reduction: two states that differ only in the names of their nodes need to be explored only once.
 //!
-//! The checker knows a state by its hash, so a state is hashed with its nodes sorted and renamed. The state itself
-//! keeps its names, which keeps traces readable. Nodes that tie in the sort can make two equivalent states hash
-//! differently, which costs time but hides nothing.
+//! The checker identifies a state by its hash, so a state is hashed with its nodes sorted and renamed. The
+//! state itself keeps the original names, which keeps traces readable. If two nodes tie in the sort, two
+//! equivalent states may hash differently. That costs time, but hides no violation.
 
 use std::hash::{Hash, Hasher};
 
 use super::Cluster;
 use crate::node_set::{MAX_NODES, Node, NodeSet};
-use crate::replica::{Ballot, Body, Disk, Log, Message, Replica};
+use crate::replica::{Body, Disk, Log, Message, Replica, VoteTally};
 
 impl Hash for Cluster {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -16,13 +16,13 @@ impl Hash for Cluster {
         let Cluster {
             replicas,
             delayed,
-            broken_links,
+            broken_connections,
             old_disk,
             faulty,
             faults_so_far,
             restarts_so_far,
-            bootstrap_orders,
-            record,
+            bootstrap_requests,
+            ghost,
         } = self;
         let order = &mut [0, 1, 2, 3, 4].map(Node)[..replicas.len()];
         let keys: [_; MAX_NODES] = std::array::from_fn(|index| self.sort_key(Node(index as u8)));
@@ -30,36 +30,38 @@ impl Hash for Cluster {
         let renaming = Renaming::new(order);
 
         for node in order.iter() {
-            let Replica { disk, recovering, role, ballot, progress } = replicas[node.index()];
-            (renaming.disk(disk), recovering, role, renaming.ballot(ballot)).hash(hasher);
+            let Replica { disk, recovering, role, votes, progress } = replicas[node.index()];
+            (renaming.disk(disk), recovering, role, renaming.votes(votes)).hash(hasher);
             if role == crate::replica::Role::Primary {
                 order.iter().for_each(|peer| progress[peer.index()].hash(hasher));
             }
-            renaming.set(broken_links[node.index()]).hash(hasher);
+            renaming.set(broken_connections[node.index()]).hash(hasher);
         }
         let mut delayed = *delayed;
         delayed.iter_mut().for_each(|message| *message = renaming.message(*message));
         delayed.sort_by_key(|message| (message.from, message.to));
         delayed.hash(hasher);
         old_disk.map(|(node, disk)| (renaming.node(node), renaming.disk(disk))).hash(hasher);
-        (renaming.set(*faulty), faults_so_far, restarts_so_far, renaming.set(*bootstrap_orders)).hash(hasher);
-        let mut record = *record;
-        record.restarted = renaming.set(record.restarted);
-        record.hash(hasher);
+        (renaming.set(*faulty), faults_so_far, restarts_so_far, renaming.set(*bootstrap_requests))
+            .hash(hasher);
+        let mut ghost = *ghost;
+        ghost.restarted = renaming.set(ghost.restarted);
+        ghost.hash(hasher);
     }
 }
 
 impl Cluster {
-    /// Describes a node without naming any node.
+    /// A sort key that describes the node without depending on any node's name.
     fn sort_key(&self, node: Node) -> u128 {
-        let Some(Replica { disk, recovering, role, ballot, .. }) = self.replicas.get(node.index()) else {
+        let Some(Replica { disk, recovering, role, votes, .. }) = self.replicas.get(node.index()) else {
             return 0;
         };
+        // The weights only pack three small values into one byte. Any packing is correct.
         let seen_by_peers = self.replicas.iter().map(|peer| {
             let progress = peer.progress[node.index()];
             progress.acknowledged
                 + 5 * u8::from(progress.recovering.is_some())
-                + 10 * u8::from(peer.ballot.granted.contains(node))
+                + 10 * u8::from(peer.votes.granted.contains(node))
         });
         u128::from_be_bytes([
             disk.history as u8,
@@ -71,10 +73,10 @@ impl Cluster {
             disk.rebuilding.into(),
             (*recovering).into(),
             disk.vote.map_or(0, |vote| 1 + u8::from(vote == node)),
-            ballot.granted.len() as u8,
+            votes.granted.len() as u8,
             seen_by_peers.sum(),
             self.faulty.contains(node).into(),
-            self.bootstrap_orders.contains(node).into(),
+            self.bootstrap_requests.contains(node).into(),
             self.old_disk.is_some_and(|(owner, _)| owner == node).into(),
             self.delayed.iter().filter(|message| message.from == node).count() as u8,
             self.delayed.iter().filter(|message| message.to == node).count() as u8,
@@ -102,7 +104,7 @@ impl Renaming {
         if nodes.is_empty() { nodes } else { nodes.iter().map(|node| self.node(node)).collect() }
     }
 
-    fn ballot(&self, Ballot { granted, not_recovering, not_rebuilding }: Ballot) -> [NodeSet; 3] {
+    fn votes(&self, VoteTally { granted, not_recovering, not_rebuilding }: VoteTally) -> [NodeSet; 3] {
         [granted, not_recovering, not_rebuilding].map(|nodes| self.set(nodes))
     }
 

@@ -3,78 +3,114 @@
 use super::{Config, History, Index, Log, Membership, Replica, Role, Term};
 use crate::node_set::{Node, NodeSet};
 
-/// All that matters about a boot nonce is whether its node still has it. So nonces are not numbered: when a node
-/// starts, the model marks every copy of its nonce as outdated. A node can then restart any number of times
-/// within a finite number of states.
+/// A copy of a node's boot nonce.
+///
+/// The protocol only asks whether a nonce is the node's current nonce. So the model does not number nonces:
+/// when a node starts, every copy of its nonce is marked as outdated. A node can then restart any number of
+/// times within a finite number of states.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Nonce {
-    Present,
+    /// The nonce that the node has now.
+    Current,
+    /// A nonce from an earlier start of the node.
     Outdated,
 }
 
+/// A Raft message, with the fields that Liana adds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Message {
+    /// The sender.
     pub from: Node,
+    /// The receiver.
     pub to: Node,
+    /// The sender's history. A replica ignores messages from an earlier history.
     pub history: History,
+    /// The sender's term, or the proposed term for a pre-vote and its grant.
     pub term: Term,
     /// The sender's nonce, if the sender is recovering.
     pub recovering: Option<Nonce>,
+    /// Whether the sender is rebuilding.
     pub rebuilding: bool,
+    /// The request or the reply.
     pub body: Body,
 }
 
+/// The Raft content of a message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Body {
+    /// Asks whether the receiver would vote for the sender in the next term.
     PreVote {
+        /// The term and index of the sender's last entry.
         last: (Term, Index),
     },
+    /// Asks for the receiver's vote.
     Vote {
+        /// The term and index of the sender's last entry.
         last: (Term, Index),
     },
-    /// The entries start at index 1, which stands for Raft's search for the last entry that both logs have.
+    /// Replicates entries.
     Append {
+        /// The entries from index 1 on. This replaces Raft's search for the last entry that both logs have.
         entries: Log,
+        /// The primary's commit index, limited to these entries.
         commit: Index,
     },
+    /// Replaces the receiver's log with the primary's committed state.
     Snapshot {
+        /// The committed entries that the snapshot stands for.
         entries: Log,
     },
+    /// Asserts that the sender is still the primary.
     Heartbeat {
+        /// The primary's commit index, limited to what it believes that the receiver has.
         commit: Index,
     },
+    /// The positive reply to `PreVote`.
     PreVoteGranted,
+    /// The positive reply to `Vote`.
     VoteGranted,
-    /// The answer to a heartbeat acknowledges index 0.
+    /// The positive reply to `Append`, `Snapshot` and `Heartbeat`.
     Acknowledged {
+        /// The index up to which the sender's log matches. The reply to a heartbeat acknowledges index 0.
         index: Index,
     },
+    /// The negative reply to any request.
     #[default]
     Refused,
 }
 
 impl Body {
+    /// Whether the message expects a reply.
     pub fn is_request(&self) -> bool {
         !matches!(self, Body::PreVoteGranted | Body::VoteGranted | Body::Acknowledged { .. } | Body::Refused)
     }
 }
 
-/// A message that a replica may send whenever it likes. The model has no clocks.
+/// A kind of request that a replica can send. The model has no clocks, so a request may be sent at any step.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Request {
+    /// Sends [`Body::PreVote`].
     PreVote,
+    /// Sends [`Body::Vote`].
     Vote,
-    Append { up_to: Index },
+    /// Sends [`Body::Append`].
+    Append {
+        /// The index of the last entry to send.
+        up_to: Index,
+    },
+    /// Sends [`Body::Snapshot`].
     Snapshot,
+    /// Sends [`Body::Heartbeat`].
     Heartbeat,
 }
 
 impl Replica {
+    /// The requests that the replica may send in its current role.
     pub fn possible_requests(&self, config: Config) -> Vec<Request> {
         match self.role {
-            Role::Follower if self.disk.membership == Membership::SoleVoter => vec![],
-            Role::Follower if self.recovering && self.may_stand(config) => vec![Request::PreVote],
-            Role::Follower => vec![],
+            Role::Secondary if self.disk.membership == Membership::SoleVoter => vec![],
+            Role::Secondary if self.recovering && self.may_campaign(config) => vec![Request::PreVote],
+            Role::Secondary => vec![],
             Role::Candidate => vec![Request::Vote],
             Role::Primary => {
                 let mut requests = vec![Request::Heartbeat];
@@ -87,6 +123,7 @@ impl Replica {
         }
     }
 
+    /// Builds the message for a request. Sending changes nothing in the sender.
     pub fn request(&self, config: Config, to: Node, request: Request) -> Message {
         let disk = &self.disk;
         let body = match request {
@@ -96,7 +133,7 @@ impl Replica {
                 Body::Append { entries: disk.prefix(up_to), commit: disk.commit.min(up_to) }
             }
             Request::Snapshot => {
-                // A snapshot holds the effects of entries, and nonces have none.
+                // A snapshot holds only the effects of entries, and a nonce has no effect on the data.
                 let mut entries = disk.prefix(disk.commit);
                 entries.iter_mut().for_each(|entry| entry.nonces = NodeSet::default());
                 Body::Snapshot { entries }
@@ -105,7 +142,8 @@ impl Replica {
                 Body::Heartbeat { commit: disk.commit.min(self.progress[to.index()].matched) }
             }
         };
-        self.message(config, to, disk.term + Term::from(request == Request::PreVote), body)
+        let term = if request == Request::PreVote { disk.term + 1 } else { disk.term };
+        self.message(config, to, term, body)
     }
 
     pub(super) fn message(&self, config: Config, to: Node, term: Term, body: Body) -> Message {
@@ -114,7 +152,7 @@ impl Replica {
             to,
             history: self.disk.history,
             term,
-            recovering: self.recovering.then_some(Nonce::Present),
+            recovering: if self.recovering { Some(Nonce::Current) } else { None },
             rebuilding: self.disk.rebuilding,
             body,
         }

@@ -1,52 +1,63 @@
-//! The protocol: one replica's state, and what it does with a message.
+//! The protocol: one replica's state, and how the replica handles a message.
 
 mod disk;
 mod election;
 mod message;
 mod replication;
 
-pub use disk::{Disk, Entry, History, Index, Log, MAX_ENTRIES, Membership, Term, holds};
-pub use election::Ballot;
+pub use disk::{Disk, Entry, History, Index, Log, MAX_ENTRIES, Membership, Term, starts_with};
+pub use election::VoteTally;
 pub use message::{Body, Message, Nonce, Request};
 pub use replication::Progress;
 
 use crate::node_set::{MAX_NODES, Node, NodeSet};
 use crate::{Rule, Rules};
 
-/// What a replica is told when it starts.
+/// The fixed settings of one replica.
 #[derive(Clone, Copy)]
 pub struct Config {
+    /// The replica's own node.
     pub me: Node,
+    /// All nodes of the shard, including `me`.
     pub nodes: NodeSet,
+    /// The protocol rules that are switched on.
     pub rules: Rules,
 }
 
+/// A replica's role in Raft.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
-    /// A follower that is recovering may also collect pre-votes.
+    /// Raft's follower. A secondary that is recovering may also collect pre-votes.
     #[default]
-    Follower,
+    Secondary,
+    /// The replica has voted for itself, and is collecting votes.
     Candidate,
+    /// Raft's leader.
     Primary,
 }
 
+/// One member of the shard's Raft group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
     /// The only part that survives a restart.
     pub disk: Disk,
+    /// Whether the replica has yet to prove, since it started, that its disk is not an old disk.
     pub recovering: bool,
+    /// The replica's role in its current term.
     pub role: Role,
-    /// The votes that a candidate has been granted, or the pre-votes that a follower has.
-    pub ballot: Ballot,
+    /// The votes that a candidate has collected, or the pre-votes that a secondary has collected.
+    pub votes: VoteTally,
     /// What a primary knows of each peer.
     pub progress: [Progress; MAX_NODES],
 }
 
 impl Replica {
+    /// A replica that has just started from this disk. Every replica starts as recovering.
     pub fn start(disk: Disk) -> Replica {
         Replica { disk, recovering: true, ..Replica::default() }
     }
 
+    /// The nodes that this replica believes to be the voters.
     pub fn voters(&self, config: Config) -> NodeSet {
         match self.disk.membership {
             Membership::SoleVoter => NodeSet::only(config.me),
@@ -54,24 +65,27 @@ impl Replica {
         }
     }
 
-    /// Returns the reply, if there is one. The node has already moved the replica to the sender's history,
-    /// if that was later.
+    /// Handles a message, and returns the reply if there is one. If the sender's history was later, the
+    /// caller has already moved the replica to that history.
     pub fn receive(&mut self, config: Config, message: Message) -> Option<Message> {
         if message.history != self.disk.history || !self.is_plausible(config, &message) {
             return None;
         }
-        // A pre-vote and its grant name a term that has not begun.
+        // A pre-vote and its grant carry a term that has not begun, so they do not advance the receiver's
+        // term.
         let is_pre_vote = matches!(message.body, Body::PreVote { .. } | Body::PreVoteGranted);
         if message.term > self.disk.term && !is_pre_vote {
             self.disk.term = message.term;
             self.disk.vote = None;
-            self.become_follower();
+            self.become_secondary();
         }
-        let reply = if message.term < self.disk.term {
-            message.body.is_request().then_some(Body::Refused)
+        let reply = if message.term >= self.disk.term {
+            self.handle(config, &message)?
+        } else if message.body.is_request() {
+            Body::Refused
         } else {
-            self.handle(config, &message)
-        }?;
+            return None;
+        };
         let term = if reply == Body::PreVoteGranted { message.term } else { self.disk.term };
         Some(self.message(config, message.from, term, reply))
     }
@@ -90,7 +104,7 @@ impl Replica {
         None
     }
 
-    /// The server drops the messages at which raft-rs would panic.
+    /// The server drops messages that would make raft-rs panic, so the model drops the same messages.
     fn is_plausible(&self, config: Config, message: &Message) -> bool {
         match message.body {
             Body::Heartbeat { commit } => {
@@ -104,7 +118,7 @@ impl Replica {
         }
     }
 
-    fn become_follower(&mut self) {
+    fn become_secondary(&mut self) {
         *self = Replica { disk: self.disk, recovering: self.recovering, ..Replica::default() };
     }
 

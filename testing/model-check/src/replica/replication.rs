@@ -1,4 +1,4 @@
-//! Replication of the log, with the filter on recovering voters' acknowledgments.
+//! Log replication, including the rule that limits when a recovering voter's acknowledgment counts.
 
 use super::{Body, Config, Entry, Index, Log, Membership, Message, Nonce, Replica, Role};
 use crate::Rule;
@@ -11,7 +11,9 @@ pub struct Progress {
     pub matched: Index,
     /// The highest index that the peer says it has.
     pub acknowledged: Index,
+    /// The peer's boot nonce, if the peer's last message said that it was recovering.
     pub recovering: Option<Nonce>,
+    /// Whether the peer's last message said that it was rebuilding.
     pub rebuilding: bool,
 }
 
@@ -20,12 +22,12 @@ impl Replica {
     /// Appends an entry, which carries the nonce of every peer that is known to be recovering.
     pub fn propose(&mut self, config: Config, restores_voters: bool) {
         let nonces =
-            config.nodes.filter(|peer| self.progress[peer.index()].recovering == Some(Nonce::Present));
+            config.nodes.filter(|peer| self.progress[peer.index()].recovering == Some(Nonce::Current));
         self.disk.log.push(Entry { term: self.disk.term, nonces, restores_voters });
         self.advance_commit(config);
     }
 
-    /// A sole voter brings the others back once it has heard that a majority has caught up.
+    /// Whether a sole voter may restore the other voters, which it does once a majority has caught up.
     pub fn may_restore_voters(&self, config: Config) -> bool {
         let has_caught_up = |peer: Node| {
             let progress = self.progress[peer.index()];
@@ -35,6 +37,7 @@ impl Replica {
             && config.nodes.filter(has_caught_up).with(config.me).is_majority_of(config.nodes)
     }
 
+    /// Forgets what the peer acknowledged, because the peer has restarted and may have lost it.
     pub fn forget_progress(&mut self, peer: Node) {
         self.progress[peer.index()] = Progress::default();
     }
@@ -56,12 +59,14 @@ impl Replica {
         };
         progress.recovering = message.recovering;
         progress.rebuilding = message.rebuilding;
+        // The second count is needed because advancing the commit index raises what recovering peers may
+        // count for.
         self.count_recovering_peers(config);
         self.advance_commit(config);
         self.count_recovering_peers(config);
     }
 
-    /// A recovering peer counts only up to what is committed already, or what every voter has.
+    /// A recovering peer counts only for entries that are committed already, or that every voter has.
     fn count_recovering_peers(&mut self, config: Config) {
         let voters = self.voters(config);
         let not_rebuilding = voters.filter(|voter| !self.progress[voter.index()].rebuilding);
@@ -88,12 +93,12 @@ impl Replica {
     }
 }
 
-/// The follower's side.
+/// The secondary's side.
 impl Replica {
     pub(super) fn append(&mut self, config: Config, entries: Log, commit: Index) -> Body {
-        self.become_follower();
+        self.become_secondary();
         let committed = usize::from(self.disk.commit);
-        // Like raft-rs, the replica neither checks nor replaces what it has committed.
+        // Like raft-rs, the replica neither checks nor replaces the entries that it has committed.
         for (position, &entry) in entries.iter().enumerate().skip(committed) {
             if self.disk.log.get(position).is_none_or(|own| own.term != entry.term) {
                 self.disk.log.truncate(position);
@@ -109,7 +114,7 @@ impl Replica {
 
     /// A snapshot replaces the log, unless the log already has the snapshot's last entry.
     pub(super) fn install_snapshot(&mut self, config: Config, entries: Log) -> Body {
-        self.become_follower();
+        self.become_secondary();
         let last = entries.len() - 1;
         if last >= usize::from(self.disk.commit) {
             if self.disk.log.get(last).is_none_or(|own| own.term != entries[last].term) {
@@ -121,13 +126,14 @@ impl Replica {
     }
 
     pub(super) fn answer_heartbeat(&mut self, config: Config, commit: Index) -> Body {
-        self.become_follower();
+        self.become_secondary();
         self.commit(config, self.heartbeat_commit(config, commit));
         Body::Acknowledged { index: 0 }
     }
 
-    /// A heartbeat's commit index relies on what the replica acknowledged earlier. A replica that was reset while
-    /// its links stayed up may hold other entries at those indexes by now.
+    /// The commit index that the replica accepts from a heartbeat. That index relies on the replica's earlier
+    /// acknowledgments. A replica that was reset while its connections stayed open may now hold different
+    /// entries at those indexes, so a rebuilding replica ignores it.
     pub(super) fn heartbeat_commit(&self, config: Config, commit: Index) -> Index {
         if self.disk.rebuilding && config.rules.has(Rule::RebuildingIgnoresHeartbeatCommit) {
             0

@@ -1,75 +1,93 @@
-//! What has happened so far, which no fault erases. Only the properties read it; replicas cannot.
+//! The model's ghost state (TLA+ calls it history variables). No fault erases it, and only the properties
+//! read it.
 
 use crate::node_set::{Node, NodeSet};
-use crate::replica::{Entry, History, Log, Replica, Role, holds};
+use crate::replica::{Entry, History, Log, Replica, Role, starts_with};
 
-/// Something that must be possible, or a step on the way to it.
+/// An event that must be reachable, or a step towards such an event. Milestones show that the model can make
+/// progress.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Milestone {
+    /// A fault has happened.
     DataLost,
+    /// A rebuilding replica has installed a snapshot.
     SnapshotInstalled,
+    /// A replica has finished rebuilding after a fault.
     Repaired,
+    /// An entry has been committed.
     Commit,
+    /// An entry has been committed after a repair that used no snapshot.
     CommitAfterRepair,
+    /// An entry has been committed after a repair that used a snapshot.
     CommitAfterRepairBySnapshot,
+    /// An entry has been committed after every node restarted.
     CommitAfterAllRestarted,
+    /// An entry has been committed after a recovery restored all voters.
     CommitAfterRecovery,
 }
 
+/// What has happened so far in a trace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Record {
-    bootstrapped: HistoryRecord,
-    recovered: HistoryRecord,
+pub struct GhostState {
+    bootstrapped: HistoryGhostState,
+    recovered: HistoryGhostState,
+    /// Whether some term of some history was won twice.
     pub has_two_primaries_in_a_term: bool,
+    /// Whether two different entries were committed at the same index of one history.
     pub has_contradiction: bool,
+    /// Whether such a conflict happened at the first index.
     pub has_second_first_entry: bool,
+    /// One bit for each [`Milestone`] that has been reached.
     milestones: u8,
     /// The nodes that have restarted since the first commit.
     pub(super) restarted: NodeSet,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct HistoryRecord {
+struct HistoryGhostState {
     committed: Log,
     /// One bit for each term that has had a primary.
     terms_won: u8,
 }
 
-impl Record {
+impl GhostState {
+    /// Every entry that any replica has committed in this history.
     pub fn committed(&self, history: History) -> &[Entry] {
         &self.of(history).committed
     }
 
+    /// Whether any election has been won in this history.
     pub fn has_had_primary(&self, history: History) -> bool {
         self.of(history).terms_won != 0
     }
 
+    /// Whether the trace has reached the milestone.
     pub fn has_reached(&self, milestone: Milestone) -> bool {
-        self.milestones & 1 << milestone as u8 != 0
+        self.milestones & (1 << milestone as u8) != 0
     }
 
-    fn of(&self, history: History) -> &HistoryRecord {
+    fn of(&self, history: History) -> &HistoryGhostState {
         if history == History::Recovered { &self.recovered } else { &self.bootstrapped }
     }
 
-    /// Takes note of one replica's step.
+    /// Updates the ghost state after one replica's step.
     pub(super) fn observe(&mut self, before: &Replica, after: &Replica, nodes: NodeSet) {
         let disk = &after.disk;
-        let record =
+        let ghost =
             if disk.history == History::Recovered { &mut self.recovered } else { &mut self.bootstrapped };
         if after.role == Role::Primary && (before.role != Role::Primary || before.disk.term != disk.term) {
-            self.has_two_primaries_in_a_term |= record.terms_won & 1 << disk.term != 0;
-            record.terms_won |= 1 << disk.term;
+            self.has_two_primaries_in_a_term |= ghost.terms_won & (1 << disk.term) != 0;
+            ghost.terms_won |= 1 << disk.term;
         }
         let committed = disk.prefix(disk.commit);
-        if !holds(&record.committed, &committed) {
-            if holds(&committed, &record.committed) {
-                record.committed =
+        if !starts_with(&ghost.committed, &committed) {
+            if starts_with(&committed, &ghost.committed) {
+                ghost.committed =
                     committed.iter().map(|&entry| Entry { nonces: NodeSet::default(), ..entry }).collect();
                 self.note_commit(nodes);
             } else {
                 self.has_contradiction = true;
-                self.has_second_first_entry |= committed[0].term != record.committed[0].term;
+                self.has_second_first_entry |= committed[0].term != ghost.committed[0].term;
             }
         }
         if before.disk.rebuilding && !disk.rebuilding && self.has_reached(Milestone::DataLost) {
@@ -104,6 +122,7 @@ impl Record {
     }
 
     pub(super) fn forget_milestones(&mut self) {
-        (self.milestones, self.restarted) = Default::default();
+        self.milestones = 0;
+        self.restarted = NodeSet::default();
     }
 }

@@ -1,4 +1,4 @@
-//! What a bad disk, or a careless hand, does to a data folder.
+//! Damages files in the ways that a bad disk or a careless operator would.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -10,17 +10,18 @@ use rand::seq::IndexedRandom;
 
 use crate::files::files_under;
 
-/// Damages one file under the folder, and says how.
+/// Damages one random file under the folder, and returns a description of the damage.
 pub fn damage_a_file(folder: &Path, rng: &mut impl Rng) -> io::Result<String> {
     loop {
         let files = files_under(folder)?;
-        // By size, as a disk would, which mostly hits data; or evenly, which also reaches the small files.
+        // Choosing by size mostly hits data, as a failing disk would. Choosing uniformly also hits the small
+        // files.
         let by_size = rng.random_bool(0.5);
         let Ok((path, length)) = files.choose_weighted(rng, |file| if by_size { file.1 } else { 1 }) else {
             return Ok(format!("{} has nothing left to damage", folder.display()));
         };
         match damage(path, *length, rng) {
-            // A running node has just deleted it.
+            // A running node has just deleted the file.
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             other => return other.map(|how| format!("{} ({length} bytes): {how}", path.display())),
         }
@@ -29,7 +30,8 @@ pub fn damage_a_file(folder: &Path, rng: &mut impl Rng) -> io::Result<String> {
 
 fn damage(path: &Path, length: u64, rng: &mut impl Rng) -> io::Result<String> {
     let file = File::options().read(true).write(true).open(path)?;
-    // The end of a log is where damage looks most like a torn write, and the end of a table holds its index.
+    // A third of the damage targets the end of the file. There, damage to a log looks most like a torn write,
+    // and a table keeps its index.
     let span = if rng.random_ratio(1, 3) { length.min(1 << rng.random_range(4..14)) } else { length };
     let offset = length - rng.random_range(1..=span);
     let sector = *[512, 4096].choose(rng).expect("there are two");

@@ -57,7 +57,8 @@ fn count_bounds(
     window: &Window,
     test: impl Fn(Link) -> bool,
 ) -> RangeInclusive<u64> {
-    let (mut fewest, mut most) = (0, 0);
+    let mut fewest = 0;
+    let mut most = 0;
     for id2 in registers.ids() {
         let mut all = true;
         let mut any = false;

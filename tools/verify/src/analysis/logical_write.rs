@@ -26,13 +26,13 @@ impl<'h> LogicalWrite<'h> {
     /// Groups the write operations by their write id.
     pub fn gather(operations: impl IntoIterator<Item = &'h Operation>) -> BTreeMap<u64, Self> {
         let mut writes = BTreeMap::new();
-        for operation in operations {
-            if let Exchange::Write(request, _) = &operation.exchange {
+        for op in operations {
+            if let Exchange::Write(request, _) = &op.exchange {
                 writes
                     .entry(request.write_id)
                     .or_insert(Self { request, attempts: Vec::new() })
                     .attempts
-                    .push(operation);
+                    .push(op);
             }
         }
         writes
@@ -40,17 +40,13 @@ impl<'h> LogicalWrite<'h> {
 
     /// The earliest time at which the write can have taken effect, or `None` if every attempt was refused.
     pub fn sent(&self) -> Option<Micros> {
-        self.attempts
-            .iter()
-            .filter(|operation| !operation.was_refused())
-            .map(|operation| operation.sent)
-            .min()
+        self.attempts.iter().filter(|op| !op.was_refused()).map(|op| op.sent).min()
     }
 
     /// The attempt that was acknowledged first, and its acknowledgment.
     pub fn acked(&self) -> Option<(&'h Operation, &'h Ack)> {
-        let acks = self.attempts.iter().filter_map(|&operation| Some((operation, operation.ack()?)));
-        acks.min_by_key(|(operation, _)| operation.answered)
+        let acks = self.attempts.iter().filter_map(|&op| Some((op, op.ack()?)));
+        acks.min_by_key(|(op, _)| op.answered)
     }
 
     /// Whether the write was acknowledged but changed nothing, because its target was absent.

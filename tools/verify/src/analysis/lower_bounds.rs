@@ -6,7 +6,7 @@ use crate::history::{Micros, Operation};
 #[derive(Clone, Copy)]
 pub struct LowerBound<'h> {
     pub version: u64,
-    pub operation: &'h Operation,
+    pub op: &'h Operation,
 }
 
 /// The lower bounds of one item, sorted so that both time and version rise. A bound that an earlier bound
@@ -16,14 +16,14 @@ pub struct LowerBounds<'h>(Vec<LowerBound<'h>>);
 impl<'h> LowerBounds<'h> {
     pub fn new(bounds: impl IntoIterator<Item = LowerBound<'h>>) -> Self {
         let mut bounds: Vec<LowerBound> = bounds.into_iter().filter(|bound| bound.version > 0).collect();
-        bounds.sort_by_key(|bound| bound.operation.answered);
+        bounds.sort_by_key(|bound| bound.op.answered);
         bounds.dedup_by(|later, kept| later.version <= kept.version);
         Self(bounds)
     }
 
     /// The highest bound that was established before this time.
     pub fn before(&self, time: Micros) -> Option<LowerBound<'h>> {
-        self.0[..self.0.partition_point(|bound| bound.operation.answered < time)].last().copied()
+        self.0[..self.0.partition_point(|bound| bound.op.answered < time)].last().copied()
     }
 
     pub fn version_before(&self, time: Micros) -> u64 {

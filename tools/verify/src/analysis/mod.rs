@@ -74,7 +74,7 @@ impl<'h> Analysis<'h> {
 
     pub fn operation(&self, id: OperationId) -> Option<&'h Operation> {
         let operations = &self.history.operations;
-        operations.binary_search_by_key(&id, |operation| operation.id).ok().map(|index| &operations[index])
+        operations.binary_search_by_key(&id, |op| op.id).ok().map(|index| &operations[index])
     }
 
     /// The observations that did not fail. Nil, for an absent object, counts as an answer.
@@ -95,12 +95,12 @@ impl<'h> Analysis<'h> {
 
     /// The versions that a read must reach in order to see this operation. Only an acknowledged write has
     /// any.
-    pub fn bounds_of(&self, operation: &'h Operation) -> impl Iterator<Item = (Item, LowerBound<'h>)> {
-        let covered = match &operation.exchange {
+    pub fn bounds_of(&self, op: &'h Operation) -> impl Iterator<Item = (Item, LowerBound<'h>)> {
+        let covered = match &op.exchange {
             Exchange::Write(write, Ok(_)) => self.covered.get(&write.write_id),
             _ => None,
         };
-        covered.into_iter().flatten().map(move |&(item, version)| (item, LowerBound { version, operation }))
+        covered.into_iter().flatten().map(move |&(item, version)| (item, LowerBound { version, op }))
     }
 
     /// The highest version that an answer can reflect. A nil answer carries no version, so its version is
@@ -108,7 +108,7 @@ impl<'h> Analysis<'h> {
     pub fn max_version(&self, observation: &Observation) -> u64 {
         match observation.result() {
             Some(result) => result.version,
-            None => self.timeline(observation).last_absent_version(observation.operation.answered),
+            None => self.timeline(observation).last_absent_version(observation.op.answered),
         }
     }
 
@@ -117,7 +117,7 @@ impl<'h> Analysis<'h> {
         if self.max_version(observation) >= bound.version {
             return None;
         }
-        Some(format!("{observation}, but {} had reached version {} or later", bound.operation, bound.version))
+        Some(format!("{observation}, but {} had reached version {} or later", bound.op, bound.version))
     }
 }
 

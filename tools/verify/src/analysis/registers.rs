@@ -44,7 +44,7 @@ impl Candidate<'_> {
 
     /// Whether this write is certainly ordered before the other write, by version or by real time.
     fn precedes(&self, other: &Candidate) -> bool {
-        self.latest < other.earliest || self.acked.is_some_and(|operation| operation.answered < other.sent)
+        self.latest < other.earliest || self.acked.is_some_and(|op| op.answered < other.sent)
     }
 }
 

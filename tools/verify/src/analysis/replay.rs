@@ -23,7 +23,7 @@ pub struct ItemHistory<'a, 'h> {
 /// An answer that no order of the writes can explain.
 pub struct Anomaly<'h> {
     pub kind: AnomalyKind,
-    pub operation: &'h Operation,
+    pub op: &'h Operation,
     pub text: String,
 }
 
@@ -43,7 +43,7 @@ enum Step<'h> {
     Read(Observation<'h>, &'h ReadResult),
     /// A write's result says whether its register held a value.
     Found {
-        operation: &'h Operation,
+        op: &'h Operation,
         id2: u64,
         found: bool,
     },
@@ -79,7 +79,7 @@ pub fn replay<'h>(
             Step::Open(index) => replay.open_candidate(index, item_history.effects[index].1),
             Step::Apply(index) => replay.mark_applied(index, item_history.effects[index].1, version),
             Step::Read(observation, result) => replay.read(observation, result),
-            Step::Found { operation, id2, found } => replay.found(operation, id2, found, version),
+            Step::Found { op, id2, found } => replay.found(op, id2, found, version),
         }
     }
     (replay.registers.candidates, replay.anomalies)
@@ -101,7 +101,7 @@ fn candidates<'h>(item_history: &ItemHistory<'_, 'h>, known: &LowerBounds) -> Ve
         later.last().map(|&(_, version)| version.saturating_sub(1))
     };
     let candidate = |&(write, effect): &(&LogicalWrite<'h>, Effect)| {
-        let (sent, acked) = (write.sent().unwrap_or_default(), write.acked().map(|(operation, _)| operation));
+        let (sent, acked) = (write.sent().unwrap_or_default(), write.acked().map(|(op, _)| op));
         let earliest = effect.version.unwrap_or(known.version_before(sent).saturating_add(1));
         let latest = effect.version.or(acked.and_then(below_later_writes)).unwrap_or(UNBOUNDED).max(earliest);
         let Effect { id2, value, .. } = effect;
@@ -142,11 +142,11 @@ fn steps<'h>(
         reads.into_iter().map(|(observation, result)| (result.version, Step::Read(observation, result))),
     );
     steps.extend(item_history.writes.iter().filter_map(|write| {
-        let ((operation, ack), (_, id2), found) = (write.acked()?, write.target()?, write.target_existed()?);
+        let ((op, ack), (_, id2), found) = (write.acked()?, write.target()?, write.target_existed()?);
         // A write that changed the item found the state just below its own version.
         let version =
             if write.is_no_op() { write.no_op_version(item)? } else { ack.version.checked_sub(1)? };
-        Some((version, Step::Found { operation, id2, found }))
+        Some((version, Step::Found { op, id2, found }))
     }));
     steps.sort_by_key(|&(version, _)| version);
     steps
@@ -171,11 +171,7 @@ impl<'h> Replay<'h> {
     fn read(&mut self, observation: Observation<'h>, result: &ReadResult) {
         let window = Window::new(&observation.query.selection, result);
         if let Some((kind, text)) = self.find_anomaly(result, &window) {
-            self.anomalies.push(Anomaly {
-                kind,
-                operation: observation.operation,
-                text: format!("{observation}: {text}"),
-            });
+            self.anomalies.push(Anomaly { kind, op: observation.op, text: format!("{observation}: {text}") });
             return;
         }
         for id2 in self.registers.ids().collect::<Vec<_>>() {
@@ -193,7 +189,7 @@ impl<'h> Replay<'h> {
         wrong_count(&self.registers, result, window).map(|text| (AnomalyKind::Count, text))
     }
 
-    fn found(&mut self, operation: &'h Operation, id2: u64, found: bool, version: u64) {
+    fn found(&mut self, op: &'h Operation, id2: u64, found: bool, version: u64) {
         let fits = |candidate: &Candidate| candidate.value.is_some() == found;
         let was_never_written = !self.registers.is_written(id2);
         if self.registers.possible(id2, version).any(fits) || (!found && was_never_written) {
@@ -201,8 +197,7 @@ impl<'h> Replay<'h> {
             return;
         }
         let (said, held) = if found { ("present", "absent") } else { ("absent", "present") };
-        let text =
-            format!("{operation} says that its target was {said}, but up to version {version} it was {held}");
-        self.anomalies.push(Anomaly { kind: AnomalyKind::State, operation, text });
+        let text = format!("{op} says that its target was {said}, but up to version {version} it was {held}");
+        self.anomalies.push(Anomaly { kind: AnomalyKind::State, op, text });
     }
 }

@@ -28,20 +28,17 @@ impl<'h> Timeline<'h> {
         let read = item_history
             .observations
             .iter()
-            .filter_map(|observation| Some((observation.operation, observation.result()?.version)));
-        let written = item_history
-            .writes
-            .iter()
-            .filter_map(|write| write.acked())
-            .map(|(operation, ack)| (operation, ack.version));
+            .filter_map(|observation| Some((observation.op, observation.result()?.version)));
+        let written =
+            item_history.writes.iter().filter_map(|write| write.acked()).map(|(op, ack)| (op, ack.version));
         let returned_versions: Vec<LowerBound> =
-            read.chain(written).map(|(operation, version)| LowerBound { version, operation }).collect();
+            read.chain(written).map(|(op, version)| LowerBound { version, op }).collect();
         let versions = returned_versions.iter().map(|bound| bound.version).collect();
         let known = LowerBounds::new(returned_versions);
         let (candidates, anomalies) = replay(item, item_history, &known);
-        let acked = candidates.iter().filter_map(|candidate| {
-            Some(LowerBound { version: candidate.earliest, operation: candidate.acked? })
-        });
+        let acked = candidates
+            .iter()
+            .filter_map(|candidate| Some(LowerBound { version: candidate.earliest, op: candidate.acked? }));
         let acked = LowerBounds::new(acked);
         let absences = candidates.iter().filter(|candidate| candidate.value.is_none()).cloned().collect();
         Self { item, candidates, absences, acked, known, versions, anomalies }
@@ -80,9 +77,8 @@ impl<'h> Timeline<'h> {
     /// The lowest version at which a no-op can have found its target absent. Returns `None` if the target
     /// existed for as long as the write was in progress.
     pub fn no_op_min_version(&self, write: &LogicalWrite) -> Option<u64> {
-        let ((operation, _), (_, id2)) = (write.acked()?, write.target()?);
-        let absence =
-            self.first_absence(id2, self.acked.version_before(write.sent()?), operation.answered)?;
+        let ((op, _), (_, id2)) = (write.acked()?, write.target()?);
+        let absence = self.first_absence(id2, self.acked.version_before(write.sent()?), op.answered)?;
         Some(write.no_op_version(self.item).unwrap_or(absence))
     }
 

@@ -12,7 +12,7 @@ const LONGEST_TOKEN: usize = 1024;
 /// Checks the time of every command, and reports each node that crashed by itself.
 pub fn on_time(history: &History) -> Verdict {
     // The Rust client may send several commands for one operation, so its operations are not timed.
-    let commands = history.operations.iter().filter(|operation| operation.purpose != Purpose::Hedged);
+    let commands = history.operations.iter().filter(|op| op.purpose != Purpose::Hedged);
     let mut verdict = check_times(history, Verdict::new("every command answered in 5 s"), commands);
     let crashes = history.faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
     verdict
@@ -22,11 +22,9 @@ pub fn on_time(history: &History) -> Verdict {
 
 /// Times only the commands that got tickets. This separate verdict is "untested" if no command got a ticket.
 pub fn tickets(history: &History) -> Verdict {
-    let operations = history.operations.iter().filter(|operation| operation.tickets > 0);
+    let operations = history.operations.iter().filter(|op| op.tickets > 0);
     let mut verdict = check_times(history, Verdict::new("every ticket answered in 5 s"), operations.clone());
-    verdict
-        .measurements
-        .push(format!("tickets given: {}", operations.map(|operation| operation.tickets).sum::<usize>()));
+    verdict.measurements.push(format!("tickets given: {}", operations.map(|op| op.tickets).sum::<usize>()));
     verdict
 }
 
@@ -36,14 +34,14 @@ fn check_times<'h>(
     operations: impl Iterator<Item = &'h Operation>,
 ) -> Verdict {
     let mut slowest = 0;
-    for operation in operations.filter(|operation| follower_was_running(history, operation)) {
-        let wait = operation.answered.saturating_sub(operation.sent);
+    for op in operations.filter(|op| follower_was_running(history, op)) {
+        let wait = op.answered.saturating_sub(op.sent);
         slowest = slowest.max(wait);
-        if let Some(failure) = operation.unanswered() {
-            verdict.fail(format!("{operation} got no answer: {}", failure.text));
+        if let Some(failure) = op.unanswered() {
+            verdict.fail(format!("{op} got no answer: {}", failure.text));
         } else {
             verdict.require(wait <= FIVE_SECONDS + ROUND_TRIP_ALLOWANCE, || {
-                format!("{operation} took {}", seconds(wait))
+                format!("{op} took {}", seconds(wait))
             });
         }
     }
@@ -56,50 +54,46 @@ fn check_times<'h>(
 /// Killing a follower breaks its connections at once, but a client notices only when it sends its next
 /// command. A kill at any time since the connection was opened therefore excuses a missing answer. A pause
 /// breaks no connection, so it excuses only the operations that it overlaps.
-fn follower_was_running(history: &History, operation: &Operation) -> bool {
-    let broken_since = if operation.unanswered().is_some() {
-        connection_opened_at(history, operation)
-    } else {
-        operation.sent
-    };
+fn follower_was_running(history: &History, op: &Operation) -> bool {
+    let broken_since = if op.unanswered().is_some() { connection_opened_at(history, op) } else { op.sent };
     let mut stops = history.faults.iter().filter(|fault| {
-        let from = if fault.kind == FaultKind::Pause { operation.sent } else { broken_since };
-        fault.kind.stops_process() && fault.may_overlap(from, operation.answered)
+        let from = if fault.kind == FaultKind::Pause { op.sent } else { broken_since };
+        fault.kind.stops_process() && fault.may_overlap(from, op.answered)
     });
-    !stops.any(|fault| history.setup.affects(fault, &operation.follower))
+    !stops.any(|fault| history.setup.affects(fault, &op.follower))
 }
 
 /// The time at which the first operation on this operation's connection was sent.
-fn connection_opened_at(history: &History, operation: &Operation) -> Micros {
+fn connection_opened_at(history: &History, op: &Operation) -> Micros {
     history
         .operations
         .iter()
-        .find(|first| first.connection == operation.connection)
-        .map_or(operation.sent, |first| first.sent)
+        .find(|first| first.connection == op.connection)
+        .map_or(op.sent, |first| first.sent)
 }
 
 /// Checks the form of every reply. The workload sends no invalid command, so `ERR` is never a correct answer.
 pub fn well_formed(history: &History) -> Verdict {
     let mut verdict = Verdict::new("every reply is well formed");
-    for operation in &history.operations {
-        let write = match &operation.exchange {
+    for op in &history.operations {
+        let write = match &op.exchange {
             Exchange::Write(write, _) => Some(write),
             Exchange::Read(..) | Exchange::Handshake(_) => None,
         };
-        let wrong_failure = operation.failures().find(|failure| match failure.code {
+        let wrong_failure = op.failures().find(|failure| match failure.code {
             FailureCode::Err | FailureCode::Malformed => true,
             FailureCode::Unknown => write.is_none(),
             FailureCode::Conflict => write.is_none_or(|write| write.if_version.is_none()),
             _ => false,
         });
-        let wrong_ack = operation.ack().filter(|ack| {
+        let wrong_ack = op.ack().filter(|ack| {
             // Only `OBJ.ADD` returns an id. The result of every other write is 0 or 1.
             let is_flag = write.is_some_and(|write| write.change.target().is_some());
             (is_flag && ack.result > 1) || !is_token(&ack.token)
         });
         let wrong =
             wrong_failure.map(|failure| failure.text.clone()).or(wrong_ack.map(|ack| format!("{ack:?}")));
-        verdict.case(wrong.map(|reply| format!("{operation} got `{reply}`")));
+        verdict.case(wrong.map(|reply| format!("{op} got `{reply}`")));
     }
     verdict
 }

@@ -14,7 +14,7 @@ const FULL_SERVICE_LIMIT: Micros = 30 * SECOND;
 pub fn visibility(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("4 convergence: 99% visible in 1 s");
     let mut lags: Vec<(Micros, &Operation)> = probe_lags(analysis).into_values().collect();
-    lags.sort_by_key(|&(lag, operation)| (lag, operation.id));
+    lags.sort_by_key(|&(lag, op)| (lag, op.id));
     verdict.cases = lags.len();
     let Some(&(longest, _)) = lags.last() else { return verdict };
     let at = |percent: usize| seconds(lags[(lags.len() - 1) * percent / 100].0);
@@ -26,9 +26,7 @@ pub fn visibility(analysis: &Analysis) -> Verdict {
     ));
     let late = lags.iter().rev().take_while(|&&(lag, _)| lag > SECOND);
     if late.clone().count() * 100 > lags.len() {
-        verdict.extend(
-            late.map(|&(lag, operation)| format!("{operation} was still missing {} later", seconds(lag))),
-        );
+        verdict.extend(late.map(|&(lag, op)| format!("{op} was still missing {} later", seconds(lag))));
     }
     verdict
 }
@@ -39,25 +37,19 @@ fn probe_lags<'h>(analysis: &Analysis<'h>) -> HashMap<OperationId, (Micros, &'h 
     let history = analysis.history;
     let mut probes: HashMap<Item, BTreeMap<u64, &Operation>> = HashMap::new();
     let mut lags = HashMap::new();
-    for operation in history.operations.iter().filter(|operation| operation.purpose == Purpose::Probe) {
-        if history.is_fault_free(operation.sent.saturating_sub(FIVE_SECONDS), operation.answered + SECOND) {
-            for (item, bound) in analysis.bounds_of(operation) {
-                probes.entry(item).or_default().insert(bound.version, operation);
-                lags.insert(operation.id, (0, operation));
+    for op in history.operations.iter().filter(|op| op.purpose == Purpose::Probe) {
+        if history.is_fault_free(op.sent.saturating_sub(FIVE_SECONDS), op.answered + SECOND) {
+            for (item, bound) in analysis.bounds_of(op) {
+                probes.entry(item).or_default().insert(bound.version, op);
+                lags.insert(op.id, (0, op));
             }
         }
     }
-    for observation in analysis
-        .answered()
-        .filter(|observation| follows_fault_free_period(analysis, observation, FIVE_SECONDS))
-    {
-        let Some(probes) = probes.get(&observation.query.item) else { continue };
-        let missed = probes
-            .range(analysis.max_version(observation).saturating_add(1)..)
-            .map(|(_, operation)| operation);
-        for operation in missed.take_while(|operation| operation.answered < observation.operation.sent) {
-            lags.entry(operation.id)
-                .and_modify(|(lag, _)| *lag = (observation.operation.sent - operation.answered).max(*lag));
+    for read in analysis.answered().filter(|read| follows_fault_free_period(analysis, read, FIVE_SECONDS)) {
+        let Some(probes) = probes.get(&read.query.item) else { continue };
+        let missed = probes.range(analysis.max_version(read).saturating_add(1)..).map(|(_, op)| op);
+        for op in missed.take_while(|op| op.answered < read.op.sent) {
+            lags.entry(op.id).and_modify(|(lag, _)| *lag = (read.op.sent - op.answered).max(*lag));
         }
     }
     lags
@@ -71,41 +63,32 @@ fn probe_lags<'h>(analysis: &Analysis<'h>) -> HashMap<OperationId, (Micros, &'h 
 pub fn after_faults(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("4 convergence: all within 5 s");
     let mut last_attempts = BTreeMap::new();
-    for observation in analysis
-        .observations
-        .iter()
-        .filter(|observation| follows_fault_free_period(analysis, observation, FIVE_SECONDS))
+    for read in
+        analysis.observations.iter().filter(|read| follows_fault_free_period(analysis, read, FIVE_SECONDS))
     {
-        let bound = analysis
-            .timeline(observation)
-            .acked
-            .before(observation.operation.sent.saturating_sub(FIVE_SECONDS));
-        match (observation.answer, bound) {
-            (Ok(_), Some(bound)) => verdict.case(analysis.staleness(observation, bound)),
-            (Err(failure), _) if failure.code == FailureCode::Unavailable && observation.is_plain() => {
-                verdict.fail(format!("{observation}, after five seconds without a fault"));
+        let bound = analysis.timeline(read).acked.before(read.op.sent.saturating_sub(FIVE_SECONDS));
+        match (read.answer, bound) {
+            (Ok(_), Some(bound)) => verdict.case(analysis.staleness(read, bound)),
+            (Err(failure), _) if failure.code == FailureCode::Unavailable && read.is_plain() => {
+                verdict.fail(format!("{read}, after five seconds without a fault"));
             }
-            (Err(failure), _) if failure.code == FailureCode::Overloaded && observation.is_plain() => {
+            (Err(failure), _) if failure.code == FailureCode::Overloaded && read.is_plain() => {
                 let heals = analysis.history.faults.iter().map(|fault| fault.healed);
-                if let Some(healed) = heals.filter(|&healed| healed < observation.operation.sent).max() {
-                    verdict.fail(format!(
-                        "{observation}, {} after a fault healed",
-                        seconds(observation.operation.sent - healed)
-                    ));
+                if let Some(healed) = heals.filter(|&healed| healed < read.op.sent).max() {
+                    verdict.fail(format!("{read}, {} after a fault healed", seconds(read.op.sent - healed)));
                 }
             }
             _ => {}
         }
-        if observation.operation.purpose == Purpose::ReadBack && observation.is_plain() {
-            last_attempts.insert((&observation.operation.follower, observation.query.item), observation);
+        if read.op.purpose == Purpose::ReadBack && read.is_plain() {
+            last_attempts.insert((&read.op.follower, read.query.item), read);
         }
     }
     // A follower may shed load even with no fault, so only a read-back whose last attempt failed is a
     // violation.
-    let unserved = last_attempts.values().filter(|observation| observation.answer.is_err());
-    let unserved =
-        unserved.filter(|observation| follows_fault_free_period(analysis, observation, FULL_SERVICE_LIMIT));
-    verdict.extend(unserved.map(|observation| format!("{observation}, after 30 seconds without a fault")));
+    let unserved = last_attempts.values().filter(|read| read.answer.is_err());
+    let unserved = unserved.filter(|read| follows_fault_free_period(analysis, read, FULL_SERVICE_LIMIT));
+    verdict.extend(unserved.map(|read| format!("{read}, after 30 seconds without a fault")));
     verdict
         .measurements
         .extend(analysis.history.faults.iter().filter_map(|fault| recovery_times(analysis, fault)));
@@ -113,10 +96,8 @@ pub fn after_faults(analysis: &Analysis) -> Verdict {
 }
 
 /// Whether no fault was active during the read, or for `period` before it.
-fn follows_fault_free_period(analysis: &Analysis, observation: &Observation, period: Micros) -> bool {
-    analysis
-        .history
-        .is_fault_free(observation.operation.sent.saturating_sub(period), observation.operation.answered)
+fn follows_fault_free_period(analysis: &Analysis, read: &Observation, period: Micros) -> bool {
+    analysis.history.is_fault_free(read.op.sent.saturating_sub(period), read.op.answered)
 }
 
 /// Reports for how long after a heal the reads still failed, or missed a write from before the heal.
@@ -125,19 +106,15 @@ fn recovery_times(analysis: &Analysis, fault: &Fault) -> Option<String> {
     if !analysis.history.is_fault_free(after_heal, after_heal.saturating_add(FIVE_SECONDS)) {
         return None;
     }
-    let (mut stale, mut failed) = (0, 0);
-    let after = analysis
-        .observations
-        .iter()
-        .filter(|observation| observation.is_plain() && observation.operation.sent > fault.healed);
-    for observation in
-        after.filter(|observation| analysis.history.is_fault_free(after_heal, observation.operation.answered))
-    {
-        let missed = analysis.timeline(observation).acked.first_above(analysis.max_version(observation));
-        if observation.answer.is_err() {
-            failed = failed.max(observation.operation.sent - fault.healed);
-        } else if missed.is_some_and(|bound| bound.operation.answered < fault.healed) {
-            stale = stale.max(observation.operation.sent - fault.healed);
+    let mut stale = 0;
+    let mut failed = 0;
+    let after = analysis.observations.iter().filter(|read| read.is_plain() && read.op.sent > fault.healed);
+    for read in after.filter(|read| analysis.history.is_fault_free(after_heal, read.op.answered)) {
+        let missed = analysis.timeline(read).acked.first_above(analysis.max_version(read));
+        if read.answer.is_err() {
+            failed = failed.max(read.op.sent - fault.healed);
+        } else if missed.is_some_and(|bound| bound.op.answered < fault.healed) {
+            stale = stale.max(read.op.sent - fault.healed);
         }
     }
     Some(format!("after {fault}: reads were stale for {} and failed for {}", seconds(stale), seconds(failed)))

@@ -11,19 +11,18 @@ use crate::history::{Freshness, Item, MILLISECOND, Micros};
 pub fn fresh(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("FRESH");
     let mut by_item: BTreeMap<Item, Vec<&Observation>> = BTreeMap::new();
-    for observation in analysis.answered().filter(|observation| observation.freshness == Freshness::Fresh) {
-        by_item.entry(observation.query.item).or_default().push(observation);
+    for read in analysis.answered().filter(|read| read.freshness == Freshness::Fresh) {
+        by_item.entry(read.query.item).or_default().push(read);
     }
     for (item, observations) in by_item {
-        let seen = observations.iter().filter_map(|observation| {
-            Some(LowerBound { version: observation.result()?.version, operation: observation.operation })
-        });
+        let seen = observations
+            .iter()
+            .filter_map(|read| Some(LowerBound { version: read.result()?.version, op: read.op }));
         let seen = LowerBounds::new(seen);
-        for observation in observations {
-            let bounds = [&analysis.timelines[&item].acked, &seen]
-                .map(|bounds| bounds.before(observation.operation.sent));
+        for read in observations {
+            let bounds = [&analysis.timelines[&item].acked, &seen].map(|bounds| bounds.before(read.op.sent));
             if let Some(bound) = bounds.into_iter().flatten().max_by_key(|bound| bound.version) {
-                verdict.case(analysis.staleness(observation, bound));
+                verdict.case(analysis.staleness(read, bound));
             }
         }
     }
@@ -34,17 +33,11 @@ pub fn fresh(analysis: &Analysis) -> Verdict {
 /// earlier.
 pub fn max_age(analysis: &Analysis, clock_skew: Micros) -> Verdict {
     let mut verdict = Verdict::new("MAXAGE");
-    for observation in analysis.answered() {
-        let Freshness::MaxAgeMs(age) = observation.freshness else { continue };
-        let horizon = observation
-            .operation
-            .sent
-            .saturating_sub(age.saturating_mul(MILLISECOND))
-            .saturating_sub(clock_skew);
-        if let Some(bound) = analysis.timeline(observation).acked.before(horizon) {
-            verdict.case(
-                analysis.staleness(observation, bound).map(|text| format!("with MAXAGE {age}, {text}")),
-            );
+    for read in analysis.answered() {
+        let Freshness::MaxAgeMs(age) = read.freshness else { continue };
+        let horizon = read.op.sent.saturating_sub(age.saturating_mul(MILLISECOND)).saturating_sub(clock_skew);
+        if let Some(bound) = analysis.timeline(read).acked.before(horizon) {
+            verdict.case(analysis.staleness(read, bound).map(|text| format!("with MAXAGE {age}, {text}")));
         }
     }
     verdict

@@ -48,11 +48,10 @@ fn written_pairs(analysis: &Analysis) -> BTreeSet<(Edge, Edge)> {
 /// with an unknown outcome takes effect during the read-back.
 fn final_lists<'h>(analysis: &Analysis<'h>) -> BTreeMap<Item, Option<&'h ReadResult>> {
     let mut lists = BTreeMap::new();
-    let read_back =
-        analysis.answered().filter(|observation| observation.operation.purpose == Purpose::ReadBack);
-    for observation in read_back.filter(|observation| observation.query.selection == Selection::Whole) {
-        let held = lists.entry(observation.query.item).or_insert(observation.result());
-        if *held != observation.result() {
+    let read_back = analysis.answered().filter(|read| read.op.purpose == Purpose::ReadBack);
+    for read in read_back.filter(|read| read.query.selection == Selection::Whole) {
+        let held = lists.entry(read.query.item).or_insert(read.result());
+        if *held != read.result() {
             *held = None;
         }
     }
@@ -67,8 +66,8 @@ fn orders(analysis: &Analysis) -> BTreeMap<Edge, BTreeMap<u64, u64>> {
             orders.entry(*edge).or_default().insert(write.request.write_id, ack.version);
         }
     }
-    for observation in analysis.answered().filter(|observation| observation.query.item.has_inverse()) {
-        let (Item::List(id1, kind), Some(result)) = (observation.query.item, observation.result()) else {
+    for read in analysis.answered().filter(|read| read.query.item.has_inverse()) {
+        let (Item::List(id1, kind), Some(result)) = (read.query.item, read.result()) else {
             continue;
         };
         for link in &result.links {

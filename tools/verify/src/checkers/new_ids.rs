@@ -11,9 +11,9 @@ pub fn check(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("OBJ.ADD gives new ids");
     let mut owners = HashMap::new();
     for write in analysis.writes.values().filter(|write| matches!(write.request.change, Change::Add(_))) {
-        if let Some((operation, ack)) = write.acked() {
-            let owner = owners.insert(ack.result, operation);
-            verdict.case(owner.map(|owner| format!("{owner} and {operation} both got id {}", ack.result)));
+        if let Some((op, ack)) = write.acked() {
+            let owner = owners.insert(ack.result, op);
+            verdict.case(owner.map(|owner| format!("{owner} and {op} both got id {}", ack.result)));
         }
     }
     verdict

@@ -10,26 +10,22 @@ pub fn check(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("8 no going back");
     // A connection answers in order, so each list of bounds is sorted by time. Only rising versions are kept.
     let mut seen: HashMap<_, Vec<LowerBound>> = HashMap::new();
-    for observation in analysis.answered().filter(|observation| observation.is_plain()) {
-        let operation = observation.operation;
-        let bounds = seen.entry((operation.connection, observation.query.item)).or_default();
-        let bound = bounds.iter().rev().find(|bound| bound.operation.answered < operation.sent).copied();
+    for read in analysis.answered().filter(|read| read.is_plain()) {
+        let op = read.op;
+        let bounds = seen.entry((op.connection, read.query.item)).or_default();
+        let bound = bounds.iter().rev().find(|bound| bound.op.answered < op.sent).copied();
         if let Some(bound) = bound {
-            verdict.case(analysis.staleness(observation, bound));
+            verdict.case(analysis.staleness(read, bound));
         }
         // A nil answer has no version. Assume the oldest delete that explains it, which favours the cluster.
-        let version = observation.result().map(|result| result.version).or_else(|| {
-            analysis.timeline(observation).first_absence(
-                BODY,
-                bound.map_or(0, |bound| bound.version),
-                operation.answered,
-            )
+        let version = read.result().map(|result| result.version).or_else(|| {
+            analysis.timeline(read).first_absence(BODY, bound.map_or(0, |bound| bound.version), op.answered)
         });
         let highest_seen = bounds.last().map_or(0, |top| top.version);
         if let Some(version) = version
             && version > highest_seen
         {
-            bounds.push(LowerBound { version, operation });
+            bounds.push(LowerBound { version, op });
         }
     }
     verdict

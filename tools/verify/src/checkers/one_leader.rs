@@ -18,11 +18,10 @@ pub fn single(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("6 one leader: no version given twice");
     let mut given = HashMap::new();
     for write in analysis.writes.values() {
-        if let (Some((operation, ack)), Some((item, _))) = (write.acked_change(), write.target()) {
-            let earlier = given.insert((item, ack.version), operation);
-            verdict.case(
-                earlier.map(|earlier| format!("{earlier} and {operation} both got version {}", ack.version)),
-            );
+        if let (Some((op, ack)), Some((item, _))) = (write.acked_change(), write.target()) {
+            let earlier = given.insert((item, ack.version), op);
+            verdict
+                .case(earlier.map(|earlier| format!("{earlier} and {op} both got version {}", ack.version)));
         }
     }
     verdict
@@ -59,9 +58,9 @@ struct ProbeWrites<'h> {
 
 impl<'h> ProbeWrites<'h> {
     fn of(history: &'h History, probe: &'h Probe) -> Self {
-        let is_probe = |operation: &&Operation| {
-            operation.purpose == Purpose::Probe
-                && matches!(&operation.exchange, Exchange::Write(write, _) if write.change == Change::Put(probe.object))
+        let is_probe = |op: &&Operation| {
+            op.purpose == Purpose::Probe
+                && matches!(&op.exchange, Exchange::Write(write, _) if write.change == Change::Put(probe.object))
         };
         Self { probe, operations: history.operations.iter().filter(is_probe).collect() }
     }
@@ -74,11 +73,7 @@ impl<'h> ProbeWrites<'h> {
         if end < deadline.saturating_add(PROBE_ALLOWANCE) || self.operations[0].sent > fault.injected {
             return None;
         }
-        let acks = self
-            .operations
-            .iter()
-            .filter(|operation| operation.ack().is_some())
-            .map(|operation| operation.answered);
+        let acks = self.operations.iter().filter(|op| op.ack().is_some()).map(|op| op.answered);
         let mut acks: Vec<Micros> = acks.filter(|time| (fault.inject_started..end).contains(time)).collect();
         acks.extend([fault.inject_started, end]);
         acks.sort_unstable();
@@ -88,13 +83,8 @@ impl<'h> ProbeWrites<'h> {
 
         // A write that was sent after the deadline and failed is a violation, with no allowance for the round
         // trip.
-        let during = self
-            .operations
-            .iter()
-            .filter(|operation| fault.is_active_throughout(operation.sent, operation.answered));
-        let late_failure = during
-            .take_while(|operation| operation.ack().is_none())
-            .find(|operation| operation.sent > deadline);
+        let during = self.operations.iter().filter(|op| fault.is_active_throughout(op.sent, op.answered));
+        let late_failure = during.take_while(|op| op.ack().is_none()).find(|op| op.sent > deadline);
 
         let Probe { shard, follower, .. } = self.probe;
         if let Some((from, to)) = stall {
@@ -103,10 +93,10 @@ impl<'h> ProbeWrites<'h> {
                 seconds(from),
                 seconds(to)
             ));
-        } else if let Some(operation) = late_failure
-            && !self.has_ack_between(fault.injected, operation.sent)
+        } else if let Some(op) = late_failure
+            && !self.has_ack_between(fault.injected, op.sent)
         {
-            verdict.fail(format!("{fault}: shard {shard} still failed {}", outcome(operation)));
+            verdict.fail(format!("{fault}: shard {shard} still failed {}", outcome(op)));
         } else {
             verdict.pass();
         }
@@ -114,9 +104,7 @@ impl<'h> ProbeWrites<'h> {
     }
 
     fn has_ack_between(&self, from: Micros, to: Micros) -> bool {
-        self.operations
-            .iter()
-            .any(|operation| operation.ack().is_some() && (from..to).contains(&operation.sent))
+        self.operations.iter().any(|op| op.ack().is_some() && (from..to).contains(&op.sent))
     }
 
     /// Checks that writes are refused while their shard's home region is lost. In the first five seconds a
@@ -125,19 +113,14 @@ impl<'h> ProbeWrites<'h> {
         if matches!(fault.kind, FaultKind::Mute | FaultKind::Deafen) {
             return;
         }
-        for operation in self
-            .operations
-            .iter()
-            .filter(|operation| fault.is_active_throughout(operation.sent, operation.answered))
-        {
-            let is_noticed = operation.sent > fault.injected + FIVE_SECONDS;
-            let is_wrong = operation.ack().is_some() || (is_noticed && !operation.was_refused());
-            verdict
-                .require(!is_wrong, || format!("{fault}: the shard did not refuse {}", outcome(operation)));
+        for op in self.operations.iter().filter(|op| fault.is_active_throughout(op.sent, op.answered)) {
+            let is_noticed = op.sent > fault.injected + FIVE_SECONDS;
+            let is_wrong = op.ack().is_some() || (is_noticed && !op.was_refused());
+            verdict.require(!is_wrong, || format!("{fault}: the shard did not refuse {}", outcome(op)));
         }
     }
 }
 
-fn outcome(operation: &Operation) -> String {
-    format!("{operation}: `{}`", operation.failure().map_or("acknowledged", |failure| &failure.text))
+fn outcome(op: &Operation) -> String {
+    format!("{op}: `{}`", op.failure().map_or("acknowledged", |failure| &failure.text))
 }

@@ -8,9 +8,8 @@ use crate::history::Item;
 /// Reports the reads that the replay could not explain.
 pub fn reads(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("3 one order: reads match their version");
-    verdict.cases = analysis.answered().filter(|observation| observation.result().is_some()).count();
-    let anomalies =
-        analysis.anomalies(AnomalyKind::State).filter(|anomaly| anomaly.operation.ack().is_none());
+    verdict.cases = analysis.answered().filter(|read| read.result().is_some()).count();
+    let anomalies = analysis.anomalies(AnomalyKind::State).filter(|anomaly| anomaly.op.ack().is_none());
     verdict.extend(anomalies.map(|anomaly| anomaly.text.clone()));
     verdict
 }
@@ -25,35 +24,32 @@ pub fn writes(analysis: &Analysis) -> Verdict {
             violates_real_time(analysis, write)
         });
     }
-    let anomalies =
-        analysis.anomalies(AnomalyKind::State).filter(|anomaly| anomaly.operation.ack().is_some());
+    let anomalies = analysis.anomalies(AnomalyKind::State).filter(|anomaly| anomaly.op.ack().is_some());
     verdict.extend(anomalies.map(|anomaly| anomaly.text.clone()));
     verdict
 }
 
 /// A write's version must be above every version that a client had seen before the write was sent.
 fn violates_real_time(analysis: &Analysis, write: &LogicalWrite) -> Option<String> {
-    let ((operation, ack), (item, _), sent) = (write.acked()?, write.target()?, write.sent()?);
+    let ((op, ack), (item, _), sent) = (write.acked()?, write.target()?, write.sent()?);
     let timeline = &analysis.timelines[&item];
     let bounds = [timeline.known.before(sent), timeline.acked.before(sent)];
     match bounds.into_iter().flatten().find(|bound| bound.version >= ack.version) {
         Some(bound) => Some(format!(
-            "{operation} got version {}, though {} had reached {} before it was sent",
-            ack.version, bound.operation, bound.version
+            "{op} got version {}, though {} had reached {} before it was sent",
+            ack.version, bound.op, bound.version
         )),
-        None if ack.version == 0 => Some(format!("{operation} changed {item} and got version 0")),
+        None if ack.version == 0 => Some(format!("{op} changed {item} and got version 0")),
         None => None,
     }
 }
 
 /// A write may report an absent target only if the target was absent at some moment during the write.
 fn wrong_no_op(analysis: &Analysis, write: &LogicalWrite) -> Option<String> {
-    let ((operation, ack), (item, _), sent) = (write.acked()?, write.target()?, write.sent()?);
+    let ((op, ack), (item, _), sent) = (write.acked()?, write.target()?, write.sent()?);
     let timeline = &analysis.timelines[&item];
     if timeline.no_op_min_version(write).is_none() {
-        return Some(format!(
-            "{operation} found its target absent, though the target existed the whole time"
-        ));
+        return Some(format!("{op} found its target absent, though the target existed the whole time"));
     }
     let is_present_version = match item {
         Item::Object(_) => ack.version == 0,
@@ -63,7 +59,7 @@ fn wrong_no_op(analysis: &Analysis, write: &LogicalWrite) -> Option<String> {
         return None;
     }
     Some(format!(
-        "{operation} found its target absent, but returned {}, which is not the item's version",
+        "{op} found its target absent, but returned {}, which is not the item's version",
         ack.version
     ))
 }

@@ -10,20 +10,19 @@ use crate::history::{Exchange, FailureCode, Fault, FaultKind, History, Micros, O
 pub fn check(analysis: &Analysis, catch_up: Micros) -> Verdict {
     let mut verdict = Verdict::new("7 reads outlive the WAN");
     for (fault, region) in partitions(analysis.history) {
-        for observation in must_refuse(analysis, fault, region) {
-            verdict.require(observation.answer.is_err(), || {
-                format!("during {fault}, {observation}, before any replica had caught up")
+        for read in must_refuse(analysis, fault, region) {
+            verdict.require(read.answer.is_err(), || {
+                format!("during {fault}, {read}, before any replica had caught up")
             });
         }
-        let must_answer = must_answer(analysis, fault, region, catch_up);
-        let is_shed = |observation: &Observation| matches!(observation.answer, Err(failure) if failure.code == FailureCode::Overloaded);
+        let required = must_answer(analysis, fault, region, catch_up);
+        let is_shed = |read: &Observation| matches!(read.answer, Err(failure) if failure.code == FailureCode::Overloaded);
         // Any read may be shed under load, but a region that sheds more than 1% of its reads is not
         // answering.
-        let sheds_few =
-            must_answer.iter().filter(|observation| is_shed(observation)).count() * 100 <= must_answer.len();
-        for observation in &must_answer {
-            let is_acceptable = observation.answer.is_ok() || (sheds_few && is_shed(observation));
-            verdict.require(is_acceptable, || format!("during {fault}, {observation}"));
+        let sheds_few = required.iter().filter(|read| is_shed(read)).count() * 100 <= required.len();
+        for read in &required {
+            let is_acceptable = read.answer.is_ok() || (sheds_few && is_shed(read));
+            verdict.require(is_acceptable, || format!("during {fault}, {read}"));
         }
     }
     verdict
@@ -63,32 +62,28 @@ fn must_answer<'h>(
     }
     let mut writers = HashSet::new();
     let mut read_before = HashSet::new();
-    let mut must_answer = Vec::new();
-    for operation in
-        history.operations.iter().filter(|operation| history.setup.affects(fault, &operation.follower))
-    {
-        if matches!(operation.exchange, Exchange::Write(..))
-            && (operation.session.is_none() || !nearby_faults.is_empty())
-        {
-            writers.insert(operation.connection);
+    let mut required = Vec::new();
+    for op in history.operations.iter().filter(|op| history.setup.affects(fault, &op.follower)) {
+        if matches!(op.exchange, Exchange::Write(..)) && (op.session.is_none() || !nearby_faults.is_empty()) {
+            writers.insert(op.connection);
         }
-        let is_required = fault.is_active_throughout(operation.sent, operation.answered)
-            && !inside.iter().any(|other| other.may_overlap(operation.sent, operation.answered));
-        for observation in Observation::of(operation) {
-            let key = (operation.connection, observation.query.item);
+        let is_required = fault.is_active_throughout(op.sent, op.answered)
+            && !inside.iter().any(|other| other.may_overlap(op.sent, op.answered));
+        for read in Observation::of(op) {
+            let key = (op.connection, read.query.item);
             if is_required
-                && observation.is_plain()
-                && !writers.contains(&operation.connection)
+                && read.is_plain()
+                && !writers.contains(&op.connection)
                 && !read_before.contains(&key)
             {
-                must_answer.push(observation);
+                required.push(read);
             }
-            if (operation.sent < fault.injected && observation.is_plain()) || !nearby_faults.is_empty() {
+            if (op.sent < fault.injected && read.is_plain()) || !nearby_faults.is_empty() {
                 read_before.insert(key);
             }
         }
     }
-    must_answer
+    required
 }
 
 /// The reads that the region had to refuse, because all of its nodes had restarted during the partition. No
@@ -99,14 +94,13 @@ fn must_refuse<'e, 'h>(analysis: &'e Analysis<'h>, fault: &Fault, region: &str) 
     let nodes = || setup.nodes.iter().filter(|node| node.region == region);
     let is_restart_of_all =
         |other: &&Fault| restarts(other) && nodes().all(|node| setup.affects(other, &node.name));
-    let follows = |restart: &Fault, operation: &Operation| {
-        operation.sent > restart.injected
-            && fault.is_active_throughout(restart.heal_started, operation.answered.max(restart.heal_started))
+    let follows = |restart: &Fault, op: &Operation| {
+        op.sent > restart.injected
+            && fault.is_active_throughout(restart.heal_started, op.answered.max(restart.heal_started))
     };
     let restarts: Vec<_> = faults.iter().filter(is_restart_of_all).collect();
-    let is_case = |observation: &&Observation| {
-        setup.affects(fault, &observation.operation.follower)
-            && restarts.iter().any(|restart| follows(restart, observation.operation))
+    let is_case = |read: &&Observation| {
+        setup.affects(fault, &read.op.follower) && restarts.iter().any(|restart| follows(restart, read.op))
     };
     match (setup.survive, fault.kind) {
         (Survive::Region, FaultKind::Isolate) if !restarts.is_empty() => {

@@ -22,39 +22,37 @@ pub fn by_joined_tokens(analysis: &Analysis) -> Verdict {
 pub fn by_connection(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("2 your own writes: by connection");
     let mut bounds = HashMap::new();
-    for operation in analysis.history.operations.iter().filter(|operation| operation.session.is_none()) {
-        for (item, bound) in analysis.bounds_of(operation) {
-            raise(&mut bounds, (operation.connection, item), bound);
+    for op in analysis.history.operations.iter().filter(|op| op.session.is_none()) {
+        for (item, bound) in analysis.bounds_of(op) {
+            raise(&mut bounds, (op.connection, item), bound);
         }
-        check_answers(analysis, &mut verdict, operation, |item| {
-            bounds.get(&(operation.connection, item)).copied()
-        });
+        check_answers(analysis, &mut verdict, op, |item| bounds.get(&(op.connection, item)).copied());
     }
     verdict
 }
 
 fn with_tokens(analysis: &Analysis, mut verdict: Verdict, is_case: impl Fn(usize) -> bool) -> Verdict {
-    for observations in analysis.observations.chunk_by(|a, b| a.operation.id == b.operation.id) {
-        let operation = observations[0].operation;
-        if !operation.session.as_ref().is_some_and(|tokens| is_case(tokens.len())) {
+    for observations in analysis.observations.chunk_by(|a, b| a.op.id == b.op.id) {
+        let op = observations[0].op;
+        if !op.session.as_ref().is_some_and(|tokens| is_case(tokens.len())) {
             continue;
         }
         let mut bounds = HashMap::new();
         for (item, bound) in
-            covered_writes(analysis, operation).into_iter().flat_map(|write| analysis.bounds_of(write))
+            covered_writes(analysis, op).into_iter().flat_map(|write| analysis.bounds_of(write))
         {
-            if observations.iter().any(|observation| observation.query.item == item) {
+            if observations.iter().any(|read| read.query.item == item) {
                 raise(&mut bounds, item, bound);
             }
         }
-        check_answers(analysis, &mut verdict, operation, |item| bounds.get(&item).copied());
+        check_answers(analysis, &mut verdict, op, |item| bounds.get(&item).copied());
     }
     verdict
 }
 
 /// The writes whose tokens an operation passed, then the writes whose tokens those writes passed, and so on.
-fn covered_writes<'h>(analysis: &Analysis<'h>, operation: &Operation) -> Vec<&'h Operation> {
-    let mut pending = operation.session.clone().unwrap_or_default();
+fn covered_writes<'h>(analysis: &Analysis<'h>, op: &Operation) -> Vec<&'h Operation> {
+    let mut pending = op.session.clone().unwrap_or_default();
     let mut visited = HashSet::new();
     let mut writes = Vec::new();
     while let Some(id) = pending.pop() {
@@ -72,12 +70,12 @@ fn covered_writes<'h>(analysis: &Analysis<'h>, operation: &Operation) -> Vec<&'h
 fn check_answers<'h>(
     analysis: &Analysis,
     verdict: &mut Verdict,
-    operation: &Operation,
+    op: &Operation,
     bound: impl Fn(Item) -> Option<LowerBound<'h>>,
 ) {
-    for observation in Observation::of(operation).iter().filter(|observation| observation.answer.is_ok()) {
-        if let Some(bound) = bound(observation.query.item) {
-            verdict.case(analysis.staleness(observation, bound));
+    for read in Observation::of(op).iter().filter(|read| read.answer.is_ok()) {
+        if let Some(bound) = bound(read.query.item) {
+            verdict.case(analysis.staleness(read, bound));
         }
     }
 }

@@ -1,6 +1,6 @@
 # An audit from outside
 
-**Problem.** `liana verify` passed, but it has [allowances](../docs/verify.md#what-it-allows), and had seen few shapes. So the
+**Problem.** `liana verify` passed, but it has [allowances](../docs/verify.md#what-the-checker-tolerates), and had seen few shapes. So the
 promises were listed afresh from the contract and `docs/`, and attacked with throwaway Python clients that recorded what they
 sent and got, and allowed nothing: 5 s meant 5 s. The server's code was read only after something had failed. The scripts are
 not kept; each bug left a test.

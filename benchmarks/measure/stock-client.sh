@@ -1,29 +1,41 @@
 #!/usr/bin/env bash
 # What the main job costs the servers when a stock Redis Cluster client drives it, against our own client at the same
 # rate. They take turns on one cluster. The stock client sends each command alone, and then each round as a pipeline.
+# The servers have one half of the cores, and the load generators have the other.
 #
-#   RATES    renders/s over all regions   1,000 for each core
-#   RUNS     of each client at each rate  3
-#   LENGTH   seconds for each run         10
+#   RATES    renders/s over all regions, or `peak` to search for each client's highest rate   500 for each core, and peak
+#   RUNS     of each client at each rate                                                      3
+#   LENGTH   seconds for each run                                                             10
+#   FLAGS    more flags for each run
 . "$(dirname "$0")/../lib/measure.sh"
 
 own=("${load[@]}" --threads "$threads")
-# A short turn, since the renders that one turn starts arrive together, and real users' would not. Its many small
-# packets cost the generator too, so it has more threads.
-stock=(--address "127.0.0.1:$port" "${graph[@]}" --threads $((2 * threads)) --turn-us 50 --stock-cluster)
+# The load generator's iterations are short, because the renders that one iteration starts arrive together, and real
+# users' renders would not.
+stock=(--address "127.0.0.1:$port" "${graph[@]}" --threads "$threads" --turn-us 50 --stock-cluster)
 commands=("${stock[@]}" commands)
 pipelines=("${stock[@]}" pipelines)
 
 # run CLIENT RATE prints one run's figures.
 run() {
     local -n flags=$1
-    "$liana" bench run "${flags[@]}" --rate "$2" --seconds "${LENGTH:-10}" --json "$scratch/run.json" >/dev/null
-    echo "$1, $2 renders/s: $(benchmarks/python/summary.py cost "$scratch/run.json")"
+    local how=(run --rate "$2" --seconds "${LENGTH:-10}")
+    [ "$2" != peak ] || how=(peak ${PEAK_FLAGS:---warm-up 4 --seconds 4 --budget 46})
+    "$liana" bench "${how[@]}" "${flags[@]}" ${FLAGS:-} --json "$scratch/run.json" >/dev/null
+    echo "$1, $(benchmarks/python/summary.py rate "$scratch/run.json") renders/s: $(benchmarks/python/summary.py cost "$scratch/run.json")"
 }
 
-start_and_load
+# use_cores FIRST LAST confines the processes that this script starts from now on.
+use_cores() {
+    taskset --pid --cpu-list "$1-$2" $$ >/dev/null
+}
+
+use_cores 0 $((cores / 2 - 1))
+start_cluster
+use_cores $((cores / 2)) $((cores - 1))
+"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
 "$liana" bench run "${own[@]}" --rate $((3000 * cores)) --seconds 20 >/dev/null
-for rate in ${RATES:-$((1000 * cores))}; do
+for rate in ${RATES:-$((500 * cores)) peak}; do
     for _ in $(seq "${RUNS:-3}"); do
         run own "$rate"
         run commands "$rate"

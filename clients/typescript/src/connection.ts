@@ -7,6 +7,9 @@ import type { Progress } from "./monitor.js";
 import { Parser, encode } from "./resp.js";
 import type { Reply } from "./wire.js";
 
+/** All sockets read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
+const READ_BUFFER = Buffer.allocUnsafeSlow(64 << 10);
+
 /** The names are ioredis's. */
 export interface SocketOptions {
   username?: string;
@@ -68,7 +71,8 @@ export class Connection {
     const servername = isIP(host) ? undefined : host;
     this.#timeout = socketTimeout;
     this.#greetingsOwed = greeting.length;
-    this.#socket = tls ? connectTls({ host, port, servername, ...tls }) : connect({ host, port });
+    const endpoint = { host, port, onread: { buffer: READ_BUFFER, callback: this.#reader() } };
+    this.#socket = tls ? connectTls({ ...endpoint, servername, ...tls }) : connect(endpoint);
     this.#socket.setNoDelay().setTimeout(connectTimeout).write(greeting.map(encode).join(""));
     this.#listen();
   }
@@ -100,20 +104,28 @@ export class Connection {
     this.#tickets.clear();
   }
 
-  #listen(): void {
+  /** Returns the function that takes each read's bytes out of the shared buffer. */
+  #reader(): (length: number) => boolean {
     const parser = new Parser((reply, isPush) => {
       if (this.isClosed) return;
       if (this.#greetingsOwed > 0) this.#takeGreeting(reply);
       else if (isPush) this.#takePush(reply[1], reply[2]);
       else this.#takeReply(reply);
     });
-    this.#socket.on("data", (chunk: Buffer) => {
+    return (length) => {
+      // Answers refer to the bytes that they were parsed from, so those need memory of their own.
+      const chunk = Buffer.allocUnsafe(length);
+      READ_BUFFER.copy(chunk, 0, 0, length);
       try {
         parser.feed(chunk);
       } catch (error) {
         this.close(error as Error);
       }
-    });
+      return true;
+    };
+  }
+
+  #listen(): void {
     this.#socket.on("timeout", () => this.close(new Error("it took too long to connect")));
     this.#socket.on("error", (error) => this.close(error));
     this.#socket.on("close", () => this.close(new Error("it closed the connection")));

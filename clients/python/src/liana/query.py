@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from .values import Count, Link, Links, Object
@@ -29,7 +30,7 @@ def obj(id: int) -> Query[Object | None]:
 
 def count(id1: int, type: str) -> Query[Count]:
     """The length of a list."""
-    return Query(id1, ("COUNT", id1, type), lambda reply: Count(*reply))
+    return Query(id1, ("COUNT", id1, type), _count)
 
 
 def newest(id1: int, type: str, limit: int, *, offset: int = 0) -> Query[Links]:
@@ -51,9 +52,21 @@ def page(id1: int, type: str, limit: int, *, after: Link | None) -> Query[Links]
 
 def link(id1: int, type: str, id2: int) -> Query[Link | None]:
     """One link, or None if there is none."""
-    return Query(id1, ("LINK", id1, type, id2), lambda reply: Link(*reply[2][0]) if reply[2] else None)
+    return Query(id1, ("LINK", id1, type, id2), _first_link)
+
+
+# This is `Link._make` without its frame of Python, which is most of the cost. It runs for every link.
+_link: Callable[[Any], Link] = partial(tuple.__new__, Link)
+
+
+def _count(reply: Any) -> Count:
+    return Count(*reply)
+
+
+def _first_link(reply: Any) -> Link | None:
+    return _link(reply[2][0]) if reply[2] else None
 
 
 def _links(reply: Any) -> Links:
     version, length, links = reply
-    return Links(version, length, [Link(*fields) for fields in links])
+    return Links(version, length, list(map(_link, links)))

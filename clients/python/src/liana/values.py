@@ -1,18 +1,18 @@
 """What the cluster answers."""
 
 from dataclasses import dataclass
+from typing import NamedTuple
 
 
-@dataclass(frozen=True, slots=True)
-class Object:
+# Objects and links are named tuples because a page has many, and a frozen dataclass is far slower to make.
+class Object(NamedTuple):
     id: int
     version: int
     type: str
     data: bytes
 
 
-@dataclass(frozen=True, slots=True)
-class Link:
+class Link(NamedTuple):
     id2: int
     time: int
     data: bytes

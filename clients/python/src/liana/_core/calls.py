@@ -38,15 +38,18 @@ class Calls:
     ) -> Plan[tuple[Any, ...]]:
         if len(queries) > MAX_ITEMS:
             raise InvalidCommand(f"a batch holds at most {MAX_ITEMS} queries")
-        options = present(SESSION=token or None, MAXAGE=max_age_ms, PRIORITY=priority) + (FRESH,) * bool(
-            fresh
-        )
+        options: Words = ("SESSION", token) if token else ()
+        if max_age_ms is not None:
+            options += ("MAXAGE", max_age_ms)
+        if priority is not None:
+            options += ("PRIORITY", priority)
+        if fresh:
+            options += (FRESH,)
         # A short MAXAGE is met in the same way as FRESH.
         may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
         lane: Lane = "write" if may_cross_regions else "read"
         attempts = Attempts(self._retry_for, READ_REFUSALS)
-        replies = yield from self._reads.read(queries, lane, options, priority is not None, attempts)
-        return tuple([query.decode(reply) for query, reply in zip(queries, replies, strict=True)])
+        return self._reads.read(queries, lane, options, priority is not None, attempts)
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
@@ -76,7 +79,9 @@ class Calls:
         attempts = Attempts(self._retry_for)
         in_doubt = False
         while True:
-            [address] = yield from self._region.choose([id], attempts)
+            if self._region.needs_discovery():
+                yield from self._region.discover(attempts)
+            [address] = self._region.divide([id], attempts)
             [outcome] = yield from self._region.send([Request(address, lane, words)])
             if not isinstance(outcome, LianaError):
                 self._region.succeeded(attempts)

@@ -37,6 +37,10 @@ class Health:
         """
         self._suspect = (address, time.monotonic() + SUSPECT_SECONDS)
 
+    def has_failures(self) -> bool:
+        """Whether any follower has failed, and has not answered since."""
+        return bool(self._rests_until)
+
     def asking(self, address: str) -> None:
         if address in self._rests_until:
             self.failed(address)

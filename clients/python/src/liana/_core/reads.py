@@ -24,62 +24,73 @@ class Reads:
 
     def read(
         self, queries: Sequence[Query[Any]], lane: Lane, options: Words, yields: bool, attempts: Attempts
-    ) -> Plan[list[Any]]:
+    ) -> Plan[tuple[Any, ...]]:
         """Queries of one id go, and go again, together: they share a version."""
         self._budget.note_reads(len(queries))
-        replies: list[Any] = [None] * len(queries)
-        waiting, discards, ahead = list(range(len(queries))), 0, None
+        answers: list[Any] = [None] * len(queries)
+        # The queries that have no good answer yet, and the position of each in the batch.
+        waiting = queries
+        positions: Sequence[int] = range(len(queries))
+        discards, ahead = 0, None
         while waiting:
             if discards > RETRIES_BEFORE_FRESH and FRESH not in options:
                 lane, options = "write", (*options, FRESH)
-            addresses = yield from self._region.choose([queries[at].id for at in waiting], attempts)
-            if ahead:
-                addresses = self._region.prefer(ahead.address, addresses, attempts)
-            parts: dict[str, list[int]] = {}
-            for at, address in zip(waiting, addresses, strict=True):
-                parts.setdefault(address, []).append(at)
-            requests = [self._request(to, [queries[at] for at in parts[to]], lane, options) for to in parts]
-            before = (
-                {at: self._versions.known(queries[at].item) for at in waiting} if FRESH in options else None
-            )
+            if self._region.needs_discovery():
+                yield from self._region.discover(attempts)
+            shares = self._region.divide([query.id for query in waiting], attempts, ahead)
+            requests = [self._request(to, waiting, share, lane, options) for to, share in shares.items()]
+            before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
-            waiting, failure, ahead = [], None, None
-            for part, request, outcome in zip(parts.values(), requests, outcomes, strict=True):
+            again: list[int] = []
+            failure = ahead = None
+            for share, request, outcome in zip(shares.values(), requests, outcomes, strict=True):
                 if error := error_in(outcome):
                     attempts.failed_at(request.source.address, error)
-                    failure, waiting = error, waiting + part
-                    continue
-                for at, reply in zip(part, outcome, strict=True):
-                    replies[at] = reply
-                if newer := self._admit(queries, replies, part, request.source, before):
-                    ahead, waiting = newer, waiting + part
-            discards += ahead is not None
+                    failure, again = error, again + share
+                elif newer := self._admit(waiting, share, outcome, request.source, before):
+                    ahead, again = newer, again + share
+                else:
+                    for number, at in enumerate(share):
+                        answers[positions[at]] = waiting[at].decode(outcome[number])
+            if not again:
+                break
+            waiting, positions = [waiting[at] for at in again], [positions[at] for at in again]
+            if ahead:
+                discards += 1
             if failure:
                 yield _pause_after(failure, yields, attempts)
         self._region.succeeded(attempts)
-        return replies
+        return tuple(answers)
 
-    def _request(self, address: str, queries: list[Query[Any]], lane: Lane, options: Words) -> Request:
-        words: Words = ("READ", *[word for query in queries for word in query.words], *options)
-        choose_second = partial(self._choose_second, queries) if lane == "read" else None
-        return Request(address, lane, words, choose_second)
+    def _request(
+        self, address: str, queries: Sequence[Query[Any]], share: list[int], lane: Lane, options: Words
+    ) -> Request:
+        words: list[str | bytes | int] = ["READ"]
+        for at in share:
+            words += queries[at].words
+        words += options
+        choose_second = None
+        if lane == "read":
+            choose_second = partial(self._choose_second, queries[share[0]].id, len(share))
+        return Request(address, lane, tuple(words), choose_second)
 
-    def _choose_second(self, queries: list[Query[Any]], late: str) -> str | None:
-        second = self._region.second_choice(queries[0].id, late)
-        return second if second and self._budget.try_hedge(len(queries)) else None
+    def _choose_second(self, first_id: int, items: int, late: str) -> str | None:
+        second = self._region.second_choice(first_id, late)
+        return second if second and self._budget.try_hedge(items) else None
 
     def _admit(
         self,
         queries: Sequence[Query[Any]],
+        share: list[int],
         replies: list[Any],
-        part: list[int],
         source: Source,
-        before_fresh: dict[int, Known] | None,
+        before_fresh: list[Known] | None,
     ) -> Source | None:
         """If a reply is older than one that was returned before, gives where that one came from."""
-        for at in part:
-            item, version = queries[at].item, replies[at] and replies[at][0]
+        for number, at in enumerate(share):
+            reply = replies[number]
+            item, version = queries[at].item, reply and reply[0]
             if before_fresh:
                 newer = self._versions.admit_fresh(item, version, source, before_fresh[at])
             else:

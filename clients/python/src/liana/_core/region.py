@@ -1,5 +1,6 @@
 """The followers of one region: finding them, and sending to them."""
 
+import math
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -10,7 +11,7 @@ from .attempts import Attempts
 from .health import Health
 from .monitor import Monitor
 from .routing import Router
-from .steps import NoAnswer, Outcome, Plan, Request
+from .steps import NoAnswer, Outcome, Plan, Request, Source
 
 REDISCOVER_SECONDS = 60
 
@@ -22,46 +23,16 @@ class Region:
         self.monitor = Monitor()
         self._health = Health()
         self._router: Router | None = None
-        self._rediscover_at = 0.0
+        self._rediscover_at = -math.inf
         # A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's.
         self._reached_at: dict[str, str] = {}
 
-    def choose(self, ids: Sequence[int], attempts: Attempts) -> Plan[list[str]]:
-        """A follower for each id."""
-        if wrong := [id for id in ids if not isinstance(id, int)]:
-            raise InvalidCommand(f"an id must be an int, not {wrong[0]!r}")
-        router = yield from self._current_router(attempts)
-        usable = self._health.usable(router.addresses, attempts.tried, self.monitor.avoided)
-        chosen = {id: router.choose(id, usable) for id in set(ids)}
-        return [chosen[id] for id in ids]
+    def needs_discovery(self) -> bool:
+        return time.monotonic() >= self._rediscover_at
 
-    def second_choice(self, id: int, late: str) -> str | None:
-        """The follower to hedge a read of the id at, if any is healthy."""
-        assert self._router
-        healthy = self._health.healthy(self._router.addresses) - self.monitor.avoided - {late}
-        return self._router.choose(id, healthy) if healthy else None
-
-    def prefer(self, address: str, chosen: list[str], attempts: Attempts) -> list[str]:
-        """Replaces the choices with this follower, if it is usable."""
-        assert self._router
-        usable = self._health.usable(self._router.addresses, attempts.tried, self.monitor.avoided)
-        return [address] * len(chosen) if address in usable else chosen
-
-    def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
-        for request in requests:
-            self._health.asking(request.address)
-        outcomes = yield requests
-        for request, outcome in zip(requests, outcomes, strict=True):
-            note = self._health.failed if isinstance(outcome, NoAnswer) else self._health.answered
-            note(request.source.address)
-        return outcomes
-
-    def succeeded(self, attempts: Attempts) -> None:
-        if attempts.stranded:
-            self._health.suspect(attempts.stranded)
-
-    def _current_router(self, attempts: Attempts) -> Plan[Router]:
-        if self._router and time.monotonic() > self._rediscover_at:
+    def discover(self, attempts: Attempts) -> Plan[None]:
+        """Finds the followers. If they are known already, it makes only one attempt to learn of changes."""
+        if self._router:
             self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
             yield from self._discover(self._router.addresses, set())
         tried: set[str] = set()
@@ -70,7 +41,47 @@ class Region:
                 if not (pause := attempts.after(error)):
                     raise error
                 yield pause
-        return self._router
+
+    def divide(
+        self, ids: Sequence[int], attempts: Attempts, preferred: Source | None = None
+    ) -> dict[str, list[int]]:
+        """Gives each follower's share of the ids, as positions. A usable `preferred` follower gets all."""
+        assert self._router
+        usable = self._health.usable(self._router.addresses, attempts.tried, self.monitor.avoided)
+        if preferred and preferred.address in usable:
+            return {preferred.address: list(range(len(ids)))}
+        shares: dict[str, list[int]] = {}
+        # Equal ids must go to the same follower, even if the id becomes hot in the middle of the batch.
+        chosen: dict[int, list[int]] = {}
+        for position, id in enumerate(ids):
+            if not isinstance(id, int):
+                raise InvalidCommand(f"an id must be an int, not {id!r}")
+            if id not in chosen:
+                chosen[id] = shares.setdefault(self._router.choose(id, usable), [])
+            chosen[id].append(position)
+        return shares
+
+    def second_choice(self, id: int, late: str) -> str | None:
+        """The follower to hedge a read of the id at, if any is healthy."""
+        assert self._router
+        healthy = self._health.healthy(self._router.addresses) - self.monitor.avoided - {late}
+        return self._router.choose(id, healthy) if healthy else None
+
+    def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
+        if self._health.has_failures():
+            for request in requests:
+                self._health.asking(request.address)
+        outcomes = yield requests
+        for position, outcome in enumerate(outcomes):
+            if isinstance(outcome, NoAnswer):
+                self._health.failed(requests[position].source.address)
+            elif self._health.has_failures():
+                self._health.answered(requests[position].source.address)
+        return outcomes
+
+    def succeeded(self, attempts: Attempts) -> None:
+        if attempts.stranded:
+            self._health.suspect(attempts.stranded)
 
     def _discover(self, addresses: Sequence[str], tried: set[str]) -> Plan[LianaError | None]:
         usable = self._health.usable(addresses, tried)

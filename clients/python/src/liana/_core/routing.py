@@ -22,31 +22,39 @@ class Router:
         self._hashes = {address: _fnv(name) for address, name in names.items()}
         self._rankings: dict[int, list[str]] = {}
         self._asked: list[int] = []
+        self._window = _WINDOW * len(names)
         # How many followers each hot id needs.
         self._hot: dict[int, int] = {}
         self._lot = random.getrandbits(32)
 
     def choose(self, id: int, usable: Collection[str]) -> str:
+        self._asked.append(id)
+        if len(self._asked) >= self._window:
+            self._find_hot_ids()
+        slot = crc_hqx(b"%d" % id, 0)
         # Each client has its own lot and order of addresses, so that many clients spread a hot id among them.
-        needed = self._followers_needed(id)
-        slot = (crc_hqx(b"%d" % id, 0) + self._lot % needed * _STRIDE) % _SLOTS
-        ranking = self.addresses if needed >= len(self.addresses) else self._ranking(slot)
-        return ranking[0] if ranking[0] in usable else next(it for it in ranking if it in usable)
+        if needed := self._hot.get(id):
+            if needed >= len(self.addresses):
+                return _first_usable(self.addresses, usable)
+            slot += self._lot % needed * _STRIDE
+        slot %= _SLOTS
+        ranking = self._rankings.get(slot) or self._rank(slot)
+        return ranking[0] if ranking[0] in usable else _first_usable(ranking, usable)
 
-    def _ranking(self, slot: int) -> list[str]:
-        if slot not in self._rankings:
-            self._rankings[slot] = sorted(self.addresses, key=lambda it: self._weight(it, slot), reverse=True)
+    def _rank(self, slot: int) -> list[str]:
+        self._rankings[slot] = sorted(self.addresses, key=lambda it: self._weight(it, slot), reverse=True)
         return self._rankings[slot]
 
     def _weight(self, address: str, slot: int) -> tuple[bool, int]:
         return self._names[address] == self._owners.get(slot), _mix(self._hashes[address] ^ slot)
 
-    def _followers_needed(self, id: int) -> int:
-        self._asked.append(id)
-        if len(self._asked) >= _WINDOW * len(self.addresses):
-            asked, self._asked = self._asked, []
-            self._hot = {id: 1 + count // _HOT for id, count in Counter(asked).items() if count >= _HOT}
-        return self._hot.get(id, 1)
+    def _find_hot_ids(self) -> None:
+        asked, self._asked = self._asked, []
+        self._hot = {id: 1 + count // _HOT for id, count in Counter(asked).items() if count >= _HOT}
+
+
+def _first_usable(ranking: list[str], usable: Collection[str]) -> str:
+    return next(address for address in ranking if address in usable)
 
 
 def _mix(value: int) -> int:

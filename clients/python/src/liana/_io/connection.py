@@ -139,7 +139,7 @@ class Connection:
     def _take_reply(self, attempt: Attempt, reply: Any) -> None:
         if type(reply) is int:
             self._tickets[reply], attempt.open_tickets = (attempt, None), 1
-        elif type(reply) is list and attempt.call.request.words[0] == "READ":
+        elif type(reply) is list and int in map(type, reply) and attempt.call.request.words[0] == "READ":
             for place, item in enumerate(reply):
                 if type(item) is int:
                     self._tickets[item] = (attempt, place)

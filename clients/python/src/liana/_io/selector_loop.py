@@ -16,6 +16,7 @@ from .settings import Settings
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 # It is more than a TLS record holds, so no bytes stay behind where the selector cannot see them.
 _READ_SIZE = 1 << 16
+_READ_AND_WRITE = selectors.EVENT_READ | selectors.EVENT_WRITE
 
 
 @dataclass(order=True, slots=True)
@@ -98,7 +99,7 @@ class _Transport:
 
     def write(self, data: bytes) -> None:
         self._unsent += data
-        self.handle(selectors.EVENT_WRITE)
+        self._send()
 
     def abort(self) -> None:
         self._selector.unregister(self._stream)
@@ -106,19 +107,29 @@ class _Transport:
         self._interest = 0
 
     def handle(self, events: int) -> None:
-        try:
-            if events & selectors.EVENT_WRITE and self._interest and self._unsent:
-                del self._unsent[: self._stream.send(self._unsent)]
-            if events & selectors.EVENT_READ and self._interest:
+        if events & selectors.EVENT_WRITE:
+            self._send()
+        if events & selectors.EVENT_READ and self._interest:
+            try:
                 if data := self._stream.recv(_READ_SIZE):
                     self._receiver.data_received(data)
                 else:
                     self._receiver.connection_lost(None)
+            except _WOULD_BLOCK:
+                pass
+            except OSError as error:
+                self._receiver.connection_lost(error)
+
+    def _send(self) -> None:
+        if not (self._interest and self._unsent):
+            return
+        try:
+            del self._unsent[: self._stream.send(self._unsent)]
         except _WOULD_BLOCK:
             pass
         except OSError as error:
-            self._receiver.connection_lost(error)
-        interest = selectors.EVENT_READ | (selectors.EVENT_WRITE if self._unsent else 0)
-        if self._interest not in (0, interest):
+            return self._receiver.connection_lost(error)
+        interest = _READ_AND_WRITE if self._unsent else selectors.EVENT_READ
+        if interest != self._interest:
             self._interest = interest
             self._selector.modify(self._stream, interest, self)

@@ -6,6 +6,7 @@ decoded. Both sides parse with hiredis.
 
 import asyncio
 import random
+import statistics
 import sys
 import time
 
@@ -16,7 +17,9 @@ import liana
 import liana.asyncio
 from liana import query
 
-USERS, FRIENDS, TASKS, RUNS, SECONDS = 2000, 10, 32, 3, 3
+USERS, FRIENDS, TASKS, RUNS = 2000, 10, 32, 3
+# Within a run the two sides alternate in short slices, because a machine's speed drifts from second to second.
+SLICES, SLICE_SECONDS = 30, 0.1
 
 
 def user():
@@ -48,21 +51,26 @@ def load(raw):
 
 
 async def rate(render, tasks):
-    end, renders = time.monotonic() + SECONDS, 0
+    began, renders = time.monotonic(), 0
 
     async def keep_rendering():
         nonlocal renders
-        while time.monotonic() < end:
+        while time.monotonic() < began + SLICE_SECONDS:
             await render()
             renders += 1
 
     await asyncio.gather(*(keep_rendering() for _ in range(tasks)))
-    return renders / SECONDS
+    return renders / (time.monotonic() - began)
+
+
+async def mean_rates(ours, raw, tasks):
+    slices = [(await rate(ours, tasks), await rate(raw, tasks)) for _ in range(SLICES)]
+    return [statistics.mean(side) for side in zip(*slices, strict=True)]
 
 
 async def compare(name, ours, raw, tasks):
     # The first pair warms the caches.
-    pairs = [(await rate(ours, tasks), await rate(raw, tasks)) for _ in range(1 + RUNS)][1:]
+    pairs = [await mean_rates(ours, raw, tasks) for _ in range(1 + RUNS)][1:]
     print(f"{name}:", ", ".join(f"{a:.0f} against {b:.0f} renders/s ({a / b:.0%})" for a, b in pairs))
 
 

@@ -6,7 +6,9 @@
 import { Redis } from "ioredis";
 import { Client, query } from "../src/index.js";
 
-const [USERS, FRIENDS, RUNS, SECONDS] = [2000, 10, 3, 3];
+const [USERS, FRIENDS, RUNS] = [2000, 10, 3];
+// Within a run the two sides alternate in short slices, because a machine's speed drifts from second to second.
+const [SLICES, SLICE_MS] = [30, 100];
 const address = process.argv[2]!;
 const [client, raw] = [new Client(address), new Redis(`redis://${address}`, { stringNumbers: true })];
 const user = () => 1 + Math.floor(Math.random() * USERS);
@@ -28,19 +30,28 @@ async function renderRaw(): Promise<void> {
 }
 
 async function rate(once: () => Promise<void>, tasks: number): Promise<number> {
-  const end = performance.now() + 1000 * SECONDS;
+  const began = performance.now();
   let renders = 0;
   const keepRendering = async () => {
-    for (; performance.now() < end; renders++) await once();
+    for (; performance.now() < began + SLICE_MS; renders++) await once();
   };
   await Promise.all(Array.from({ length: tasks }, keepRendering));
-  return Math.round(renders / SECONDS);
+  return (1000 * renders) / (performance.now() - began);
+}
+
+async function meanRates(tasks: number): Promise<[number, number]> {
+  let [ours, theirs] = [0, 0];
+  for (let slice = 0; slice < SLICES; slice++) {
+    ours += await rate(render, tasks);
+    theirs += await rate(renderRaw, tasks);
+  }
+  return [Math.round(ours / SLICES), Math.round(theirs / SLICES)];
 }
 
 for (const tasks of [1, 32]) {
   const pairs = [];
   for (let run = 0; run <= RUNS; run++) {
-    const [ours, theirs] = [await rate(render, tasks), await rate(renderRaw, tasks)];
+    const [ours, theirs] = await meanRates(tasks);
     // The first pair warms the compiler.
     if (run > 0) pairs.push(`${ours} against ${theirs} renders/s (${Math.round((100 * ours) / theirs)}%)`);
   }

@@ -25,15 +25,8 @@ run() {
     echo "$1, $(benchmarks/python/summary.py rate "$scratch/run.json") renders/s: $(benchmarks/python/summary.py cost "$scratch/run.json")"
 }
 
-# use_cores FIRST LAST confines the processes that this script starts from now on.
-use_cores() {
-    taskset --pid --cpu-list "$1-$2" $$ >/dev/null
-}
-
-use_cores 0 $((cores / 2 - 1))
-start_cluster
-use_cores $((cores / 2)) $((cores - 1))
-"$liana" bench load --address "127.0.0.1:$port" "${graph[@]}"
+server_cores=$((cores / 2))
+start_and_load
 "$liana" bench run "${own[@]}" --rate $((3000 * cores)) --seconds 20 >/dev/null
 for rate in ${RATES:-$((500 * cores)) peak}; do
     for _ in $(seq "${RUNS:-3}"); do

@@ -17,6 +17,14 @@ pub fn observe_waits(observer: Arc<dyn WaitObserver>) {
     OBSERVER.set(Some(observer));
 }
 
+/// The same as [`observe_waits`], but only during `work`.
+pub fn observing_waits<T>(observer: Arc<dyn WaitObserver>, work: impl FnOnce() -> T) -> T {
+    let outer = OBSERVER.replace(Some(observer));
+    let result = work();
+    OBSERVER.set(outer);
+    result
+}
+
 /// Runs something that may block.
 pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
     // The observer is taken out meanwhile, so that a wait within a wait counts once.

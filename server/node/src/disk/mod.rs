@@ -10,7 +10,7 @@ mod synced;
 mod write_queue;
 
 pub use folder::DataFolder;
-pub use reader_pool::ReaderPool;
+pub use reader_pool::{ReaderPool, Volunteers};
 pub use readers::reader_threads;
 pub use rocks::{Rocks, Scrub};
 pub use write_queue::WriteQueue;

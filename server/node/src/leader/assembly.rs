@@ -7,8 +7,9 @@ use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
 use super::disk_queues::DiskThreads;
-use super::network::{self, Network};
+use super::network::Network;
 use super::node::{Node, Receiving, Stop};
+use super::polling::{POLLING_THREADS, Polling};
 use super::scheduler::Scheduler;
 use super::supervisor::Supervisor;
 use super::worker::Worker;
@@ -58,12 +59,15 @@ fn run_threads<'a>(
     let (inboxes, parkers): (Vec<_>, Vec<_>) = inboxes.into_iter().unzip();
     let workers = (0..).zip(inboxes).map(|(number, inbox)| Worker::new(node, number, inbox, disk.clone()));
     let scheduler = &Scheduler::new(node, workers, network);
+    let polling = &Polling::new(poll, disk_queues.quick_reads.volunteers());
     std::thread::scope(|scope| {
         disk_queues.start_threads(scope, scheduler, reader_threads(node.leaders.len(), folder));
         for (worker, parker) in parkers.into_iter().flatten().enumerate() {
             node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }
-        node.spawn(scope, "network", move || network::run(scheduler, poll));
+        for _ in 0..POLLING_THREADS {
+            node.spawn(scope, "network", move || polling.run(scheduler));
+        }
         node.end(Supervisor::new(node, folder, disk).run(read_only));
         scheduler.stop();
     });

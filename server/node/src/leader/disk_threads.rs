@@ -39,19 +39,21 @@ impl DiskQueues {
     }
 }
 
-fn run_reads(scheduler: &Scheduler, batches: impl Iterator<Item = (usize, ReadBatch)>) -> Result<()> {
-    for (worker, batch) in batches {
-        let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
-        let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);
-        let results = batch.run()?;
-        drop(watch);
-        mailbox.put_read(results);
-        if is_small {
-            scheduler.run_and_send(worker)?;
-        } else {
-            mailbox.wake();
-        }
+fn run_reads(scheduler: &Scheduler, mut batches: impl Iterator<Item = (usize, ReadBatch)>) -> Result<()> {
+    batches.try_for_each(|(worker, batch)| run_read(scheduler, worker, batch))
+}
+
+/// Runs one batch, and has its worker take the results.
+pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()> {
+    let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
+    let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);
+    let results = batch.run()?;
+    drop(watch);
+    mailbox.put_read(results);
+    if is_small {
+        return scheduler.run_and_send(worker);
     }
+    mailbox.wake();
     Ok(())
 }
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
-use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use crossbeam_channel::{Receiver, Sender, TrySendError, bounded, unbounded};
 use crossbeam_utils::sync::Unparker;
 use liana_leader::{Input, ReadResults};
 use mio::Waker;
@@ -75,7 +75,10 @@ impl Mailbox {
     }
 
     pub fn put_read(&self, results: ReadResults) {
-        _ = self.reads.send(results);
+        if let Err(TrySendError::Full(results)) = self.reads.try_send(results) {
+            // The wait must be announced, because the caller may be the very thread that empties this mailbox.
+            liana_table_io::waiting(|| _ = self.reads.send(results));
+        }
     }
 
     pub fn put_synced(&self, sync: u64) {

@@ -9,6 +9,8 @@ mod mailbox;
 mod network;
 mod node;
 mod orders;
+mod polling;
+mod polling_role;
 mod scheduler;
 mod supervisor;
 mod worker;

@@ -1,7 +1,6 @@
 //! A leader's sockets, and the thread that waits for them. That thread also keeps the time for all workers, so that they
 //! beat together and their entries share packets and syncs.
 
-use std::io::ErrorKind;
 use std::time::Duration;
 
 use liana_leader::Dispatcher;
@@ -9,10 +8,10 @@ use liana_model::cluster::Role;
 use liana_model::{Millis, Now};
 use liana_store::TICK;
 use liana_store::engine;
-use mio::{Events, Poll};
+use mio::Events;
 
 use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
-use super::node::{Node, Stop};
+use super::node::Node;
 use super::scheduler::Scheduler;
 use crate::clock::{self, LOOK_AGAIN, Ticker};
 use crate::net::Mesh;
@@ -24,19 +23,6 @@ pub struct Network<'a> {
     ticker: Ticker,
     /// When the network thread's present sleep ends, at the latest.
     wakes_at: Millis,
-}
-
-/// The network thread's loop. It holds the network's lock except while it sleeps.
-pub fn run(scheduler: &Scheduler, mut poll: Poll) -> Result<(), Stop> {
-    let (mut events, mut timeout) = (Events::with_capacity(1024), Duration::ZERO);
-    while scheduler.node.is_running() {
-        match poll.poll(&mut events, Some(timeout)) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
-            other => other?,
-        }
-        timeout = scheduler.lock_network().take_turn(&events, scheduler)?;
-    }
-    Ok(())
 }
 
 impl<'a> Network<'a> {
@@ -53,7 +39,7 @@ impl<'a> Network<'a> {
     }
 
     /// Returns how long the thread may sleep.
-    fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> engine::Result<Duration> {
+    pub fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> engine::Result<Duration> {
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.note(event, now));
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);

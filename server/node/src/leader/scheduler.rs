@@ -5,7 +5,7 @@
 //! thread, the owner, the sync thread, the owner again and the network thread again. So a thread that has a little work
 //! for an idle worker runs that turn itself, and whoever has run a turn also sends its output, unless the network
 //! thread is awake. A lone write wakes only the network thread and the sync thread on its way, and a lone miss only the
-//! network thread and a reader.
+//! network thread, which [reads the store itself](super::polling).
 //!
 //! Work is taken from the mailbox and its output is queued under the worker's lock, and outputs are sent under the
 //! network's lock. Their order is therefore the same whichever thread does the work. Only an owner ever waits for a

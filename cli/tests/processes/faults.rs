@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use crate::harness::{Dev, Site, eventually, exists, timed};
@@ -149,4 +150,29 @@ fn a_slow_disk_delays_each_write_until_it_is_healed() {
     assert!(write() >= Duration::from_millis(300));
     dev.fault("heal");
     eventually("writes are quick again", || write() < Duration::from_millis(300));
+}
+
+/// An idle leader reads the store on its network thread, so the standby has to take over the sockets.
+#[test]
+fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
+    let site = Site::new();
+    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
+    dev.client("a").insist("OBJ.PUT 1 post in-a-table");
+    // The restart moves the post into a table, and empties every cache.
+    dev.fault("kill a");
+    dev.fault("start a");
+    dev.await_ready("a-follower-1");
+    let (mut db, mut other) = (dev.client("a"), dev.client("a"));
+    // The table's Bloom filter answers for absent objects, so the leader learns that its reads do not wait.
+    let mut miss_absent_objects = |ids: Range<u64>| ids.for_each(|id| assert_eq!(db.data(id), None));
+    miss_absent_objects(1000..1200);
+
+    dev.fault("slow-disk a --ms 3000");
+    std::thread::scope(|scope| {
+        let slow_read = scope.spawn(|| other.attempt::<redis::Value>("OBJ.GET 1"));
+        std::thread::sleep(Duration::from_millis(200));
+        let took = timed(|| miss_absent_objects(2000..2003));
+        assert!(!slow_read.is_finished(), "the post did not come from the slow disk");
+        assert!(took < Duration::from_secs(2), "other misses waited for the disk");
+    });
 }

@@ -40,7 +40,7 @@ def cost(report):
     followers, leaders = (total("cpu_seconds", tier) / renders * 1e6 for tier in ("follower", "leader"))
     hits, misses = total("hits", "follower"), total("misses", "follower")
     return (
-        f"{followers + leaders:.0f} µs a render (followers {followers:.0f}, leaders {leaders:.0f}), "
+        f"{followers + leaders:.1f} µs a render (followers {followers:.1f}, leaders {leaders:.1f}), "
         f"{hits / (hits + misses):.1%} hits, {float(worst_region(report)):.3%} on time"
     )
 

@@ -134,8 +134,14 @@ impl Cache {
     pub fn invalidate_subscription(&mut self, subscription: Subscription) {
         match subscription {
             Subscription::Item(key) => self.remove(key),
-            Subscription::WholeSlot(slot) if self.generations.raise_slot(slot) => {}
-            Subscription::WholeSlot(_) => self.empty(),
+            Subscription::WholeSlot(slot) => self.invalidate_slot(slot),
+        }
+    }
+
+    fn invalidate_slot(&mut self, slot: HashSlot) {
+        fail::fail_point!("dropped-slot-stays-cached", slot > 0, |_| ());
+        if !self.generations.raise_slot(slot) {
+            self.empty();
         }
     }
 

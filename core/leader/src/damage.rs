@@ -2,9 +2,11 @@
 
 use liana_store::engine::{DiskError, Result};
 
-/// A read that meets damage is shed. The engine has noted the damage, and the store sets the replica aside on its
-/// next tick. The follower then asks another replica, or asks again if its item was only read alongside.
-pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+/// Turns a read that met damage into `None`, which the caller sheds. Any other error stops the node.
+///
+/// The engine has already recorded the damage, and the store quarantines the copy on its next tick. The follower
+/// then asks another replica. If its item merely shared a batch with the damaged one, it asks here again.
+pub fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(DiskError::Damaged(_)) => Ok(None),
         result => result.map(Some),

@@ -1,36 +1,66 @@
-//! The leader tier, free of I/O: a node's replicas, and all that it does for followers.
+//! The leader tier: everything that a leader node does for its followers, on top of the replicas in
+//! [`liana_store`].
 //!
-//! - `streams`: tells each follower of watermarks, and of the changes to what it holds, in order.
-//! - `fills`: answers misses from the leader cache or the store, on those same streams.
-//! - `queue` and `reads`: ration the reads of the store, and run them on other threads.
-//! - `list_filters`: spares the store when a hot list is asked for links that it does not have.
-//! - `routing`: carries proposals to the replica that leads, and outcomes back.
-//! - `delivery`: delivers the other half of each write that has an inverse.
-//! - `scans`: reads whole shards for export, backup and check.
-//! - `shutdown`: hands over, and finishes what it has begun, before the node stops.
-//! - `workers`: divides a node's shards among several [`Leader`]s, so that each can have a thread.
+//! A leader has two jobs. It keeps its followers' caches correct, by sending each follower one ordered
+//! stream for each shard. It also carries writes to the shard's primary, and carries the inverse half of a
+//! write on to a second shard.
 //!
-//! Like the store, a [`Leader`] runs in turns: any number of inputs, and then one [`Leader::flush`].
+//! ```text
+//!                                  +---------------- Leader -----------------+
+//!  follower --- Fetch, Query ----> | fills --- cache miss ---> reads --------|--> disk threads
+//!                                  |   | fills and answers                   |
+//!                                  |   v                                     |
+//!  follower <-- one stream for --- | streams <--- committed changes ---+     |
+//!               each shard         |                                   |     |
+//!  follower --- Propose ---------> | forwarding --- if primary ---> Store <--|--> Raft peers
+//!                                  |   |    ^                          |     |
+//!                                  |   |    +--- outbox <--- inverse --+     |
+//!                                  +---|-------------------------------------+
+//!                                      +--> the leader that holds the primary
+//! ```
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `streams` | Sends each follower the watermark, and the changes to the items that it caches. Read it first. |
+//! | `fills` | Answers followers' cache misses, and explains why a fill never overwrites a newer change. |
+//! | `reads` | Batches and limits the reads of the store, which run on other threads. |
+//! | `forwarding` | Carries a proposal to its shard's primary, and the outcome back. |
+//! | `outbox` | Delivers inverse writes to other shards, and holds the client's reply until they are committed. |
+//! | `scans` | Reads whole shards for export, backup and check. |
+//! | `shutdown` | Stops a node without an election or an unanswered write. |
+//! | `leader` | [`Leader`], which owns all of the above and passes each input to the right one. |
+//! | `workers` | Divides a node's shards among several [`Leader`]s, so that each can have a thread. |
+//! | `timeouts` | Every duration that this tier waits for. |
+//!
+//! The crate does no I/O and reads no clock, so the server and the simulator run the same code. Either one
+//! drives a [`Leader`] in an event loop, and each iteration has the same steps:
+//!
+//! 1. Pass in what has happened, with [`Leader::handle`], [`Leader::tick`], [`Leader::read_done`] and
+//!    [`Leader::synced`].
+//! 2. Call [`Leader::flush`] once, and run the [`ReadBatch`]es that it returns on any thread.
+//! 3. Give [`Leader::take_output`] to the [`Dispatcher`], which holds the node's connections.
+
+#![warn(missing_docs)]
 
 mod damage;
-mod delivery;
 mod fills;
-mod hedges;
+mod forwarding;
 mod leader;
-mod list_filters;
-mod queue;
+mod outbox;
 mod reads;
-mod replies;
 mod report;
-mod routing;
 mod scans;
 mod settings;
 mod shutdown;
 mod streams;
+mod timeouts;
 mod workers;
 
-pub use leader::Leader;
+#[cfg(test)]
+mod tests;
+
+pub use leader::{Leader, operator};
 pub use reads::{ReadBatch, ReadResults};
 pub use report::Stats;
 pub use settings::Settings;
-pub use workers::{Dispatcher, Input, Output, operator};
+pub use workers::{Dispatcher, Input, Output};

@@ -1,4 +1,4 @@
-//! How a leader and its replicas stand, for the operator.
+//! What a leader reports of itself and of its replicas, for metrics and `liana status`.
 
 use liana_health::{Condition, ReplicaReport};
 use liana_model::Now;
@@ -6,24 +6,61 @@ use liana_model::cluster::Topology;
 use liana_protocol::peer::Health;
 use liana_store::Replica;
 
+/// One worker's counters and gauges, or the sum of several workers'. Counters run from the start of the process.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
+    /// How many fetches, queries and hedges followers have sent.
     pub fills: u64,
+    /// How many reads of the store have been queued for them.
     pub store_reads: u64,
+    /// How many rows the store has had to read on the worker's own thread, because they were not prefetched.
     pub blocking_reads: u64,
+    /// The memory that the leader's cache uses now.
     pub cache_bytes: usize,
+    /// How many items the leader's cache holds now.
     pub cache_entries: usize,
+    /// How many replicas the node has, in any condition.
     pub replicas: usize,
+    /// How many replicas have lately confirmed that they lack no committed write.
     pub replicas_current: usize,
+    /// How many replicas are their shard's primary.
     pub replicas_primary: usize,
+    /// How many replicas refuse to serve, because their shard is lost.
     pub replicas_lost: usize,
+    /// How many replicas are being sent their shard again.
     pub replicas_rebuilding: usize,
+    /// How many damaged or superseded copies are still on the disk.
     pub copies_quarantined: usize,
-    /// How many replicas have been found damaged since the start, and how many of them have been repaired.
+    /// How many times a replica has been found damaged.
     pub damage_found: u64,
+    /// How many of those replicas have since been rebuilt.
     pub damage_repaired: u64,
+    /// How many snapshots the replicas have received and installed.
     pub snapshots_installed: u64,
+    /// How many replicas are sending a snapshot now.
     pub snapshots_sending: usize,
+}
+
+impl Stats {
+    /// Counts one more replica in the gauges that describe it.
+    pub(crate) fn count_replica(&mut self, replica: &Replica, now: Now) {
+        self.replicas += 1;
+        self.copies_quarantined += replica.quarantined_copies();
+        match replica.health(now) {
+            Health::Current => self.replicas_current += 1,
+            Health::Lost => self.replicas_lost += 1,
+            Health::Behind | Health::Recovering | Health::ReadOnly => {}
+        }
+        if replica.is_primary() {
+            self.replicas_primary += 1;
+        }
+        if replica.is_rebuilding() {
+            self.replicas_rebuilding += 1;
+        }
+        if replica.is_transferring() {
+            self.snapshots_sending += 1;
+        }
+    }
 }
 
 impl std::iter::Sum for Stats {
@@ -50,6 +87,10 @@ impl std::iter::Sum for Stats {
 
 pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaReport {
     let shard = replica.shard();
+    let primary_term = match replica.primary() {
+        Some(primary) if replica.is_primary() => Some(primary.term),
+        _ => None,
+    };
     ReplicaReport {
         shard,
         home: topology.regions()[usize::from(topology.home(shard))].clone(),
@@ -57,12 +98,17 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
         condition: match replica.health(now) {
             Health::Current => Condition::Current,
             Health::Behind | Health::Recovering => Condition::CatchingUp,
-            Health::Lost => replica.loss(now).map_or(Condition::CatchingUp, Condition::Lost),
+            Health::Lost => condition_when_lost(replica, now),
             Health::ReadOnly => Condition::ReadOnly,
         },
         may_answer: replica.may_answer(now),
-        primary_term: replica.primary().filter(|_| replica.is_primary()).map(|lead| lead.term),
+        primary_term,
         awaits_voters: replica.members().awaits_voters,
         lag_ms: replica.watermark().lag(now),
     }
+}
+
+fn condition_when_lost(replica: &Replica, now: Now) -> Condition {
+    fail::fail_point!("lost-reported-as-catching-up", |_| Condition::CatchingUp);
+    replica.loss(now).map_or(Condition::CatchingUp, Condition::Lost)
 }

@@ -1,6 +1,7 @@
-//! Keeps the pins of this node's replicas for as long as someone scans them.
+//! Serves [scans](liana_model::scan) of whole shards, and keeps each read view open while it is being scanned.
 //!
-//! A pin keeps the engine from dropping what has been overwritten since, so pins are few, and lapse.
+//! An open read view stops the engine from dropping the rows that have been overwritten since. So each shard has
+//! only a few read views, and an unused one expires.
 
 use std::collections::BTreeMap;
 
@@ -11,18 +12,24 @@ use liana_store::engine::Result;
 use liana_store::{PinnedShard, Store};
 
 use crate::damage::unless_damaged;
+use crate::timeouts::READ_VIEW_EXPIRY;
 
-const LAPSE_AFTER: Millis = 60_000;
-const PINS_PER_SHARD: usize = 8;
-/// With this many pages unfinished, more are shed. So scans leave room for followers' own slow reads.
-const MAX_READING: usize = 16;
+const MAX_READ_VIEWS_PER_SHARD: usize = 8;
+/// Further pages are shed, so that scans leave the disk threads free for the slow queries of followers.
+const MAX_UNFINISHED_PAGES: usize = 16;
 
+/// A worker's open read views, and the pages that are being read from them.
 #[derive(Default)]
 pub struct Scans {
-    /// With when each was last used.
-    pins: BTreeMap<(ShardId, ReadViewId), (PinnedShard, Millis)>,
+    read_views: BTreeMap<(ShardId, ReadViewId), ReadView>,
+    /// The next flush hands these to the disk threads.
     pub queued: Vec<PageRead>,
-    reading: usize,
+    unfinished_pages: usize,
+}
+
+struct ReadView {
+    contents: PinnedShard,
+    used_at: Millis,
 }
 
 /// A page to be read, on any thread.
@@ -30,10 +37,11 @@ pub struct PageRead {
     follower: NodeId,
     request: u64,
     scan: Scan,
-    pinned: PinnedShard,
+    contents: PinnedShard,
 }
 
-pub struct PageFound {
+/// The result of a [`PageRead`].
+pub struct PageResult {
     follower: NodeId,
     request: u64,
     /// `None` if the read met damage.
@@ -41,62 +49,73 @@ pub struct PageFound {
 }
 
 impl Scans {
-    pub fn keep(&mut self, shard: ShardId, pin: ReadViewId, pinned: PinnedShard, now: Now) {
-        let others = self.pins.range((shard, 0)..=(shard, ReadViewId::MAX));
-        if others.clone().count() >= PINS_PER_SHARD {
-            let idlest = others.min_by_key(|(_, (_, used_at))| used_at).map(|(&key, _)| key);
-            idlest.map(|key| self.pins.remove(&key));
+    /// Keeps a new read view. If the shard has too many, the least recently used one is closed.
+    pub fn open(&mut self, shard: ShardId, id: ReadViewId, contents: PinnedShard, now: Now) {
+        let of_shard = self.read_views.range((shard, 0)..=(shard, ReadViewId::MAX));
+        if of_shard.clone().count() >= MAX_READ_VIEWS_PER_SHARD
+            && let Some((&least_recent, _)) = of_shard.min_by_key(|(_, view)| view.used_at)
+        {
+            self.read_views.remove(&least_recent);
         }
-        self.pins.insert((shard, pin), (pinned, now.steady));
+        self.read_views.insert((shard, id), ReadView { contents, used_at: now.steady });
     }
 
-    pub fn release(&mut self, shard: ShardId) {
-        self.pins.retain(|&(pinned_shard, _), _| pinned_shard != shard);
+    pub fn close_shard(&mut self, shard: ShardId) {
+        self.read_views.retain(|&(view_shard, _), _| view_shard != shard);
     }
 
     pub fn tick(&mut self, now: Now) {
-        self.pins.retain(|_, (_, used_at)| now.since(*used_at) < LAPSE_AFTER);
+        self.read_views.retain(|_, view| now.since(view.used_at) < READ_VIEW_EXPIRY);
     }
 
-    pub fn ask(
+    /// Queues the read of a page, or tells the follower why there can be none.
+    pub fn request_page(
         &mut self,
-        (follower, request): (NodeId, u64),
+        follower: NodeId,
+        request: u64,
         scan: Scan,
         store: &Store,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
-        let refusal = match self.pins.get_mut(&(scan.shard, scan.read_view)) {
-            Some(_) if self.reading >= MAX_READING || links.is_congested(follower) => ScanError::Busy,
-            Some((pinned, used_at)) => {
-                (*used_at, self.reading) = (now.steady, self.reading + 1);
-                return self.queued.push(PageRead { follower, request, scan, pinned: pinned.clone() });
+        let is_busy = self.unfinished_pages >= MAX_UNFINISHED_PAGES || connections.is_congested(follower);
+        let error = match self.read_views.get_mut(&(scan.shard, scan.read_view)) {
+            Some(_) if is_busy => ScanError::Busy,
+            Some(view) => {
+                view.used_at = now.steady;
+                self.unfinished_pages += 1;
+                self.queued.push(PageRead { follower, request, scan, contents: view.contents.clone() });
+                return;
             }
-            None if store
-                .replica(scan.shard)
-                .is_some_and(|replica| replica.applied().index < scan.read_view) =>
-            {
-                ScanError::Behind
-            }
-            None => ScanError::Gone,
+            None => match store.replica(scan.shard) {
+                Some(replica) if replica.applied().index < scan.read_view => ScanError::Behind,
+                _ => ScanError::Gone,
+            },
         };
-        links.send(follower, &Message::Scanned { request, page: Err(refusal) });
+        connections.send(follower, &Message::Scanned { request, page: Err(error) });
     }
 
-    pub fn finish(&mut self, PageFound { follower, request, page }: PageFound, links: &mut Connections) {
-        self.reading -= 1;
-        if links.is_up(follower) {
-            links.send(follower, &Message::Scanned { request, page: page.ok_or(ScanError::Gone) });
+    pub fn finish(
+        &mut self,
+        PageResult { follower, request, page }: PageResult,
+        connections: &mut Connections,
+    ) {
+        assert!(self.unfinished_pages > 0, "a page was finished that was never requested");
+        self.unfinished_pages -= 1;
+        if connections.is_up(follower) {
+            connections.send(follower, &Message::Scanned { request, page: page.ok_or(ScanError::Gone) });
         }
     }
 }
 
 impl PageRead {
-    pub fn run(self) -> Result<PageFound> {
-        let mut page = unless_damaged(self.pinned.page(self.scan.cursor))?;
-        if let Some(page) = page.as_mut().filter(|_| self.scan.digest) {
+    pub fn run(self) -> Result<PageResult> {
+        let mut page = unless_damaged(self.contents.page(self.scan.cursor))?;
+        if self.scan.digest
+            && let Some(page) = &mut page
+        {
             page.items.clear();
         }
-        Ok(PageFound { follower: self.follower, request: self.request, page })
+        Ok(PageResult { follower: self.follower, request: self.request, page })
     }
 }

@@ -1,25 +1,29 @@
-//! A leader node's limits.
+//! A leader node's limits. Its durations are in [`crate::timeouts`].
 
+/// The limits of a whole leader node, which its workers share equally.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
+    /// The memory for the leader's cache of items.
     pub cache_bytes: usize,
-    /// For recent changes, from which a follower that was away for a moment can resume.
+    /// The memory for all the replay buffers, from which followers resume broken streams.
     pub replay_bytes: usize,
-    /// The most of those changes that a follower is sent at once.
+    /// The largest replay of one shard. A follower that has missed more drops its cache of the shard instead.
     pub largest_replay_bytes: usize,
-    /// An item is hot with more changes than this in a tick, or more searches for a link in a second.
+    /// An item is *hot* if it has more changes than this in a tick, or more lookups by id in a second. It must
+    /// be at least 1.
     pub hot_threshold: u64,
+    /// The limits of the node's replicas.
     pub store: liana_store::Settings,
 }
 
 impl Settings {
-    /// As many as a merged change has links.
+    /// The server's `hot_threshold`. A merged change holds this many links, so merging fewer would save nothing.
     pub const HOT_THRESHOLD: u64 = 64;
-    /// Three quarters of what a link may hold.
+    /// The server's `largest_replay_bytes`: three quarters of what a connection may buffer before it is closed.
     pub const LARGEST_REPLAY_BYTES: usize = 96 << 20;
 
-    /// The limits of one of this many workers.
-    pub(crate) fn divided(self, workers: usize) -> Settings {
+    /// Returns one worker's share of the limits. The store divides its own.
+    pub(crate) fn per_worker(self, workers: usize) -> Settings {
         Settings {
             cache_bytes: self.cache_bytes / workers,
             replay_bytes: self.replay_bytes / workers,

@@ -1,40 +1,46 @@
-//! How a leader that is told to stop takes its leave.
+//! Graceful shutdown: how a leader stops without causing an election or leaving a write unanswered.
 //!
-//! A follower with no other replica in its region would have to send its misses to the next, so it is served until
-//! the last moment. Only its writes wait, from when the lead has been passed on, so that none is left unanswered.
+//! The node hands over its primaries, keeps forwarding writes for a moment, and then refuses new writes while it
+//! waits for the outcomes of those in flight. It serves misses for as long as it is useful: a follower with no
+//! other replica in its region would have to send them to another region, so its stream stays open to the end.
 
 use liana_model::{Millis, Now};
 use liana_store::Replica;
 
-use crate::routing::Router;
+use crate::forwarding::Router;
+use crate::timeouts::{SHUTDOWN_DRAIN, SHUTDOWN_HANDOVER_GRACE};
 
-/// For the heirs to be elected, and the writes that waited for them to be passed on, so that none waits twice.
-const SETTLE: Millis = 500;
-/// For the answers to the writes that it has passed on, which may have to cross the world twice.
-const LINGER: Millis = 1500;
-
+/// The phases of a shutdown, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Shutdown {
-    NotAsked,
+    NotRequested,
+    /// Some replicas here are still primaries.
     HandingOver,
-    Settling { since: Millis },
-    Draining { since: Millis },
+    /// The new primaries are being elected, and the node still forwards writes to them.
+    HandedOver {
+        since: Millis,
+    },
+    /// The node refuses new writes, and waits for the outcomes of those that it has forwarded.
+    Draining {
+        since: Millis,
+    },
     Done,
 }
 
 impl Shutdown {
+    /// Returns the next phase if the present one is over, and otherwise the present one.
     pub fn next(self, router: &Router, now: Now) -> Shutdown {
         match self {
             Shutdown::HandingOver if !router.store.has_primary_to_hand_over() => {
-                Shutdown::Settling { since: now.steady }
+                Shutdown::HandedOver { since: now.steady }
             }
-            Shutdown::Settling { since } if now.since(since) >= SETTLE => {
+            Shutdown::HandedOver { since } if now.since(since) >= SHUTDOWN_HANDOVER_GRACE => {
                 Shutdown::Draining { since: now.steady }
             }
-            Shutdown::Draining { since } if router.unanswered == 0 || now.since(since) >= LINGER => {
+            Shutdown::Draining { since } if router.unanswered == 0 || now.since(since) >= SHUTDOWN_DRAIN => {
                 Shutdown::Done
             }
-            same => same,
+            unchanged => unchanged,
         }
     }
 
@@ -42,14 +48,15 @@ impl Shutdown {
         matches!(self, Shutdown::Draining { .. } | Shutdown::Done)
     }
 
-    /// Whether the replica's followers should have another source by now.
-    pub fn dismisses(self, replica: &Replica, router: &Router) -> bool {
-        let mut others = replica.members().all().filter(|&node| router.links.is_up(node));
-        let region = |node| router.topology.region_of(node);
+    /// Whether the replica's followers should now move to another source. They should move at once if their
+    /// region has another replica, and otherwise only at the end.
+    pub fn should_close_streams(self, replica: &Replica, router: &Router) -> bool {
+        let mut reachable_members = replica.members().all().filter(|&node| router.connections.is_up(node));
+        let region_of = |node| router.topology.region_of(node);
         match self {
-            Shutdown::NotAsked => false,
-            Shutdown::Done => others.next().is_some(),
-            _ => others.any(|node| region(node) == region(router.me)),
+            Shutdown::NotRequested => false,
+            Shutdown::Done => reachable_members.next().is_some(),
+            _ => reachable_members.any(|node| region_of(node) == region_of(router.me)),
         }
     }
 }

@@ -35,12 +35,16 @@ impl Change {
         }
     }
 
-    /// About how much memory it takes.
+    /// About how much memory the change takes.
     pub fn size(&self) -> usize {
-        size_of::<Change>()
-            + match &self.effect {
-                Effect::State(data) | Effect::List { added: Some((_, data)), .. } => data.len(),
-                Effect::List { .. } => 0,
-            }
+        size_of::<Change>() + self.data_len()
+    }
+
+    /// The length of the state or the link data that the change carries.
+    pub fn data_len(&self) -> usize {
+        match &self.effect {
+            Effect::State(data) | Effect::List { added: Some((_, data)), .. } => data.len(),
+            Effect::List { .. } => 0,
+        }
     }
 }

@@ -1,55 +1,66 @@
 //! Passes each of the store's events to the parts of the leader that it concerns.
 
-use liana_model::Now;
+use liana_model::change::Change;
 use liana_model::command::Outcome;
+use liana_model::{Now, ShardId};
 use liana_store::{CommandResult, Event};
 
 use super::Leader;
-use crate::streams::Outlet;
+use crate::streams::SendContext;
 
 impl Leader {
-    /// The cache and the streams learn of a change in one step, so a fill from the cache is always
-    /// true at the point of the stream where it is sent.
-    pub(super) fn publish(&mut self, event: Event, now: Now) {
+    pub(super) fn handle_store_event(&mut self, event: Event, now: Now) {
         match event {
             Event::Advanced { shard, changes } => {
-                changes.iter().for_each(|change| self.fills.apply(shard, change));
-                let replica = self.router.store.replica(shard).expect("it advanced");
-                let out = &mut Outlet { links: &mut self.router.links, cache: &self.fills.cache };
-                self.streams.advance(replica, changes, out, now);
-                self.admit_subscribers(shard, now);
+                self.publish_changes(shard, changes, now);
+                self.open_pending_streams(shard, now);
             }
             Event::Confirmed { shard, watermark } => {
                 if let Some(replica) = self.router.store.replica(shard) {
-                    self.streams.confirm(shard, watermark, replica.health(now));
-                    self.admit_subscribers(shard, now);
+                    self.streams.confirm_idle(shard, watermark, replica.health(now));
+                    self.open_pending_streams(shard, now);
                 }
             }
             Event::SnapshotInstalled { shard } => {
+                // The replica has skipped changes, so neither the leader's cache nor the stream can continue.
                 self.snapshots_installed += 1;
-                self.fills.distrust(shard);
-                let replica = self.router.store.replica(shard).expect("it was replaced");
-                self.streams.restart(replica, &mut self.router.links);
-                self.admit_subscribers(shard, now);
+                self.fills.invalidate_shard(shard);
+                let replica =
+                    self.router.store.replica(shard).expect("the replica has just installed a snapshot");
+                self.streams.restart(replica, &mut self.router.connections);
+                self.open_pending_streams(shard, now);
             }
             Event::Reset { shard } => {
-                self.delivery.abandon(shard, &mut self.router);
+                self.outbox.abandon(shard, &mut self.router);
                 self.stop_serving(shard);
             }
             Event::Lost { shard } => self.stop_serving(shard),
-            Event::Pinned { shard, pin, pinned } => self.scans.keep(shard, pin, pinned, now),
-            Event::PrimaryChanged { shard } => self.announce_lead(shard),
-            Event::Decided { shard, reply_to: ticket, result: CommandResult::Final(outcome) } => {
-                // The follower acknowledges a write once its watermark covers it, so it would ask for that next.
+            Event::Pinned { shard, pin, pinned } => self.scans.open(shard, pin, pinned, now),
+            Event::PrimaryChanged { shard } => self.announce_primary(shard),
+            Event::Decided { shard, reply_to, result: CommandResult::Final(outcome) } => {
+                // A follower acknowledges a write only once its own watermark covers it. Sending that watermark
+                // ahead of the outcome saves the follower a round trip.
                 if let Outcome::Done(receipt) = &outcome {
-                    let (streams, mut out) = self.streams();
-                    streams.awaits(shard, ticket.via, receipt.watermark, &mut out);
+                    let (streams, mut context) = self.streams_and_context();
+                    streams.await_watermark(shard, reply_to.via, receipt.watermark, &mut context);
                 }
-                self.router.answer(shard, ticket, outcome)
+                self.router.reply(shard, reply_to, outcome);
             }
-            Event::Decided { shard, reply_to: ticket, result: CommandResult::AwaitsInverse(write) } => {
-                self.delivery.hold(shard, ticket, write, now)
+            Event::Decided { shard, reply_to, result: CommandResult::AwaitsInverse(inverse) } => {
+                self.outbox.hold_reply(shard, reply_to, inverse, now);
             }
         }
+    }
+
+    /// The cache and the stream learn of the changes in one step. So a fill from the cache is always the item's
+    /// state at the point of the stream where the fill is sent.
+    fn publish_changes(&mut self, shard: ShardId, changes: Vec<Change>, now: Now) {
+        for change in &changes {
+            self.fills.apply(shard, change);
+        }
+        let replica = self.router.store.replica(shard).expect("the replica has just applied these changes");
+        let context =
+            &mut SendContext { connections: &mut self.router.connections, cache: &self.fills.cache };
+        self.streams.advance(replica, changes, context, now);
     }
 }

@@ -1,4 +1,4 @@
-//! What a leader does with what its links bring.
+//! Passes each message from another node to the part of the leader that it concerns.
 
 use liana_model::cluster::Role;
 use liana_model::query::MAX_ANSWER;
@@ -8,65 +8,76 @@ use liana_store::Replica;
 use liana_store::engine::Result;
 
 use super::Leader;
-use crate::fills::Fills;
-use crate::replies::Replies;
-use crate::routing::Router;
-use crate::streams::{Applicant, Outlet};
+use crate::fills::{Fills, Replies};
+use crate::forwarding::Router;
+use crate::streams::{SendContext, SubscribeRequest};
 
 impl Leader {
-    pub(super) fn link_changed(&mut self, peer: NodeId, up: bool) {
-        self.router.links.set_connected(peer, up);
-        self.router.store.connection_changed(peer, up, &mut self.router.links);
+    /// Whatever was in flight on the peer's previous connection is lost, whether the new one is up or not.
+    pub(super) fn connection_changed(&mut self, peer: NodeId, up: bool) {
+        self.router.connections.set_connected(peer, up);
+        self.router.store.connection_changed(peer, up, &mut self.router.connections);
         match self.topology.node(peer).role {
-            Role::Follower => self.streams.forget(peer),
+            Role::Follower => self.streams.unsubscribe_from_all(peer),
             Role::Leader => {
-                self.router.link_changed(peer);
-                self.topology.shards().for_each(|shard| self.announce_lead(shard))
+                self.router.connection_changed(peer);
+                for shard in self.topology.shards() {
+                    self.announce_primary(shard);
+                }
             }
         }
     }
 
-    pub(super) fn receive(&mut self, from: NodeId, message: Message, now: Now) -> Result<()> {
-        let Router { store, links, .. } = &mut self.router;
+    pub(super) fn receive(&mut self, peer: NodeId, message: Message, now: Now) -> Result<()> {
+        let Router { store, connections, .. } = &mut self.router;
         match message {
-            Message::Group { shard, message } => store.receive(from, shard, message, links, now)?,
-            Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(from, heartbeat, links, now),
-            Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(from, stamp, &shards, now),
+            Message::Group { shard, message } => store.receive(peer, shard, message, connections, now)?,
+            Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(peer, heartbeat, connections, now),
+            Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(peer, stamp, &shards, now),
             Message::LastReported { shard, reported } => store.receive_reminder(shard, reported),
             Message::FurthestSeen { shard, position } => store.observe_position(shard, position)?,
-            Message::Subscribe { shard, stream, from: position, at_least, subscriptions } => {
-                let applicant = Applicant { number: stream, from: position, at_least, subscriptions };
-                self.streams.subscribe(shard, from, applicant);
-                self.admit_subscribers(shard, now);
+
+            Message::Subscribe { shard, stream, from, at_least, subscriptions } => {
+                self.streams.subscribe(
+                    shard,
+                    peer,
+                    SubscribeRequest { stream, from, at_least, subscriptions },
+                );
+                self.open_pending_streams(shard, now);
             }
+            Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, peer),
             Message::AwaitWatermark { shard, version } => {
-                self.streams.awaits(shard, from, version, &mut Outlet { links, cache: &self.fills.cache })
+                let context = &mut SendContext { connections, cache: &self.fills.cache };
+                self.streams.await_watermark(shard, peer, version, context);
             }
-            Message::DropSubscription { shard, subscription } => self.streams.release(
-                shard,
-                from,
-                subscription,
-                &mut Outlet { links, cache: &self.fills.cache },
-            ),
-            Message::Unsubscribe { shard } => self.streams.unsubscribe(shard, from),
+            Message::DropSubscription { shard, subscription } => {
+                self.streams.drop_subscription(shard, peer, subscription, connections);
+            }
+
             Message::Fetch { key, depth } => {
-                self.serve(from, key, |fills, replies| fills.fetch(from, key, depth, replies))
+                self.serve_miss(peer, key, |fills, replies| fills.fetch(peer, key, depth, replies));
             }
-            Message::Query { request, key, queries, max_bytes: room } => {
-                let question = (queries, MAX_ANSWER.min(room as usize));
-                self.serve(from, key, |fills, replies| fills.ask(from, request, key, question, replies))
+            Message::Query { request, key, queries, max_bytes } => {
+                let max_bytes = MAX_ANSWER.min(max_bytes as usize);
+                self.serve_miss(peer, key, |fills, replies| {
+                    fills.query(peer, request, key, queries, max_bytes, replies);
+                });
             }
             Message::Hedge(hedge) => {
                 if let Some(replica) = store.replica(self.topology.shard_of(hedge.key.id)) {
-                    self.fills.hedge(from, hedge, replica, links, now);
+                    self.fills.hedge(peer, hedge, replica, connections, now);
                 }
             }
-            Message::Propose(proposal) => self.router.propose(from, proposal),
-            Message::Outcome { shard, origin, request, outcome } => {
-                self.router.pass_back(shard, origin, request, outcome)
+            Message::Scan { request, scan } => {
+                self.scans.request_page(peer, request, scan, store, connections, now)
             }
-            Message::Scan { request, scan } => self.scans.ask((from, request), scan, store, links, now),
-            // The dispatcher passes none of these on.
+
+            Message::Propose(proposal) => self.router.propose(peer, proposal),
+            Message::Outcome { shard, origin, request, outcome } => {
+                self.router.reply_to_origin(shard, origin, request, outcome);
+            }
+
+            // The dispatcher never passes these messages to a worker.
             Message::Ping
             | Message::Epoch(_)
             | Message::ClusterConfig(_)
@@ -80,10 +91,13 @@ impl Leader {
         Ok(())
     }
 
+    /// Reports each replica's position and health, by which the follower chooses its sources. A replica that is
+    /// absent, or that is shutting down, is reported as unable to answer.
     fn send_heartbeat(&mut self, follower: NodeId, stamp: Millis, shards: &[ShardId], now: Now) {
-        let status = |&shard: &ShardId| {
+        let entry_for = |&shard: &ShardId| {
             let replica = self.router.store.replica(shard);
-            let replica = replica.filter(|replica| !self.shutdown.dismisses(replica, &self.router));
+            let replica =
+                replica.filter(|replica| !self.shutdown.should_close_streams(replica, &self.router));
             HeartbeatEntry {
                 shard,
                 position: replica.map(Replica::position).unwrap_or_default(),
@@ -91,17 +105,17 @@ impl Leader {
                 may_answer: replica.is_some_and(|replica| replica.may_answer(now)),
             }
         };
-        let replicas = shards.iter().map(status).collect();
-        self.router.links.send(follower, &Message::Heartbeat { stamp, replicas });
+        let replicas = shards.iter().map(entry_for).collect();
+        self.router.connections.send(follower, &Message::Heartbeat { stamp, replicas });
     }
 
-    /// A miss is answered on the stream of its shard, so a follower that has none is not served.
+    /// A miss is answered on its shard's stream, so it is ignored if the follower does not have that stream open.
     #[inline]
-    fn serve(&mut self, follower: NodeId, key: Key, answer: impl FnOnce(&mut Fills, &mut Replies)) {
+    fn serve_miss(&mut self, follower: NodeId, key: Key, serve: impl FnOnce(&mut Fills, &mut Replies)) {
         let shard = self.topology.shard_of(key.id);
-        if self.streams.has(shard, follower) {
-            let (streams, links) = (&mut self.streams, &mut self.router.links);
-            answer(&mut self.fills, &mut Replies { shard, streams, links });
+        if self.streams.is_open(shard, follower) {
+            let connections = &mut self.router.connections;
+            serve(&mut self.fills, &mut Replies { shard, streams: &mut self.streams, connections });
         }
     }
 }

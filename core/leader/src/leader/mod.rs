@@ -1,49 +1,54 @@
-//! Joins the parts, and hands each input to the one that it concerns.
+//! [`Leader`], which owns the parts of one worker and runs its event loop's iterations.
 
 mod events;
 mod inbound;
+pub mod operator;
+mod status;
 
 use std::sync::Arc;
 
-use liana_health::ReplicaReport;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
-use liana_protocol::peer::{ConnectionEvent, Connections, Health, Message};
+use liana_protocol::peer::{ConnectionEvent, Connections, Message};
 use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
-use crate::delivery::Delivery;
 use crate::fills::Fills;
+use crate::forwarding::Router;
+use crate::outbox::OutboxSender;
 use crate::reads::{ReadBatch, ReadResults};
-use crate::report::{self, Stats};
-use crate::routing::Router;
 use crate::scans::Scans;
 use crate::settings::Settings;
 use crate::shutdown::Shutdown;
-use crate::streams::{Outlet, Streams};
+use crate::streams::{SendContext, Streams};
 use crate::workers::{Input, Output};
 
-/// One [worker](crate::workers) of a leader node.
+/// One worker of a leader node: the replicas, cache and streams of its share of the shards.
+///
+/// The [crate's documentation](crate) says how to drive it. An error from any method is a failure of the disk,
+/// after which the worker must not be used again.
 pub struct Leader {
     topology: Arc<Topology>,
-    /// A shape that the catalog has committed here, and that the dispatcher may not have.
-    committed_shape: Option<Arc<Topology>>,
-    snapshots_installed: u64,
-    /// The next flush handles these two, since it knows the time.
-    chunks_found: Option<ChunkReadResult>,
-    chunks_written: Vec<ChunkWriteResult>,
-    /// Whether the next flush must delete a replica that the shape has let go.
-    deletion_due: bool,
     router: Router,
     streams: Streams,
     fills: Fills,
-    delivery: Delivery,
+    outbox: OutboxSender,
     scans: Scans,
     shutdown: Shutdown,
+    /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
+    committed_config: Option<Arc<Topology>>,
+    /// Finished reads and writes of snapshot chunks. They wait for the next flush, which knows the time.
+    chunks_read: Option<ChunkReadResult>,
+    chunks_written: Vec<ChunkWriteResult>,
+    /// The next flush must delete a replica that the cluster config has moved to another node.
+    is_deletion_due: bool,
+    snapshots_installed: u64,
 }
 
 impl Leader {
-    /// `nonce` must be random, and new at every start and for each worker. `settings` are the whole node's.
+    /// Opens the replicas of `shards` on the node `me`.
+    ///
+    /// `nonce` must be random, and new for each worker at every start. `settings` are those of the whole node.
     pub fn open(
         engine: Arc<dyn Engine>,
         topology: Arc<Topology>,
@@ -51,43 +56,34 @@ impl Leader {
         nonce: u64,
         settings: Settings,
     ) -> Result<Leader> {
-        let settings = settings.divided(shards.workers());
+        let settings = settings.per_worker(shards.workers());
         let store = Store::open(engine, topology, (me, shards), nonce, settings.store)?;
+        // The disk may hold a later cluster config than the one that the node was started with.
         let topology = store.topology().clone();
         Ok(Leader {
-            committed_shape: None,
-            snapshots_installed: 0,
-            chunks_found: None,
-            chunks_written: Vec::new(),
-            deletion_due: false,
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
-            delivery: Delivery::default(),
+            outbox: OutboxSender::default(),
             scans: Scans::default(),
-            shutdown: Shutdown::NotAsked,
+            shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
             topology,
+            committed_config: None,
+            chunks_read: None,
+            chunks_written: Vec::new(),
+            is_deletion_due: false,
+            snapshots_installed: 0,
         })
     }
 
+    /// The worker's own buffers for the node's connections, which [`Leader::take_output`] empties.
     pub fn connections(&mut self) -> &mut Connections {
-        &mut self.router.links
+        &mut self.router.connections
     }
 
+    /// Resizes this worker's cache, and evicts entries at once if it shrinks.
     pub fn set_cache_limit(&mut self, bytes: usize) {
         self.fills.cache.set_limit(bytes);
-    }
-
-    pub fn store(&self) -> &Store {
-        &self.router.store
-    }
-
-    pub(crate) fn store_mut(&mut self) -> &mut Store {
-        &mut self.router.store
-    }
-
-    pub fn topology(&self) -> &Arc<Topology> {
-        &self.topology
     }
 
     /// See [`Store::take_deleted`].
@@ -95,18 +91,19 @@ impl Leader {
         self.router.store.take_deleted()
     }
 
-    /// From now on it works towards [`Leader::has_parted`].
+    /// See [`Store::set_engine_is_behind`].
+    pub fn set_engine_is_behind(&mut self, is_behind: bool) {
+        self.router.store.set_engine_is_behind(is_behind);
+    }
+
+    /// Starts a graceful shutdown. The caller keeps driving the worker until [`Leader::is_ready_to_stop`].
     pub fn begin_stopping(&mut self) {
         self.router.store.begin_stopping();
-        self.part(Shutdown::HandingOver);
+        self.enter_shutdown_phase(Shutdown::HandingOver);
     }
 
-    /// Whether the node can stop, with no election and no write left unanswered.
-    pub fn is_ready_to_stop(&self) -> bool {
-        self.shutdown == Shutdown::Done
-    }
-
-    /// A hint that the input will be handled soon. Given for a turn's inputs first, their waits for memory overlap.
+    /// Starts to load the memory that handling the input will need. If this is called for all of an iteration's
+    /// inputs before any is handled, their CPU cache misses overlap.
     #[inline]
     pub fn prefetch(&self, input: &Input) {
         if let Input::Connection(_, ConnectionEvent::Message(Message::Fetch { key, .. })) = input {
@@ -114,189 +111,174 @@ impl Leader {
         }
     }
 
+    /// Handles one input from the dispatcher. Some of its effects wait for the next [`Leader::flush`].
     pub fn handle(&mut self, input: Input, now: Now) -> Result<()> {
         match input {
             Input::Connection(peer, ConnectionEvent::Message(message)) => {
                 return self.receive(peer, message, now);
             }
-            Input::Connection(peer, ConnectionEvent::Up) => self.link_changed(peer, true),
-            Input::Connection(peer, ConnectionEvent::Down) => self.link_changed(peer, false),
+            Input::Connection(peer, ConnectionEvent::Up) => self.connection_changed(peer, true),
+            Input::Connection(peer, ConnectionEvent::Down) => self.connection_changed(peer, false),
             Input::Congested(peer, is_congested) => {
                 self.connections().set_congested_downstream(peer, is_congested)
             }
-            Input::ClusterConfig(shape) if shape.epoch() > self.topology.epoch() => return self.adopt(shape),
-            Input::ClusterConfig(_) => {}
+            Input::ClusterConfig(config) => {
+                if config.epoch() > self.topology.epoch() {
+                    self.adopt_config(config)?;
+                }
+            }
             Input::Local(message) => self.router.receive_local(message, now),
         }
         Ok(())
     }
 
-    /// To be called after [`Leader::flush`].
+    /// Runs the timers. It must be called every [`liana_store::TICK`].
+    pub fn tick(&mut self, now: Now) {
+        let is_heartbeat_tick = self.router.store.tick(&mut self.router.connections, now);
+        if is_heartbeat_tick && self.router.store.has_replica_to_delete() {
+            self.is_deletion_due = true;
+        }
+        self.outbox.tick(is_heartbeat_tick, &mut self.router, now);
+        self.scans.tick(now);
+        self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
+        self.fills.list_filters.tick();
+        // A replica can become ready to answer without any event, as when its snapshot has been synced.
+        for shard in self.streams.shards_with_pending_subscribers() {
+            self.open_pending_streams(shard, now);
+        }
+        let (streams, mut context) = self.streams_and_context();
+        for key in streams.tick(is_heartbeat_tick, &mut context) {
+            self.fills.prepare_for_hot_item(self.topology.shard_of(key.id), key);
+        }
+    }
+
+    /// Reports that the engine has finished a sync. See [`Store::sync_wanted`].
+    pub fn synced(&mut self, sync: u64) {
+        self.router.store.synced(sync, &mut self.router.connections);
+    }
+
+    /// Takes the results of a [`ReadBatch`] that an earlier flush returned.
+    pub fn read_done(&mut self, results: ReadResults) {
+        let Router { store, connections, .. } = &mut self.router;
+        match results {
+            ReadResults::Items(results) => self.fills.finish(results, store, &mut self.streams, connections),
+            ReadResults::Page(result) => self.scans.finish(result, connections),
+            ReadResults::Prefetch(results) => store.finish_prefetch(results),
+            ReadResults::Chunks(result) => self.chunks_read = Some(result),
+            ReadResults::Table(result) => self.chunks_written.push(result),
+        }
+    }
+
+    /// Ends an iteration: writes to the store, publishes what was committed, and starts the queued reads.
+    ///
+    /// The batches that it returns may be run on any thread and in any order. If [`Store::is_busy`] afterwards, the
+    /// next iteration should not wait for input.
+    pub fn flush(&mut self, now: Now) -> Result<Vec<ReadBatch>> {
+        let Router { store, connections, .. } = &mut self.router;
+        if let Some(result) = self.chunks_read.take() {
+            store.finish_chunk_read(result, connections, now);
+        }
+        for result in std::mem::take(&mut self.chunks_written) {
+            store.finish_chunk_write(result, connections, now)?;
+        }
+        for event in store.flush(connections, now)? {
+            self.handle_store_event(event, now);
+        }
+        let (streams, mut context) = self.streams_and_context();
+        streams.flush(&mut context, now);
+        if let Some(config) = self.router.store.committed_config()?.map(Arc::new) {
+            self.adopt_config(config.clone())?;
+            self.committed_config = Some(config);
+        }
+        // The store deletes the replicas that it no longer needs whenever it adopts a config, even the same one.
+        if std::mem::take(&mut self.is_deletion_due) {
+            self.adopt_config(self.topology.clone())?;
+        }
+        self.outbox.flush(&mut self.router, now)?;
+        Ok(self.start_reads(now))
+    }
+
+    /// Takes what the iteration has left for the dispatcher. It must be called after [`Leader::flush`].
     pub fn take_output(&mut self) -> Output {
-        let Router { links, local, .. } = &mut self.router;
+        let Router { connections, local, .. } = &mut self.router;
         Output {
-            shape: self.committed_shape.take(),
-            outgoing: links.take_outgoing(),
-            wanted: links.take_wanted(),
+            config: self.committed_config.take(),
+            outgoing: connections.take_outgoing(),
+            wanted: connections.take_wanted(),
             local: std::mem::take(local),
         }
     }
 
-    /// To be called every [`liana_store::TICK`].
-    pub fn tick(&mut self, now: Now) {
-        let beat = self.router.store.tick(&mut self.router.links, now);
-        self.deletion_due |= beat && self.router.store.has_replica_to_delete();
-        self.delivery.tick(beat, &mut self.router, now);
-        self.scans.tick(now);
-        self.part(self.shutdown.next(&self.router, now));
-        self.fills.list_filters.tick();
-        // A replica can become ready to answer without advancing, as when its snapshot has been synced.
-        for shard in self.streams.shards_with_applicants() {
-            self.admit_subscribers(shard, now);
-        }
-        let (streams, mut out) = self.streams();
-        for key in streams.tick(beat, &mut out) {
-            self.fills.note_hot(self.topology.shard_of(key.id), key);
-        }
+    fn start_reads(&mut self, now: Now) -> Vec<ReadBatch> {
+        let Router { store, connections, .. } = &mut self.router;
+        let mut batches = Vec::new();
+        batches.extend(self.fills.reads.start_batches(store, now).into_iter().map(ReadBatch::Items));
+        batches.extend(store.start_prefetches().into_iter().map(ReadBatch::Prefetch));
+        batches.extend(store.start_chunk_read(connections).map(ReadBatch::Chunks));
+        batches.extend(store.start_chunk_writes().into_iter().map(ReadBatch::Table));
+        batches.extend(self.scans.queued.drain(..).map(ReadBatch::Page));
+        batches
     }
 
-    /// Whether a hot shard's followers wait for a later turn. It should come within milliseconds.
-    pub fn has_deferred_work(&self) -> bool {
-        self.streams.is_pausing() || self.fills.reads.is_holding()
-    }
-
-    /// See [`Store::set_engine_is_behind`].
-    pub fn set_engine_is_behind(&mut self, is_behind: bool) {
-        self.router.store.set_engine_is_behind(is_behind);
-    }
-
-    /// See [`Store::sync_wanted`].
-    pub fn synced(&mut self, sync: u64) {
-        self.router.store.synced(sync, &mut self.router.links);
-    }
-
-    pub fn read_done(&mut self, results: ReadResults) {
-        match results {
-            ReadResults::Items(results) => {
-                self.fills.finish(results, &self.router.store, &mut self.streams, &mut self.router.links)
-            }
-            ReadResults::Page(found) => self.scans.finish(found, &mut self.router.links),
-            ReadResults::Prefetch(results) => self.router.store.finish_prefetch(results),
-            ReadResults::Chunks(found) => self.chunks_found = Some(found),
-            ReadResults::Table(written) => self.chunks_written.push(written),
-        }
-    }
-
-    /// Ends a turn. Returns reads of the store, to be run on any thread, and in any order. If
-    /// [`Store::is_busy`] afterwards, the next turn should not wait for input.
-    pub fn flush(&mut self, now: Now) -> Result<Vec<ReadBatch>> {
-        if let Some(found) = self.chunks_found.take() {
-            self.router.store.finish_chunk_read(found, &mut self.router.links, now);
-        }
-        for written in std::mem::take(&mut self.chunks_written) {
-            self.router.store.finish_chunk_write(written, &mut self.router.links, now)?;
-        }
-        for event in self.router.store.flush(&mut self.router.links, now)? {
-            self.publish(event, now);
-        }
-        let (streams, mut out) = self.streams();
-        streams.flush(&mut out, now);
-        if let Some(shape) = self.router.store.committed_config()?.map(Arc::new) {
-            self.adopt(shape.clone())?;
-            self.committed_shape = Some(shape);
-        }
-        if std::mem::take(&mut self.deletion_due) {
-            self.adopt(self.topology.clone())?;
-        }
-        self.delivery.deliver(&mut self.router, now)?;
-        let items = self.fills.reads.start(&self.router.store, now).into_iter().map(ReadBatch::Items);
-        let prefetches = self.router.store.start_prefetches().into_iter().map(ReadBatch::Prefetch);
-        let chunks = self.router.store.start_chunk_read(&self.router.links).map(ReadBatch::Chunks);
-        Ok(items
-            .chain(prefetches)
-            .chain(chunks)
-            .chain(self.router.store.start_chunk_writes().into_iter().map(ReadBatch::Table))
-            .chain(self.scans.queued.drain(..).map(ReadBatch::Page))
-            .collect())
-    }
-
-    pub fn stats(&self, now: Now) -> Stats {
-        let mut stats = Stats {
-            fills: self.fills.asked,
-            store_reads: self.fills.reads.taken,
-            blocking_reads: self.store().blocking_reads(),
-            cache_bytes: self.fills.cache.bytes(),
-            cache_entries: self.fills.cache.entries(),
-            damage_found: self.store().damage().found,
-            damage_repaired: self.store().damage().repaired,
-            snapshots_installed: self.snapshots_installed,
-            ..Stats::default()
-        };
-        for replica in self.store().replicas() {
-            let health = replica.health(now);
-            stats.replicas += 1;
-            stats.replicas_current += usize::from(health == Health::Current);
-            stats.replicas_primary += usize::from(replica.is_primary());
-            stats.replicas_lost += usize::from(health == Health::Lost);
-            stats.replicas_rebuilding += usize::from(replica.is_rebuilding());
-            stats.copies_quarantined += replica.quarantined_copies();
-            stats.snapshots_sending += usize::from(replica.is_transferring());
-        }
-        stats
-    }
-
-    pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
-        self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
-    }
-
-    fn part(&mut self, next: Shutdown) {
-        if std::mem::replace(&mut self.shutdown, next) == next {
+    fn enter_shutdown_phase(&mut self, phase: Shutdown) {
+        if self.shutdown == phase {
             return;
         }
+        self.shutdown = phase;
         let router = &mut self.router;
-        router.draining = next.refuses_writes();
+        router.draining = phase.refuses_writes();
         for replica in router.store.replicas() {
-            if next.dismisses(replica, router) {
-                self.streams.restart(replica, &mut router.links);
+            if phase.should_close_streams(replica, router) {
+                self.streams.restart(replica, &mut router.connections);
             }
         }
     }
 
-    fn adopt(&mut self, topology: Arc<Topology>) -> Result<()> {
+    fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.topology = topology;
         self.router.topology = self.topology.clone();
-        let Router { store, links, .. } = &mut self.router;
+        let Router { store, connections, .. } = &mut self.router;
         store.adopt_config(self.topology.clone())?;
-        links.grow(self.topology.nodes().len());
-        self.streams.reshape(store, links).into_iter().for_each(|shard| self.fills.distrust(shard));
+        connections.grow(self.topology.nodes().len());
+        for shard in self.streams.reconcile_with_store(store, connections) {
+            self.fills.invalidate_shard(shard);
+        }
         Ok(())
     }
 
-    /// Closes the shard's stream, and drops all that was read from its replica.
-    pub(crate) fn stop_serving(&mut self, shard: ShardId) {
-        let Router { store, links, .. } = &mut self.router;
-        self.fills.distrust(shard);
-        self.scans.release(shard);
+    /// Closes the shard's stream, and drops everything that was read from its replica.
+    fn stop_serving(&mut self, shard: ShardId) {
+        let Router { store, connections, .. } = &mut self.router;
+        self.fills.invalidate_shard(shard);
+        self.scans.close_shard(shard);
         match store.replica(shard) {
-            Some(replica) => self.streams.restart(replica, links),
-            None => _ = self.streams.reshape(store, links),
+            Some(replica) => self.streams.restart(replica, connections),
+            None => _ = self.streams.reconcile_with_store(store, connections),
         }
-        self.announce_lead(shard);
+        self.announce_primary(shard);
     }
 
-    fn admit_subscribers(&mut self, shard: ShardId, now: Now) {
-        let lead = self.router.reachable_lead(shard);
+    fn open_pending_streams(&mut self, shard: ShardId, now: Now) {
+        let primary = self.router.reachable_primary(shard);
         if let Some(replica) = self.router.store.replica(shard) {
-            let out = &mut Outlet { links: &mut self.router.links, cache: &self.fills.cache };
-            self.streams.admit(replica, lead, out, now);
+            let context =
+                &mut SendContext { connections: &mut self.router.connections, cache: &self.fills.cache };
+            self.streams.open_pending(replica, primary, context, now);
         }
     }
 
-    fn streams(&mut self) -> (&mut Streams, Outlet<'_>) {
-        (&mut self.streams, Outlet { links: &mut self.router.links, cache: &self.fills.cache })
+    fn announce_primary(&mut self, shard: ShardId) {
+        self.streams.announce_primary(
+            shard,
+            self.router.reachable_primary(shard),
+            &mut self.router.connections,
+        );
     }
 
-    fn announce_lead(&mut self, shard: ShardId) {
-        self.streams.announce(shard, self.router.reachable_lead(shard), &mut self.router.links);
+    fn streams_and_context(&mut self) -> (&mut Streams, SendContext<'_>) {
+        (
+            &mut self.streams,
+            SendContext { connections: &mut self.router.connections, cache: &self.fills.cache },
+        )
     }
 }

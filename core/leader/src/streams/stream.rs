@@ -1,4 +1,4 @@
-//! One shard's stream: who may join it, and when its [audience](super::audience) is told.
+//! One shard's stream: when it opens to a follower, and when its subscribers are updated.
 
 use std::collections::BTreeMap;
 
@@ -9,226 +9,295 @@ use liana_model::{Key, Map, Millis, NodeId, Now, Version, Watermark};
 use liana_protocol::peer::{Connections, Health, Message, Primary, StreamEvent};
 use liana_store::Replica;
 
-use super::Outlet;
-use super::audience::Audience;
-use super::past::{Past, page};
-use super::replays::Replays;
+use super::context::SendContext;
+use super::replay_buffer::{ReplayBuffer, trim_state};
+use super::replay_pacer::ReplayPacer;
+use super::subscribers::Subscribers;
+use crate::timeouts::HOT_UPDATE_INTERVAL;
 
-/// Between tellings, while an item is hot.
-const PAUSE: Millis = 20;
-/// With so few subscribers a pause saves little, so none that has a client waiting is kept waiting.
-const FEW: usize = 4;
-/// The past is trimmed on each beat, or when it is this far over its limit.
-const SLACK: usize = 1 << 20;
-const MAX_HELD_ANSWERS: usize = 1024;
+/// With no more subscribers than this, throttling saves little, so it never delays a waiting client.
+const FEW_SUBSCRIBERS: usize = 4;
+/// The replay buffer is trimmed on each heartbeat tick, or sooner if it is this many bytes over its limit.
+const REPLAY_BUFFER_SLACK: usize = 1 << 20;
+/// A follower with this many queued answers is updated even while the stream is throttled.
+const MAX_QUEUED_ANSWERS: usize = 1024;
+/// After a burst of writes, the table of change counts shrinks back to this capacity.
+const CHANGE_COUNTS_CAPACITY: usize = 256;
 
-pub struct Applicant {
-    /// The stream's number, the follower's position, and the lowest watermark that it accepts.
-    pub number: u64,
+/// A follower's request for the stream. See [`Message::Subscribe`].
+pub struct SubscribeRequest {
+    /// The follower's number for the new stream.
+    pub stream: u64,
+    /// How far the follower's cache has come.
     pub from: ShardPosition,
+    /// The lowest watermark that the follower accepts.
     pub at_least: Version,
     pub subscriptions: Subscriptions,
 }
 
 pub struct Stream {
-    past: Past,
+    buffer: ReplayBuffer,
+    /// The size to which the replay buffer is trimmed.
     pub replay_bytes: usize,
-    audience: Audience,
-    /// Followers wait here until the replica may answer, and has reached the watermark that they ask for.
-    applicants: BTreeMap<NodeId, Applicant>,
-    announced: Option<Primary>,
-    /// Each item's changes in this tick, and how many make it hot.
-    counts: Map<Key, u64>,
-    heat: u64,
-    hot: bool,
-    were_hot: Vec<Key>,
-    /// When those who were due were last told.
-    offered_at: Millis,
-    pausing: bool,
+    subscribers: Subscribers,
+    /// Followers wait here until the replica may answer reads, and has reached the watermark that they ask for.
+    pending_subscribers: BTreeMap<NodeId, SubscribeRequest>,
+    announced_primary: Option<Primary>,
+    /// How many times each item has changed in this tick.
+    change_counts: Map<Key, u64>,
+    /// An item is hot if it changes more often than this in one tick.
+    hot_threshold: u64,
+    /// The items that were hot in the last tick.
+    hot_items: Vec<Key>,
+    /// Some item is hot in this tick or was hot in the last, so updates are kept [`HOT_UPDATE_INTERVAL`] apart.
+    is_throttled: bool,
+    /// When the subscribers that were due were last updated.
+    updated_at: Millis,
+    has_deferred_updates: bool,
 }
 
 impl Stream {
-    pub fn new(replica: &Replica, replay_bytes: usize, heat: u64) -> Stream {
+    pub fn new(replica: &Replica, replay_bytes: usize, hot_threshold: u64) -> Stream {
+        assert!(hot_threshold > 0, "one change must not make an item hot");
         Stream {
-            past: Past::new(replica, heat),
+            buffer: ReplayBuffer::new(replica, hot_threshold),
             replay_bytes,
-            audience: Audience::default(),
-            applicants: BTreeMap::new(),
-            announced: None,
-            counts: Map::default(),
-            heat,
-            hot: false,
-            were_hot: Vec::new(),
-            offered_at: 0,
-            pausing: false,
+            subscribers: Subscribers::default(),
+            pending_subscribers: BTreeMap::new(),
+            announced_primary: None,
+            change_counts: Map::default(),
+            hot_threshold,
+            hot_items: Vec::new(),
+            is_throttled: false,
+            updated_at: 0,
+            has_deferred_updates: false,
         }
     }
 
-    pub fn has(&self, follower: NodeId) -> bool {
-        self.audience.has(follower)
+    pub fn is_open(&self, follower: NodeId) -> bool {
+        self.subscribers.contains(follower)
     }
 
-    pub fn has_applicants(&self) -> bool {
-        !self.applicants.is_empty()
+    pub fn has_pending_subscribers(&self) -> bool {
+        !self.pending_subscribers.is_empty()
     }
 
-    pub fn is_pausing(&self) -> bool {
-        self.pausing
+    pub fn has_deferred_updates(&self) -> bool {
+        self.has_deferred_updates
     }
 
-    pub fn apply(&mut self, follower: NodeId, applicant: Applicant) {
-        self.audience.remove(follower);
-        self.applicants.insert(follower, applicant);
+    pub fn subscribe(&mut self, follower: NodeId, request: SubscribeRequest) {
+        self.subscribers.remove(follower);
+        self.pending_subscribers.insert(follower, request);
     }
 
-    pub fn remove(&mut self, follower: NodeId) {
-        self.audience.remove(follower);
-        self.applicants.remove(&follower);
+    pub fn unsubscribe(&mut self, follower: NodeId) {
+        self.subscribers.remove(follower);
+        self.pending_subscribers.remove(&follower);
     }
 
-    pub fn admit(
+    pub fn open_pending(
         &mut self,
         replica: &Replica,
-        lead: Option<Primary>,
-        replays: &mut Replays,
-        out: &mut Outlet,
+        primary: Option<Primary>,
+        pacer: &mut ReplayPacer,
+        context: &mut SendContext,
         now: Now,
     ) {
-        let (past, watermark, health) = (&self.past, self.past.watermark, replica.health(now));
-        // A replica that has just been replaced has a stream of the old copy until the next flush.
-        if !replica.may_answer(now) || past.applied.history != replica.history() {
+        // If the replica has just switched to another copy, the buffer describes the old one until the next flush.
+        if !replica.may_answer(now) || self.buffer.applied.history != replica.history() {
             return;
         }
-        for (follower, applicant) in std::mem::take(&mut self.applicants) {
-            // A later history supersedes whatever the follower has seen.
-            let is_behind =
-                (replica.history(), watermark.version) < (applicant.from.history, applicant.at_least.max(1));
-            if is_behind || replays.must_wait(follower) {
-                self.applicants.insert(follower, applicant);
+        let ReplayBuffer { watermark, applied, .. } = self.buffer;
+        let health = replica.health(now);
+        for (follower, request) in std::mem::take(&mut self.pending_subscribers) {
+            // Histories are compared first, because a later history supersedes whatever the follower has seen.
+            let required = (request.from.history, request.at_least.max(1));
+            if (replica.history(), watermark.version) < required || pacer.is_over_budget(follower) {
+                self.pending_subscribers.insert(follower, request);
                 continue;
             }
-            let Applicant { number, from, mut subscriptions, .. } = applicant;
-            let resumes = past.reaches(from.version) && replica.relation(&from) == Relation::Reached;
-            let missed = resumes.then(|| past.merged(from.version, &subscriptions, 0, out.cache));
-            let missed = missed.filter(|changes| replays.admit(follower, changes));
+            let missed = self.replay(follower, &request, replica, pacer, context);
+            let SubscribeRequest { stream, mut subscriptions, .. } = request;
             if missed.is_none() {
+                // The follower will drop its cache of the shard.
                 subscriptions.clear();
             }
-            let opened =
-                StreamEvent::Opened { stream: number, watermark, applied: past.applied, missed, health };
-            past.send(follower, opened, out.links);
-            past.send(follower, StreamEvent::Primary(lead), out.links);
-            self.audience.add(follower, watermark.version, subscriptions);
+            let opened = StreamEvent::Opened { stream, watermark, applied, missed, health };
+            self.buffer.send(follower, opened, context.connections);
+            self.buffer.send(follower, StreamEvent::Primary(primary), context.connections);
+            self.subscribers.add(follower, watermark.version, subscriptions);
         }
     }
 
-    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, out: &mut Outlet, now: Now) {
-        let (after, mut last) = (self.past.watermark.version, None);
-        (self.past.watermark, self.past.health) = (replica.watermark(), replica.health(now));
-        self.past.applied = replica.position();
+    /// Returns the changes that the follower has missed, or `None` if it cannot keep its cache.
+    fn replay(
+        &self,
+        follower: NodeId,
+        SubscribeRequest { from, subscriptions, .. }: &SubscribeRequest,
+        replica: &Replica,
+        pacer: &mut ReplayPacer,
+        context: &SendContext,
+    ) -> Option<Vec<Change>> {
+        if !self.buffer.can_replay_from(from.version) || replica.relation(from) != Relation::Reached {
+            return None;
+        }
+        let missed = self.buffer.changes_after(from.version, subscriptions, 0, context.cache);
+        if pacer.try_charge(follower, &missed) { Some(missed) } else { None }
+    }
+
+    pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, context: &mut SendContext, now: Now) {
+        let previous_version = self.buffer.watermark.version;
+        self.buffer.advance_to(replica, now);
+        let mut previous_key = None;
         for change in changes {
-            let count = self.counts.entry(change.key).or_default();
+            let count = self.change_counts.entry(change.key).or_default();
             *count += 1;
-            self.hot |= *count > self.heat;
-            if last.replace(change.key) != Some(change.key) {
-                self.audience.concern(change.key, after);
+            if *count > self.hot_threshold {
+                self.is_throttled = true;
             }
-            self.past.push(change);
+            // A hot item's changes often come in a row, and its subscribers need to be found only once.
+            if previous_key != Some(change.key) {
+                self.subscribers.note_change(change.key, previous_version);
+                previous_key = Some(change.key);
+            }
+            self.buffer.push(change);
         }
-        self.pausing = true;
-        if self.past.bytes() > self.replay_bytes + SLACK {
-            self.tell_all(out);
+        self.has_deferred_updates = true;
+        if self.buffer.bytes() > self.replay_bytes + REPLAY_BUFFER_SLACK {
+            self.update_all_and_trim(context);
         }
-        if self.resume(out, now) && !self.is_patient() {
-            self.audience.tell_waiting(&self.past, out);
+        self.send_due_updates(context, now);
+        if self.has_deferred_updates && !self.throttles_waiting_clients() {
+            self.subscribers.update_waiting(&self.buffer, context);
         }
     }
 
-    pub fn confirm(&mut self, watermark: Watermark, health: Health) {
-        if watermark.version == self.past.watermark.version {
-            (self.past.watermark, self.past.health) = (watermark, health);
-            self.audience.note_confirmed();
+    pub fn confirm_idle(&mut self, watermark: Watermark, health: Health) {
+        if watermark.version == self.buffer.watermark.version {
+            self.buffer.watermark = watermark;
+            self.buffer.health = health;
+            self.subscribers.note_idle_confirmation();
         }
     }
 
-    /// Tells those who have a reason to be told, unless it is too soon. Returns whether it was.
-    pub fn resume(&mut self, out: &mut Outlet, now: Now) -> bool {
-        if self.hot && now.since(self.offered_at) < PAUSE {
-            return self.pausing;
+    /// Updates the subscribers that are due, unless the stream is throttled and its last update was too recent.
+    pub fn send_due_updates(&mut self, context: &mut SendContext, now: Now) {
+        if self.is_throttled && now.since(self.updated_at) < HOT_UPDATE_INTERVAL {
+            return;
         }
-        self.audience.tell_due(&self.past, out);
-        (self.offered_at, self.pausing) = (now.steady, false);
-        false
+        self.subscribers.update_due(&self.buffer, context);
+        self.updated_at = now.steady;
+        self.has_deferred_updates = false;
     }
 
-    pub fn awaits(&mut self, follower: NodeId, version: Version, out: &mut Outlet) {
-        let patient = self.is_patient();
-        let Some(subscriber) = self.audience.stir(follower).filter(|it| it.told < version) else { return };
-        subscriber.awaits = subscriber.awaits.max(version);
-        if patient { self.pausing = true } else { subscriber.tell(follower, &self.past, out) }
-    }
-
-    pub fn fill(&mut self, follower: NodeId, (key, depth, state): (Key, u64, &[u8]), out: &mut Outlet) {
-        let is_hot = self.hot && self.counts.get(&key).is_some_and(|&count| count > 1);
-        let Some(subscriber) = self.audience.hold(follower, key, &self.past, out) else { return };
-        if is_hot {
-            subscriber.depth = subscriber.depth.max(depth);
+    pub fn await_watermark(&mut self, follower: NodeId, version: Version, context: &mut SendContext) {
+        let must_defer = self.throttles_waiting_clients();
+        let Some(subscriber) = self.subscribers.mark_due(follower) else { return };
+        if subscriber.sent_version >= version {
+            return;
         }
-        self.past.send(follower, StreamEvent::Fill { key, depth, state: page(key, state, depth) }, out.links);
-    }
-
-    pub fn release(&mut self, follower: NodeId, subscription: Subscription, out: &mut Outlet) {
-        self.audience.release(follower, subscription, &self.past, out);
-    }
-
-    pub fn answer(&mut self, follower: NodeId, key: Key, answer: StreamEvent, out: &mut Outlet) {
-        // A hot item's neighbours are seldom asked about, and need not suffer for it.
-        let patient = self.is_patient() && (self.counts.contains_key(&key) || self.were_hot.contains(&key));
-        let Some(subscriber) = self.audience.stir(follower) else { return };
-        subscriber.answers.push(answer);
-        if patient && subscriber.answers.len() < MAX_HELD_ANSWERS {
-            self.pausing = true
+        subscriber.awaited_version = subscriber.awaited_version.max(version);
+        if must_defer {
+            self.has_deferred_updates = true;
         } else {
-            subscriber.tell(follower, &self.past, out)
+            subscriber.update(follower, &self.buffer, context);
         }
     }
 
-    pub fn restart(&mut self, replica: &Replica, links: &mut Connections) {
-        self.broadcast(StreamEvent::Closed, links);
-        let (applicants, announced) = (std::mem::take(&mut self.applicants), self.announced);
-        *self = Stream { applicants, announced, ..Stream::new(replica, self.replay_bytes, self.heat) };
+    pub fn send_fill(
+        &mut self,
+        follower: NodeId,
+        key: Key,
+        depth: u64,
+        state: &[u8],
+        context: &mut SendContext,
+    ) {
+        let may_be_hot = self.is_throttled && self.change_counts.get(&key).is_some_and(|&count| count > 1);
+        let Some(subscriber) = self.subscribers.prepare_for_fill(follower, key, &self.buffer, context) else {
+            return;
+        };
+        // A merged change replaces the follower's entry. If it held fewer links, the follower would miss again.
+        if may_be_hot {
+            subscriber.hot_depth = subscriber.hot_depth.max(depth);
+        }
+        let fill = StreamEvent::Fill { key, depth, state: trim_state(key, state, depth) };
+        self.buffer.send(follower, fill, context.connections);
     }
 
-    pub fn announce(&mut self, lead: Option<Primary>, links: &mut Connections) {
-        if std::mem::replace(&mut self.announced, lead) != lead {
-            self.broadcast(StreamEvent::Primary(lead), links);
+    pub fn send_answer(
+        &mut self,
+        follower: NodeId,
+        key: Key,
+        answer: StreamEvent,
+        context: &mut SendContext,
+    ) {
+        // Queries about the shard's other items are rare, so they may interrupt the throttling.
+        let may_defer = self.throttles_waiting_clients()
+            && (self.change_counts.contains_key(&key) || self.hot_items.contains(&key));
+        let Some(subscriber) = self.subscribers.mark_due(follower) else { return };
+        subscriber.queued_answers.push(answer);
+        if may_defer && subscriber.queued_answers.len() < MAX_QUEUED_ANSWERS {
+            self.has_deferred_updates = true;
+        } else {
+            subscriber.update(follower, &self.buffer, context);
         }
     }
 
-    /// Returns the items that were hot in the last tick, and that some follower holds.
-    pub fn tick(&mut self, beat: bool, out: &mut Outlet) -> Vec<Key> {
-        if beat {
-            self.tell_all(out);
+    pub fn drop_subscription(
+        &mut self,
+        follower: NodeId,
+        subscription: Subscription,
+        connections: &mut Connections,
+    ) {
+        self.subscribers.drop_subscription(follower, subscription, &self.buffer, connections);
+    }
+
+    pub fn restart(&mut self, replica: &Replica, connections: &mut Connections) {
+        self.broadcast(StreamEvent::Closed, connections);
+        *self = Stream {
+            pending_subscribers: std::mem::take(&mut self.pending_subscribers),
+            announced_primary: self.announced_primary,
+            ..Stream::new(replica, self.replay_bytes, self.hot_threshold)
+        };
+    }
+
+    pub fn announce_primary(&mut self, primary: Option<Primary>, connections: &mut Connections) {
+        if self.announced_primary != primary {
+            self.announced_primary = primary;
+            self.broadcast(StreamEvent::Primary(primary), connections);
         }
-        self.were_hot = self.counts.drain().filter(|item| item.1 > self.heat).map(|item| item.0).collect();
-        self.counts.shrink_to(256);
-        if std::mem::replace(&mut self.hot, !self.were_hot.is_empty()) && !self.hot {
-            self.audience.cool();
+    }
+
+    /// Returns the items that were hot in the last tick, and that some follower subscribes to.
+    pub fn tick(&mut self, is_heartbeat_tick: bool, context: &mut SendContext) -> Vec<Key> {
+        if is_heartbeat_tick {
+            self.update_all_and_trim(context);
         }
-        self.were_hot.iter().copied().filter(|&key| self.audience.holds(key)).collect()
+        let hot = self.change_counts.drain().filter(|&(_, count)| count > self.hot_threshold);
+        self.hot_items = hot.map(|(key, _)| key).collect();
+        self.change_counts.shrink_to(CHANGE_COUNTS_CAPACITY);
+        if self.is_throttled && self.hot_items.is_empty() {
+            self.subscribers.reset_hot_depths();
+        }
+        self.is_throttled = !self.hot_items.is_empty();
+        self.hot_items.iter().copied().filter(|&key| self.subscribers.any_subscribes_to(key)).collect()
     }
 
-    /// Whether even a follower with a client waiting must wait for the pause to end.
-    fn is_patient(&self) -> bool {
-        self.hot && self.audience.len() > FEW.min(self.heat as usize - 1)
+    pub fn broadcast(&self, event: StreamEvent, connections: &mut Connections) {
+        connections
+            .broadcast(self.subscribers.followers(), &Message::Stream { shard: self.buffer.shard, event });
     }
 
-    fn tell_all(&mut self, out: &mut Outlet) {
-        self.audience.tell_all(&self.past, out);
-        self.past.trim(self.replay_bytes);
+    /// Whether even a follower with a waiting client must wait for the end of the interval. A low `hot_threshold`
+    /// also lowers the number of subscribers needed, so that small simulated clusters reach this case.
+    fn throttles_waiting_clients(&self) -> bool {
+        self.is_throttled && self.subscribers.len() > FEW_SUBSCRIBERS.min(self.hot_threshold as usize - 1)
     }
 
-    pub fn broadcast(&self, event: StreamEvent, links: &mut Connections) {
-        links.broadcast(self.audience.followers(), &Message::Stream { shard: self.past.shard, event });
+    /// Updates come from the replay buffer, so it can be trimmed only when no subscriber lacks any of it.
+    fn update_all_and_trim(&mut self, context: &mut SendContext) {
+        self.subscribers.update_all(&self.buffer, context);
+        self.buffer.trim(self.replay_bytes);
     }
 }

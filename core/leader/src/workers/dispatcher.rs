@@ -1,4 +1,4 @@
-//! Passes each message of a leader's links to the worker that it concerns.
+//! Passes each message that a leader node receives to the worker that it concerns.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,25 +9,28 @@ use liana_protocol::peer::raft::SharedHeartbeat;
 use liana_protocol::peer::{ConnectionEvent, Message, Multiplexer};
 use liana_store::WorkerAssignment;
 
-use super::{Input, Output};
-use crate::routing::source_of_inverse;
+use super::queues::{Input, Output};
+use crate::forwarding::OutboxRequest;
 
+/// The part of a leader node that stands between its connections and its workers.
 pub struct Dispatcher {
+    /// The node's real connections, and the inputs that wait for each worker.
     pub mux: Multiplexer<Input>,
     me: NodeId,
     assignment: WorkerAssignment,
 }
 
 impl Dispatcher {
-    /// `topology` is the shape with which the workers have opened.
+    /// Creates the dispatcher of the node `me`. `topology` is the cluster config with which the workers have opened.
     pub fn new(me: NodeId, topology: Arc<Topology>, assignment: WorkerAssignment) -> Dispatcher {
         Dispatcher { mux: Multiplexer::new(topology, assignment.workers()), me, assignment }
     }
 
+    /// Turns an event on the connection to `peer` into inputs for the workers that it concerns.
     pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
         match event {
-            ConnectionEvent::Up => self.link_changed(peer, true),
-            ConnectionEvent::Down => self.link_changed(peer, false),
+            ConnectionEvent::Up => self.connection_changed(peer, true),
+            ConnectionEvent::Down => self.connection_changed(peer, false),
             ConnectionEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
@@ -41,11 +44,13 @@ impl Dispatcher {
         }
     }
 
-    /// Each worker's outputs must come in the order in which it made them.
+    /// Takes one iteration's output from a worker. Each worker's outputs must come in the order in which it made them.
     pub fn collect(&mut self, output: Output) {
-        // The shape comes first, since the rest may name a node that it adds.
-        if let Some(shape) = output.shape.filter(|shape| shape.epoch() > self.mux.topology().epoch()) {
-            self.mux.adopt(shape);
+        // The config is adopted first, because the rest of the output may name a node that the config adds.
+        if let Some(config) = output.config
+            && config.epoch() > self.mux.topology().epoch()
+        {
+            self.mux.adopt(config);
         }
         self.mux.forward(output.outgoing, output.wanted);
         for message in output.local {
@@ -54,14 +59,16 @@ impl Dispatcher {
         }
     }
 
-    /// Followers have no links to each other, so a leader tells each which of its region's followers it is linked to.
-    fn link_changed(&mut self, peer: NodeId, up: bool) {
+    /// Followers have no connections to each other. So whenever a follower connects or disconnects, the leader tells
+    /// the followers of that region which of them it is connected to.
+    fn connection_changed(&mut self, peer: NodeId, up: bool) {
         self.mux.connection_changed(peer, up);
-        let (topology, links) = (self.mux.topology().clone(), self.mux.connections());
+        let topology = self.mux.topology().clone();
+        let connections = self.mux.connections();
         if topology.node(peer).role == Role::Follower {
             let followers = topology.present_in(topology.region_of(peer), Role::Follower);
-            let linked: Vec<_> = followers.filter(|&follower| links.is_up(follower)).collect();
-            links.broadcast(linked.iter().copied(), &Message::Followers(linked.clone()));
+            let connected: Vec<_> = followers.filter(|&follower| connections.is_up(follower)).collect();
+            connections.broadcast(connected.iter().copied(), &Message::Followers(connected.clone()));
         }
     }
 
@@ -77,18 +84,20 @@ impl Dispatcher {
 
     fn divide_shared_heartbeat(&mut self, peer: NodeId, SharedHeartbeat { step, shards }: SharedHeartbeat) {
         let mut parts = vec![Vec::new(); self.assignment.workers()];
-        for entry in shards.into_iter().take(self.mux.topology().shards().len()) {
-            parts[self.assignment.worker_of(entry.0)].push(entry);
+        for (shard, term_or_index) in shards.into_iter().take(self.mux.topology().shards().len()) {
+            parts[self.assignment.worker_of(shard)].push((shard, term_or_index));
         }
         for (worker, shards) in parts.into_iter().enumerate().filter(|(_, shards)| !shards.is_empty()) {
             self.mux.pass(worker, peer, Message::SharedHeartbeat(SharedHeartbeat { step, shards }));
         }
     }
 
-    /// Returns `None` for a message that concerns no one worker.
+    /// Returns `None` for a message that does not belong to a single shard, or that only followers receive.
     fn worker_for(&self, message: &Message) -> Option<usize> {
         let shard = match *message {
-            Message::Outcome { origin, request, .. } if origin == self.me => source_of_inverse(request),
+            Message::Outcome { origin, request, .. } if origin == self.me => {
+                OutboxRequest::decode(request).source
+            }
             Message::Fetch { key, .. } | Message::Query { key, .. } => self.mux.topology().shard_of(key.id),
             Message::Hedge(ref hedge) => self.mux.topology().shard_of(hedge.key.id),
             Message::Propose(ref proposal) => proposal.shard,
@@ -126,42 +135,42 @@ mod tests {
 
     const FOLLOWER: NodeId = 1;
 
-    /// A dispatcher with a link to a follower, and the links of a worker that has heard of that link.
-    fn linked() -> (Dispatcher, Connections) {
+    /// Returns a dispatcher that is connected to a follower, and the connections of a worker that knows so.
+    fn connected() -> (Dispatcher, Connections) {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
-        let (mut dispatcher, mut links) =
-            (Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1])), Connections::new(2));
+        let mut dispatcher = Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1]));
+        let mut connections = Connections::new(2);
         dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
-        links.set_connected(FOLLOWER, true);
-        (dispatcher, links)
+        connections.set_connected(FOLLOWER, true);
+        (dispatcher, connections)
     }
 
-    fn output(links: &mut Connections, message: &Message) -> Output {
-        links.send(FOLLOWER, message);
-        Output { outgoing: links.take_outgoing(), ..Output::default() }
+    fn output(connections: &mut Connections, message: &Message) -> Output {
+        connections.send(FOLLOWER, message);
+        Output { outgoing: connections.take_outgoing(), ..Output::default() }
     }
 
     #[test]
-    fn what_a_slow_worker_wrote_for_an_old_link_never_goes_on_the_new_one() {
-        let (mut dispatcher, mut links) = linked();
+    fn what_a_slow_worker_wrote_for_an_old_connection_never_goes_on_the_new_one() {
+        let (mut dispatcher, mut connections) = connected();
         dispatcher.handle(FOLLOWER, ConnectionEvent::Down);
         dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
-        // The dispatcher's own first message on the new link is sent.
+        // The dispatcher's own first message on the new connection is sent.
         let announcement = dispatcher.mux.connections().pending(FOLLOWER).len();
         dispatcher.mux.connections().consume(FOLLOWER, announcement);
-        dispatcher.collect(output(&mut links, &Message::Ping));
+        dispatcher.collect(output(&mut connections, &Message::Ping));
         assert!(dispatcher.mux.connections().pending(FOLLOWER).is_empty());
 
-        links.set_connected(FOLLOWER, false);
-        links.set_connected(FOLLOWER, true);
-        dispatcher.collect(output(&mut links, &Message::Ping));
+        connections.set_connected(FOLLOWER, false);
+        connections.set_connected(FOLLOWER, true);
+        dispatcher.collect(output(&mut connections, &Message::Ping));
         assert!(!dispatcher.mux.connections().pending(FOLLOWER).is_empty());
     }
 
     #[test]
-    fn every_worker_hears_when_one_has_congested_a_link_and_when_the_link_has_drained() {
-        let (mut dispatcher, mut links) = linked();
-        dispatcher.collect(output(&mut links, &Message::ClusterConfig(vec![0; 17 << 20].into())));
+    fn every_worker_hears_when_one_has_congested_a_connection_and_when_the_connection_has_drained() {
+        let (mut dispatcher, mut connections) = connected();
+        dispatcher.collect(output(&mut connections, &Message::ClusterConfig(vec![0; 17 << 20].into())));
         dispatcher.mux.note_sent();
         assert!(matches!(dispatcher.mux.take_inputs(1)[..], [_, Input::Congested(FOLLOWER, true)]));
 

@@ -64,6 +64,13 @@ impl Placement {
         !self.from.is_empty()
     }
 
+    /// Lets the old replicas go, now that the shard's group matches its target as of the entry `arrived`.
+    pub(super) fn finish_move(&mut self, arrived: LogPosition) {
+        self.from = Vec::new();
+        fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());
+        self.arrived = arrived;
+    }
+
     /// Every node that keeps a replica.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.target.replicas().chain(self.from.iter().copied().filter(|&node| !self.target.has(node)))

@@ -78,8 +78,7 @@ impl Topology {
     pub fn next_step(&self, arrivals: &BTreeMap<ShardId, LogPosition>, at_once: usize) -> Option<Topology> {
         let mut changes = self.changes().clone();
         for (&shard, &arrived) in arrivals {
-            let placement = &mut changes.shards[usize::from(shard)];
-            (placement.from, placement.arrived) = (Vec::new(), arrived);
+            changes.shards[usize::from(shard)].finish_move(arrived);
         }
         let mut room =
             at_once.saturating_sub(changes.shards.iter().filter(|shard| shard.is_moving()).count());

@@ -87,7 +87,7 @@ impl<'a> List<'a> {
         let mut bytes = Vec::with_capacity(self.links.0.len() + added.map_or(0, |link| link.data.len() + 20));
         bytes.extend_from_slice(self.links.0);
         if let Some(position) = removed {
-            count = count.saturating_sub(1);
+            count = count_after_removal(count, added.is_some(), capacity);
             held = held.saturating_sub(remove(&mut bytes, position).into());
         }
         if let Some(link) = added {
@@ -96,6 +96,16 @@ impl<'a> List<'a> {
         }
         List { version, count, held, links: Links(&bytes) }.trimmed(capacity).encode()
     }
+}
+
+/// Only the planted defect uses the last two arguments. It affects deletes in caches, and not in the store.
+fn count_after_removal(count: u64, _is_replaced: bool, _capacity: Capacity) -> u64 {
+    fail::fail_point!(
+        "cached-count-ignores-delete",
+        !_is_replaced && _capacity.bytes == Capacity::CACHE.bytes,
+        |_| count
+    );
+    count.saturating_sub(1)
 }
 
 fn offset_of(bytes: &[u8], position: LinkPosition) -> usize {

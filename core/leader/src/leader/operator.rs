@@ -1,5 +1,7 @@
-//! An operator's orders, each given all of a node's workers. An order is durable after the engine's next sync. The
-//! store carries it out, and its events tell the rest of the worker at the next flush.
+//! The orders with which an operator bootstraps a cluster or recovers a lost shard.
+//!
+//! Each function takes all of a node's workers, which must be between iterations. An order is durable after the
+//! engine's next sync. The store carries the order out, and its events inform the rest of the worker at the next flush.
 
 use liana_model::history::HistoryId;
 use liana_model::recovery::{CopyNumber, CopyReport, Recovery};
@@ -7,17 +9,18 @@ use liana_model::{Now, ShardId};
 use liana_store::OperatorResult;
 use liana_store::engine::Result;
 
-use crate::Leader;
+use super::Leader;
 
-/// See [`liana_store::Store::bootstrap`]. If any worker declines, none is changed.
+/// Starts the first history of the node's shards. If any worker declines, no worker is changed. See
+/// [`liana_store::Store::bootstrap`].
 pub fn bootstrap(workers: &mut [&mut Leader], history: HistoryId) -> OperatorResult {
     if let Err(declined) = workers.iter().try_for_each(|worker| worker.store().may_bootstrap(history)) {
         return Ok(Err(declined));
     }
-    workers.iter_mut().try_for_each(|worker| worker.store_mut().bootstrap(history)).map(Ok)
+    workers.iter_mut().try_for_each(|worker| worker.router.store.bootstrap(history)).map(Ok)
 }
 
-/// See [`liana_store::Store::copies`].
+/// Lists every copy on the node, in the order of their shards. See [`liana_store::Store::copies`].
 pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
     let mut copies = Vec::new();
     for worker in workers {
@@ -29,13 +32,13 @@ pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
 
 /// Starts a new history of a shard from one of this node's copies.
 pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OperatorResult {
-    worker_of(workers, order.shard).store_mut().recover(order, now)
+    worker_of(workers, order.shard).router.store.recover(order, now)
 }
 
-/// Deletes a copy that was set aside, and with the last one a replica that has moved away.
+/// Deletes a quarantined copy. If the replica has moved to another node, it is deleted with its last copy.
 pub fn discard(workers: &mut [&mut Leader], shard: ShardId, copy: CopyNumber) -> OperatorResult {
     let worker = worker_of(workers, shard);
-    let result = worker.store_mut().discard(shard, copy)?;
+    let result = worker.router.store.discard(shard, copy)?;
     if result.is_ok() && worker.store().replica(shard).is_none() {
         worker.stop_serving(shard);
     }

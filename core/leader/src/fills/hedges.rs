@@ -1,0 +1,98 @@
+//! Answers the misses of a follower whose own source is slow.
+//!
+//! Such a follower has no stream from this replica, so it cannot cache the answer. The answer names the replica's
+//! watermark, and the follower decides whether it may use it. A hedge is extra work, so it is refused as soon as
+//! the store is busy, and what it reads does not enter the leader's cache.
+
+use bytes::Bytes;
+use liana_model::history::{Relation, ShardPosition};
+use liana_model::list::List;
+use liana_model::query::Query;
+use liana_model::{Key, NodeId, Now, ShardId};
+use liana_protocol::peer::{Connections, Hedge, HedgeAnswer, Message};
+use liana_store::Replica;
+
+use super::Fills;
+use super::list_filters::answer_from_state;
+use crate::reads::{Job, Task};
+
+/// With this many reads of the store unfinished, a hedge would only wait in the queue and lengthen it.
+const MAX_READS_FOR_HEDGE: usize = 512;
+
+impl Fills {
+    /// Answers the hedge from the cache, queues a read for it, or refuses it.
+    pub fn hedge(
+        &mut self,
+        follower: NodeId,
+        Hedge { request, key, queries, from }: Hedge,
+        replica: &Replica,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        if !replica.may_answer(now) || !has_reached(replica, &from) || connections.is_congested(follower) {
+            send_hedge_answer(follower, request, None, replica, connections);
+            return;
+        }
+        self.requests += 1;
+        let shard = replica.shard();
+        if let Some(states) = self.answer_from_cache(shard, key, &queries) {
+            send_hedge_answer(follower, request, Some(states), replica, connections);
+            return;
+        }
+        let job = Job { shard, key, task: Task::Hedge { follower, request, queries } };
+        if !job.is_slow() && self.reads.unfinished() < MAX_READS_FOR_HEDGE && self.reads.push(job) {
+            self.pending_hedges.insert((follower, request), shard);
+        } else {
+            send_hedge_answer(follower, request, None, replica, connections);
+        }
+    }
+
+    /// Sends what the store returned, unless the shard was invalidated during the read.
+    pub(super) fn finish_hedge(
+        &mut self,
+        follower: NodeId,
+        request: u64,
+        states: Option<Vec<Bytes>>,
+        replica: Option<&Replica>,
+        connections: &mut Connections,
+    ) {
+        let is_still_valid = self.pending_hedges.remove(&(follower, request)).is_some();
+        if is_still_valid && let Some(replica) = replica {
+            send_hedge_answer(follower, request, states, replica, connections);
+        }
+    }
+
+    fn answer_from_cache(&mut self, shard: ShardId, key: Key, queries: &[Query]) -> Option<Vec<Bytes>> {
+        let state = self.cache.get(shard, key)?;
+        if key.is_object() {
+            return Some(vec![Bytes::copy_from_slice(state)]);
+        }
+        let list = List::decode(state);
+        let states: Option<Vec<Bytes>> =
+            queries.iter().map(|query| answer_from_state(query, &list)).collect();
+        states.or_else(|| self.list_filters.answer(key, &list, queries))
+    }
+}
+
+/// A replica that is behind the follower could answer with an older version than the follower's clients have seen.
+fn has_reached(replica: &Replica, position: &ShardPosition) -> bool {
+    fail::fail_point!("hedge-from-lagging-replica", |_| replica.relation(position) != Relation::Diverged);
+    replica.relation(position) == Relation::Reached
+}
+
+/// Sends a refusal if `states` is `None`.
+fn send_hedge_answer(
+    follower: NodeId,
+    request: u64,
+    states: Option<Vec<Bytes>>,
+    replica: &Replica,
+    connections: &mut Connections,
+) {
+    let answer = HedgeAnswer {
+        shard: replica.shard(),
+        request,
+        states: states.unwrap_or_default(),
+        watermark: replica.watermark().version,
+    };
+    connections.send(follower, &Message::HedgeAnswer(answer));
+}

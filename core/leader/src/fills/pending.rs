@@ -1,0 +1,59 @@
+//! A fill whose item is being read from the store.
+
+use bytes::Bytes;
+use liana_model::change::{Change, Effect};
+use liana_model::list::{Capacity, List};
+use liana_model::{NodeId, ShardId};
+use smallvec::SmallVec;
+
+/// A fill is shed if its list changes more often than this during the read.
+const MAX_CONCURRENT_CHANGES: usize = 8192;
+
+/// The followers that wait for one read of the store, and the changes that the read may not have seen.
+pub struct PendingFill {
+    pub shard: ShardId,
+    /// Tells this fill's read from that of an earlier, abandoned fill of the same item.
+    pub number: u64,
+    /// How many links are being read.
+    pub depth: u64,
+    /// Each follower that waits, with the number of links that it asked for.
+    pub waiters: SmallVec<[(NodeId, u64); 2]>,
+    /// The item's changes since the read was queued, oldest first.
+    concurrent_changes: Vec<Change>,
+}
+
+impl PendingFill {
+    pub fn new(shard: ShardId, number: u64, depth: u64) -> PendingFill {
+        PendingFill { shard, number, depth, waiters: SmallVec::new(), concurrent_changes: Vec::new() }
+    }
+
+    /// A follower that repeats its fetch is listed only once.
+    pub fn add_waiter(&mut self, follower: NodeId, depth: u64) {
+        self.waiters.retain(|waiter| *waiter != (follower, depth));
+        self.waiters.push((follower, depth));
+    }
+
+    pub fn record_change(&mut self, change: &Change) {
+        // An object's change carries its whole state, so only the last change matters.
+        if change.key.is_object() {
+            self.concurrent_changes.clear();
+        }
+        // Past the limit, this leaves a gap before the newest change, so `bring_up_to_date` will fail.
+        self.concurrent_changes.truncate(MAX_CONCURRENT_CHANGES);
+        self.concurrent_changes.push(change.clone());
+    }
+
+    /// Applies the concurrent changes to the state that the store returned. Returns `None` if there is a gap in them.
+    pub fn bring_up_to_date(&self, mut state: Bytes) -> Option<Bytes> {
+        fail::fail_point!("fill-skips-concurrent-changes", |_| Some(state.clone()));
+        for change in &self.concurrent_changes {
+            // The read began some time after it was queued, so it may have seen the first few changes.
+            let is_already_applied = matches!(change.effect, Effect::List { .. })
+                && change.version <= List::decode(&state).version;
+            if !is_already_applied {
+                state = change.patch(&state, Capacity::CACHE)?;
+            }
+        }
+        Some(state)
+    }
+}

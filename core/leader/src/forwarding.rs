@@ -1,0 +1,210 @@
+//! Carries a proposal to its shard's primary, and the outcome back along the same path.
+//!
+//! ```text
+//!  origin ---- Propose ----> leader ---- Propose ----> leader with the primary
+//!         <--- Outcome -----        <--- Outcome -----
+//! ```
+//!
+//! The *origin* of a client's write is a follower. The origin of a batch of inverse writes is the leader whose
+//! [outbox](crate::outbox) holds them. The leader in the middle keeps no state for a proposal, because the outcome
+//! names the origin and its request number.
+//!
+//! A proposal is forwarded at most once and is never sent twice. So it cannot loop between two leaders that
+//! disagree about the primary, and a refusal proves that it did not take effect, which lets the origin retry.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use liana_model::cluster::{Role, Topology};
+use liana_model::command::{Command, Outcome, Refusal};
+use liana_model::{NodeId, Now, ShardId};
+use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
+use liana_store::{ReplyAddress, Store};
+
+/// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
+const MAX_OUTBOX_BACKLOG: u64 = 50_000;
+
+/// What the request number of a batch of inverse writes encodes, so that the outcome can find its sender.
+#[derive(Clone, Copy)]
+pub struct OutboxRequest {
+    /// The shard whose outbox holds the writes.
+    pub source: ShardId,
+    /// How many times the sender has started again.
+    pub attempt: u16,
+}
+
+impl OutboxRequest {
+    pub fn encode(self) -> u64 {
+        u64::from(self.attempt) << ShardId::BITS | u64::from(self.source)
+    }
+
+    pub fn decode(request: u64) -> OutboxRequest {
+        OutboxRequest { source: request as ShardId, attempt: (request >> ShardId::BITS) as u16 }
+    }
+}
+
+/// Owns the three places to which a proposal or an outcome can go: the store, other nodes and other workers.
+pub struct Router {
+    pub me: NodeId,
+    pub topology: Arc<Topology>,
+    pub store: Store,
+    pub connections: Connections,
+    /// Messages for this node's other workers.
+    pub local: Vec<Message>,
+    /// The outcomes of this worker's own inverse writes, each with its destination shard and request number.
+    pub outbox_outcomes: Vec<(ShardId, u64, Outcome)>,
+    /// The leaders to which a proposal has been forwarded on the present connection.
+    forwarded_to: BTreeSet<NodeId>,
+    /// How many proposals from other nodes await an outcome. Only a shutdown uses this count. It is reset when a
+    /// connection breaks, since some outcomes may then never come.
+    pub unanswered: u64,
+    /// The node is about to stop, so it forwards no more writes. Their followers will retry through another leader.
+    pub draining: bool,
+}
+
+impl Router {
+    pub fn new(me: NodeId, topology: Arc<Topology>, store: Store) -> Router {
+        Router {
+            me,
+            connections: Connections::new(topology.nodes().len()),
+            topology,
+            store,
+            local: Vec::new(),
+            outbox_outcomes: Vec::new(),
+            forwarded_to: BTreeSet::new(),
+            unanswered: 0,
+            draining: false,
+        }
+    }
+
+    /// Returns the shard's primary, if it is on this node or on a node that this one is connected to.
+    pub fn reachable_primary(&self, shard: ShardId) -> Option<Primary> {
+        let primary = self.store.replica(shard)?.primary();
+        primary.filter(|primary| primary.node == self.me || self.connections.is_up(primary.node))
+    }
+
+    /// Gives the proposal to the primary, or refuses it. `via` is the node that delivered it, and may be this one.
+    pub fn propose(&mut self, via: NodeId, proposal: Proposal) {
+        let shard = proposal.shard;
+        let reply_to = ReplyAddress { via, origin: proposal.origin, request: proposal.request };
+        if via != self.me {
+            self.unanswered += 1;
+        }
+        if let Err(refusal) = self.try_propose(reply_to, proposal) {
+            self.reply(shard, reply_to, Outcome::Refused(refusal));
+        }
+    }
+
+    fn try_propose(&mut self, reply_to: ReplyAddress, proposal: Proposal) -> Result<(), Refusal> {
+        let primary = self.reachable_primary(proposal.shard).ok_or(Refusal::NoPrimary)?;
+        if proposal.term.is_some_and(|term| term != primary.term) {
+            return Err(Refusal::NoPrimary);
+        }
+        if primary.node == self.me {
+            if self.is_outbox_full(&proposal) {
+                return Err(Refusal::Overloaded);
+            }
+            return self.store.propose(proposal.shard, proposal.term, Some(reply_to), proposal.command);
+        }
+
+        let was_forwarded = reply_to.via != proposal.origin;
+        if was_forwarded || (self.draining && matches!(proposal.command, Command::Write(_))) {
+            return Err(Refusal::NoPrimary);
+        }
+        if self.connections.is_congested(primary.node) {
+            return Err(Refusal::Overloaded);
+        }
+        self.forwarded_to.insert(primary.node);
+        self.connections.send(primary.node, &Message::Propose(proposal));
+        Ok(())
+    }
+
+    /// Sends a batch of inverse writes towards its destination shard.
+    ///
+    /// If this node has a current replica of that shard, the replica knows the primary. Otherwise each attempt
+    /// goes through the next of the other replicas, nearest first.
+    pub fn propose_inverse_writes(&mut self, proposal: Proposal, now: Now) {
+        let Proposal { shard, request, .. } = proposal;
+        if !self.store.shards().contains(shard) {
+            self.local.push(Message::Propose(proposal));
+            return;
+        }
+        let is_current =
+            self.store.replica(shard).is_some_and(|replica| replica.health(now) == Health::Current);
+        if is_current && self.reachable_primary(shard).is_some() {
+            self.propose(self.me, proposal);
+            return;
+        }
+        let was_sent = match self.other_replica(shard, OutboxRequest::decode(request).attempt) {
+            Some(node) if !self.connections.is_congested(node) => {
+                self.connections.send(node, &Message::Propose(proposal))
+            }
+            _ => false,
+        };
+        if !was_sent {
+            self.reply_to_origin(shard, self.me, request, Outcome::Refused(Refusal::NoPrimary));
+        }
+    }
+
+    fn other_replica(&self, shard: ShardId, attempt: u16) -> Option<NodeId> {
+        let mut others = self.topology.replicas_near(shard, self.me);
+        others.retain(|&node| node != self.me);
+        if others.is_empty() {
+            return None;
+        }
+        Some(others[usize::from(attempt) % others.len()])
+    }
+
+    /// Handles a batch of inverse writes from another worker of this node, or the outcome of one.
+    pub fn receive_local(&mut self, message: Message, now: Now) {
+        match message {
+            Message::Propose(proposal) => self.propose_inverse_writes(proposal, now),
+            Message::Outcome { shard, request, outcome, .. } => {
+                self.outbox_outcomes.push((shard, request, outcome))
+            }
+            other => unreachable!("workers do not send each other {other:?}"),
+        }
+    }
+
+    /// Sends an outcome to the node that delivered the proposal.
+    pub fn reply(&mut self, shard: ShardId, reply_to: ReplyAddress, outcome: Outcome) {
+        let ReplyAddress { via, origin, request } = reply_to;
+        if via != self.me {
+            self.unanswered = self.unanswered.saturating_sub(1);
+            if self.connections.is_up(via) {
+                self.connections.send(via, &Message::Outcome { shard, origin, request, outcome });
+            }
+        } else if self.store.shards().contains(OutboxRequest::decode(request).source) {
+            self.outbox_outcomes.push((shard, request, outcome));
+        } else {
+            self.local.push(Message::Outcome { shard, origin: via, request, outcome });
+        }
+    }
+
+    /// Sends an outcome on the last hop of its way back.
+    pub fn reply_to_origin(&mut self, shard: ShardId, origin: NodeId, request: u64, outcome: Outcome) {
+        self.reply(shard, ReplyAddress { via: origin, origin, request }, outcome);
+    }
+
+    /// Tells the followers that the proposals forwarded to `leader` will get no outcome.
+    ///
+    /// The router does not remember who sent those proposals, so it tells every connected follower.
+    pub fn connection_changed(&mut self, leader: NodeId) {
+        if !self.forwarded_to.remove(&leader) {
+            return;
+        }
+        self.unanswered = 0;
+        let followers: Vec<_> = (0..self.topology.nodes().len() as NodeId)
+            .filter(|&node| self.connections.is_up(node) && self.topology.node(node).role == Role::Follower)
+            .collect();
+        self.connections.broadcast(followers.into_iter(), &Message::ForwardingFailed { leader });
+    }
+
+    /// Whether the proposal is a write whose inverse would join too long a backlog.
+    fn is_outbox_full(&self, proposal: &Proposal) -> bool {
+        let Command::Write(write) = &proposal.command else { return false };
+        let Some((_, Some(destination))) = self.topology.shards_for(&write.operation) else { return false };
+        let Some(replica) = self.store.replica(proposal.shard) else { return false };
+        replica.outbox_backlog(destination).count() > MAX_OUTBOX_BACKLOG
+    }
+}

@@ -1,0 +1,58 @@
+//! What the owner of a [`Leader`] can ask about it without changing it.
+
+use std::sync::Arc;
+
+use liana_health::ReplicaReport;
+use liana_model::Now;
+use liana_model::cluster::Topology;
+use liana_store::Store;
+
+use super::Leader;
+use crate::report::{self, Stats};
+use crate::shutdown::Shutdown;
+
+impl Leader {
+    /// The worker's replicas.
+    pub fn store(&self) -> &Store {
+        &self.router.store
+    }
+
+    /// The latest cluster config that this worker has adopted.
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// Whether updates or reads were left for a later iteration, which should then come within milliseconds.
+    pub fn has_deferred_work(&self) -> bool {
+        self.streams.has_deferred_updates() || self.fills.reads.has_deferred_jobs()
+    }
+
+    /// Whether the node can now stop without causing an election or leaving a write unanswered.
+    pub fn is_ready_to_stop(&self) -> bool {
+        self.shutdown == Shutdown::Done
+    }
+
+    /// The worker's counters and gauges, for metrics.
+    pub fn stats(&self, now: Now) -> Stats {
+        let mut stats = Stats {
+            fills: self.fills.requests,
+            store_reads: self.fills.reads.accepted,
+            blocking_reads: self.store().blocking_reads(),
+            cache_bytes: self.fills.cache.bytes(),
+            cache_entries: self.fills.cache.entries(),
+            damage_found: self.store().damage().found,
+            damage_repaired: self.store().damage().repaired,
+            snapshots_installed: self.snapshots_installed,
+            ..Stats::default()
+        };
+        for replica in self.store().replicas() {
+            stats.count_replica(replica, now);
+        }
+        stats
+    }
+
+    /// The condition of each of the worker's replicas, for `liana status` and the console.
+    pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
+        self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
+    }
+}

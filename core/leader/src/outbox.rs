@@ -1,0 +1,301 @@
+//! Delivers the inverse writes in each shard's outbox, and holds a client's reply until its inverse is committed.
+//!
+//! A link and its inverse may lie on different shards. Liana keeps them in step with a transactional outbox:
+//!
+//! 1. The *source* shard commits the link. The same log entry adds an inverse write to the shard's outbox, with the
+//!    next sequence number for the *destination* shard.
+//! 2. This module proposes the outbox's writes to the destination, in order, as [`Command::InverseWrites`].
+//! 3. The destination applies each sequence number once, and replies with the highest that it has applied.
+//! 4. This module answers the clients of the confirmed writes, and later proposes [`Command::TrimOutbox`] to the
+//!    source, which deletes those writes from the outbox.
+//!
+//! The outbox is replicated, so a new primary continues where the old one stopped. The sequence numbers make it
+//! harmless to deliver a write twice, or from two nodes at once. So any failure is handled by sending again from
+//! the last confirmed write, and a former primary keeps delivering while it still has clients to answer.
+//!
+//! The sender's state for one source and one destination is a [`Channel`]. It is only in memory, and exists only
+//! while the source has a backlog for the destination.
+
+use std::collections::VecDeque;
+
+use liana_model::command::{Command, InverseWrite, Outcome, Receipt};
+use liana_model::recovery::Loss;
+use liana_model::{Map, Millis, Now, ShardId, Version};
+use liana_protocol::peer::Proposal;
+use liana_store::engine::{DiskError, Result};
+use liana_store::{OutboxBacklog, PendingInverse, Replica, ReplyAddress, Store};
+
+use crate::forwarding::{OutboxRequest, Router};
+use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
+
+/// How many inverse writes a channel may have sent without a confirmation.
+const WINDOW: u64 = 8192;
+/// A proposal takes no more inverse writes once it has this many bytes.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// A source shard and a destination shard.
+type ShardPair = (ShardId, ShardId);
+
+/// Sends the outboxes of all of a worker's replicas.
+#[derive(Default)]
+pub struct OutboxSender {
+    channels: Map<ShardPair, Channel>,
+    /// The channels that may have something to send. A channel may be listed twice.
+    due: Vec<ShardPair>,
+}
+
+/// The progress of delivery from one shard to another.
+#[derive(Default)]
+struct Channel {
+    /// The highest sequence number that has been sent in this attempt.
+    sent: u64,
+    /// The highest sequence number that the destination is known to have committed.
+    confirmed: u64,
+    /// When `confirmed` last rose, or when an idle channel began to send.
+    progress_at: Millis,
+    /// Counts the restarts. The count selects the replica to send through, and tells a new refusal from an old one.
+    attempt: u16,
+    /// The channel has just been refused, so it sends nothing before the next tick.
+    is_backing_off: bool,
+    /// The last call of [`Channel::send`] sent everything that the window allowed.
+    has_sent_all: bool,
+    /// The replies that wait for a confirmation, in the order of their sequence numbers.
+    held_replies: VecDeque<HeldReply>,
+}
+
+/// The reply to a write that the source has committed, and whose inverse is not yet confirmed.
+struct HeldReply {
+    reply_to: ReplyAddress,
+    inverse: PendingInverse,
+    since: Millis,
+}
+
+impl OutboxSender {
+    /// Holds the reply to a write that `source` has just committed, and schedules the delivery of its inverse.
+    pub fn hold_reply(&mut self, source: ShardId, reply_to: ReplyAddress, inverse: PendingInverse, now: Now) {
+        let pair = (source, inverse.to);
+        // With many shards, a channel usually carries one write and is then dropped.
+        let new_channel = || Channel { held_replies: VecDeque::with_capacity(1), ..Channel::default() };
+        let channel = self.channels.entry(pair).or_insert_with(new_channel);
+        channel.held_replies.push_back(HeldReply { reply_to, inverse, since: now.steady });
+        self.due.push(pair);
+    }
+
+    /// Drops the channels of a replica that has been reset, because its sequence numbers may now mean other writes.
+    pub fn abandon(&mut self, source: ShardId, router: &mut Router) {
+        for (_, channel) in self.channels.extract_if(|&(shard, _), _| shard == source) {
+            for held in channel.held_replies {
+                router.reply(source, held.reply_to, Outcome::Unknown);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, is_heartbeat_tick: bool, router: &mut Router, now: Now) {
+        for (&(source, destination), channel) in &mut self.channels {
+            channel.check_timeouts(source, router, now);
+            if !channel.has_sent_all {
+                self.due.push((source, destination));
+            }
+        }
+        // Trimming is not urgent, so it waits for a heartbeat tick, and shares a log entry with other work.
+        if is_heartbeat_tick {
+            self.reconcile_with_outboxes(&mut router.store);
+        }
+    }
+
+    /// Handles the outcomes that have arrived, and sends what is due. It must be called after the store's flush.
+    pub fn flush(&mut self, router: &mut Router, now: Now) -> Result<()> {
+        self.handle_outcomes(router, now);
+        self.due.sort_unstable();
+        self.due.dedup();
+        for pair in self.due.drain(..) {
+            let Some(channel) = self.channels.get_mut(&pair) else { continue };
+            if channel.is_backing_off {
+                continue;
+            }
+            match channel.send(pair, router, now) {
+                // The store quarantines the copy on its next tick, and the next primary delivers these writes.
+                Err(DiskError::Damaged(_)) => channel.restart(),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_outcomes(&mut self, router: &mut Router, now: Now) {
+        for (destination, request, outcome) in std::mem::take(&mut router.outbox_outcomes) {
+            let OutboxRequest { source, attempt } = OutboxRequest::decode(request);
+            let pair = (source, destination);
+            let Some(channel) = self.channels.get_mut(&pair) else { continue };
+            if let Outcome::InversesApplied { through, watermark, versions } = outcome {
+                channel.confirm(pair, through, watermark, &versions, router, now);
+                self.due.push(pair);
+            } else if attempt == channel.attempt {
+                channel.restart();
+            }
+        }
+    }
+
+    /// Makes the channels match the primaries' outboxes. It trims what has been confirmed, opens a channel for any
+    /// backlog that an earlier primary left, and drops the channels that are finished.
+    fn reconcile_with_outboxes(&mut self, store: &mut Store) {
+        let mut previous = std::mem::take(&mut self.channels);
+        let mut trims = Vec::new();
+        self.channels.reserve(previous.len());
+        for replica in store.replicas().filter(|replica| replica.is_primary()) {
+            for (&to, backlog) in replica.outbox_backlogs() {
+                let pair = (replica.shard(), to);
+                let channel = previous.remove(&pair).unwrap_or_else(|| Channel::for_inherited(backlog));
+                if channel.confirmed > backlog.settled {
+                    trims.push((replica.shard(), Command::TrimOutbox { to, through: channel.confirmed }));
+                }
+                if channel.sent < backlog.issued {
+                    self.due.push(pair);
+                }
+                self.channels.insert(pair, channel);
+            }
+        }
+        self.channels.extend(previous.into_iter().filter(|(_, channel)| !channel.held_replies.is_empty()));
+        for (shard, trim) in trims {
+            // A trim that is refused is proposed again on the next heartbeat tick.
+            _ = store.propose(shard, None, None, trim);
+        }
+    }
+}
+
+impl Channel {
+    /// A channel for a backlog that an earlier primary left. None of its writes is known to have arrived.
+    fn for_inherited(_backlog: &OutboxBacklog) -> Channel {
+        fail::fail_point!("inherited-outbox-not-sent", |_| Channel {
+            confirmed: _backlog.issued,
+            ..Channel::default()
+        });
+        Channel::default()
+    }
+
+    /// Proposes the next batch of inverse writes, if the window has room for any.
+    fn send(&mut self, (source, destination): ShardPair, router: &mut Router, now: Now) -> Result<()> {
+        let Some(replica) = router.store.replica(source) else { return Ok(()) };
+        // A replica that has diverged may have applied writes that the shard's true history does not have.
+        if replica.loss(now) == Some(Loss::Divergence) {
+            return Ok(());
+        }
+        let backlog = replica.outbox_backlog(destination);
+        self.confirmed = self.confirmed.max(backlog.settled);
+        self.sent = self.sent.max(self.confirmed);
+        let first = self.sent + 1;
+        let last = backlog.issued.min(self.confirmed + WINDOW);
+        if self.sent == self.confirmed && first <= last {
+            self.progress_at = now.steady;
+        }
+
+        let mut writes = Vec::new();
+        let mut bytes = 0;
+        while self.sent < last && bytes < BATCH_BYTES {
+            self.sent += 1;
+            let write = self.load_write(&router.store, replica, destination, self.sent)?;
+            bytes += write.size();
+            writes.push(write);
+        }
+        self.has_sent_all = self.sent >= last;
+        if !writes.is_empty() {
+            let proposal = Proposal {
+                shard: destination,
+                origin: router.me,
+                request: OutboxRequest { source, attempt: self.attempt }.encode(),
+                term: None,
+                command: Command::InverseWrites { from: source, confirmed: self.confirmed, first, writes },
+            };
+            router.propose_inverse_writes(proposal, now);
+        }
+        Ok(())
+    }
+
+    /// A held reply has a copy of its inverse write, so only the other writes have to be read from the store.
+    fn load_write(
+        &self,
+        store: &Store,
+        replica: &Replica,
+        to: ShardId,
+        sequence: u64,
+    ) -> Result<InverseWrite> {
+        match self.held_replies.binary_search_by_key(&sequence, |held| held.inverse.sequence) {
+            Ok(index) => Ok(self.held_replies[index].inverse.write.clone()),
+            Err(_) => store.inverse_write(replica, to, sequence),
+        }
+    }
+
+    /// Records that the destination has committed every write up to `through`, and sends their held replies.
+    fn confirm(
+        &mut self,
+        (source, destination): ShardPair,
+        through: u64,
+        watermark: Version,
+        versions: &[(u64, Version)],
+        router: &mut Router,
+        now: Now,
+    ) {
+        let issued =
+            router.store.replica(source).map_or(0, |replica| replica.outbox_backlog(destination).issued);
+        let through = through.min(issued);
+        if through > self.confirmed {
+            self.confirmed = through;
+            self.progress_at = now.steady;
+        }
+        let mut lacking_version = Vec::new();
+        for _ in 0..self.held_replies.partition_point(|held| held.inverse.sequence <= through) {
+            let held = self.held_replies.pop_front().expect("the loop counts held replies");
+            match held.version_to_report(versions) {
+                Some(version) => {
+                    let inverse = Some((destination, watermark));
+                    let receipt = Receipt { version, inverse, ..held.inverse.receipt };
+                    router.reply(source, held.reply_to, Outcome::Done(receipt));
+                }
+                // Only the delivery that applied the write is told its version. That outcome may still be on its
+                // way by a slower route.
+                None => lacking_version.push(held),
+            }
+        }
+        for held in lacking_version.into_iter().rev() {
+            self.held_replies.push_front(held);
+        }
+    }
+
+    /// Begins a new attempt, which will send again everything after the last confirmed write.
+    fn restart(&mut self) {
+        self.sent = self.confirmed;
+        self.attempt = self.attempt.wrapping_add(1);
+        self.is_backing_off = true;
+        self.has_sent_all = false;
+    }
+
+    fn check_timeouts(&mut self, source: ShardId, router: &mut Router, now: Now) {
+        let is_stalled = now.since(self.progress_at) > OUTBOX_RESEND;
+        if is_stalled && self.sent > self.confirmed {
+            self.restart();
+        }
+        self.is_backing_off = false;
+
+        let has_expired = |held: &&HeldReply| {
+            // The outcome with this write's version was lost, or went to another leader, so it will never come.
+            let version_is_lost = is_stalled && held.inverse.sequence <= self.confirmed;
+            version_is_lost || now.since(held.since) > OUTBOX_REPLY_EXPIRY
+        };
+        let expired = self.held_replies.iter().take_while(has_expired).count();
+        for held in self.held_replies.drain(..expired) {
+            router.reply(source, held.reply_to, Outcome::Unknown);
+        }
+    }
+}
+
+impl HeldReply {
+    /// The version of the list that the client named. If that list is on the destination, the version is among
+    /// the `versions` that the destination returned, or else is unknown.
+    fn version_to_report(&self, versions: &[(u64, Version)]) -> Option<Version> {
+        if self.inverse.write.version_request.is_none() {
+            return Some(self.inverse.receipt.version);
+        }
+        let index = versions.binary_search_by_key(&self.inverse.sequence, |&(sequence, _)| sequence).ok()?;
+        Some(versions[index].1)
+    }
+}

@@ -1,0 +1,77 @@
+//! One read of one item from the store.
+
+use bytes::Bytes;
+use liana_model::list::List;
+use liana_model::query::{LONG_WALK, Query};
+use liana_model::{Id, Key, NodeId, ShardId};
+use liana_store::StoredItem;
+use liana_store::engine::Result;
+use smallvec::{SmallVec, smallvec};
+
+/// A hedge is not answered in pages, so it is refused if its answer is larger than this.
+const MAX_HEDGE_BYTES: usize = 1 << 20;
+
+/// What a job has read: one state for a fill, one state for each query, or the ids of an [`IdScan`].
+pub type States = SmallVec<[Bytes; 1]>;
+
+pub struct Job {
+    pub shard: ShardId,
+    pub key: Key,
+    pub task: Task,
+}
+
+/// What to read of the item, and for whom.
+pub enum Task {
+    /// Read the state, with `depth` links if it is a list. `number` identifies the pending fill.
+    Fill { number: u64, depth: u64 },
+    /// Answer queries about links that lie too deep in the list to be cached.
+    Answer { follower: NodeId, request: u64, queries: Vec<Query>, max_bytes: usize },
+    /// Answer a follower that has no stream from this replica.
+    Hedge { follower: NodeId, request: u64, queries: Vec<Query> },
+    /// Read some of a list's ids, to build its Bloom filter.
+    ScanIds(IdScan),
+}
+
+/// One step of reading all the ids that a list links to, in ascending order.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct IdScan {
+    /// Tells this scan from one that was started for an earlier Bloom filter of the same list.
+    pub number: u64,
+    /// The lowest id to read.
+    pub from: Id,
+    /// How many ids to read at most.
+    pub limit: usize,
+}
+
+impl Job {
+    /// Whether the job may read so many links that quick jobs should not wait behind it.
+    pub fn is_slow(&self) -> bool {
+        match &self.task {
+            Task::Fill { .. } => false,
+            Task::Answer { queries, .. } | Task::Hedge { queries, .. } => {
+                Query::links_walked(queries) > LONG_WALK
+            }
+            Task::ScanIds(_) => true,
+        }
+    }
+
+    pub fn run(&self, item: StoredItem) -> Result<States> {
+        Ok(match &self.task {
+            Task::Fill { depth, .. } => smallvec![item.fill(*depth)?],
+            Task::Answer { queries, max_bytes, .. } => item.answer(queries, *max_bytes)?.into(),
+            Task::Hedge { .. } if self.key.is_object() => smallvec![item.fill(0)?],
+            Task::Hedge { queries, .. } => {
+                let states = item.answer(queries, MAX_HEDGE_BYTES)?;
+                if may_be_truncated(&states, MAX_HEDGE_BYTES) { States::new() } else { states.into() }
+            }
+            Task::ScanIds(IdScan { from, limit, .. }) => {
+                smallvec![item.ids(*from, *limit)?.into_iter().flat_map(Id::to_le_bytes).collect()]
+            }
+        })
+    }
+}
+
+/// The store stops reading an answer once its links take more than `max_bytes`, so such an answer may be incomplete.
+pub fn may_be_truncated(states: &[Bytes], max_bytes: usize) -> bool {
+    states.iter().map(|state| List::decode(state).links.0.len()).sum::<usize>() > max_bytes
+}

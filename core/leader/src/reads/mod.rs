@@ -1,0 +1,85 @@
+//! Work that waits for the disk, packaged so that it can run away from the worker's thread.
+//!
+//! A worker never waits for the disk on behalf of a follower. It puts a [`Job`] in its [`ReadQueue`], and its next
+//! flush returns the queued jobs as [`ReadBatch`]es. Each batch carries a snapshot of the engine, so it can run on
+//! any thread at any later time. Its [`ReadResults`] then come back to the worker as an input.
+
+mod batch;
+mod job;
+mod queue;
+
+use liana_store::engine::Result;
+use liana_store::{ChunkRead, ChunkReadResult, ChunkWrite, ChunkWriteResult, PrefetchRead, PrefetchResults};
+
+use self::batch::ItemReads;
+pub use self::batch::ItemResults;
+pub use self::job::{IdScan, Job, Task, may_be_truncated};
+pub use self::queue::ReadQueue;
+use crate::scans::{PageRead, PageResult};
+
+/// The most lookups in a batch that [`ReadBatch::is_small`].
+const SMALL_BATCH: usize = 8;
+
+/// Disk work that [`Leader::flush`](crate::Leader::flush) hands to its caller.
+pub enum ReadBatch {
+    /// Items that followers have missed.
+    Items(ItemReads),
+    /// One page of a scan.
+    Page(PageRead),
+    /// The rows that log entries will need when they are applied.
+    Prefetch(PrefetchRead),
+    /// The next chunks of the snapshots that this node is sending.
+    Chunks(ChunkRead),
+    /// Chunks of a received snapshot. They are written to a table file that is not yet part of the store.
+    Table(ChunkWrite),
+}
+
+/// What a [`ReadBatch`] returns, to be passed to [`Leader::read_done`](crate::Leader::read_done).
+pub enum ReadResults {
+    /// The result of [`ReadBatch::Items`].
+    Items(ItemResults),
+    /// The result of [`ReadBatch::Page`].
+    Page(PageResult),
+    /// The result of [`ReadBatch::Prefetch`].
+    Prefetch(PrefetchResults),
+    /// The result of [`ReadBatch::Chunks`].
+    Chunks(ChunkReadResult),
+    /// The result of [`ReadBatch::Table`].
+    Table(ChunkWriteResult),
+}
+
+impl ReadBatch {
+    /// Whether the batch may take so long that it should not share a thread with quick batches.
+    pub fn is_slow(&self) -> bool {
+        match self {
+            ReadBatch::Items(reads) => reads.is_slow(),
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
+            ReadBatch::Prefetch(_) => false,
+        }
+    }
+
+    /// Whether handling the batch's results takes less time than waking the worker's thread.
+    pub fn is_small(&self) -> bool {
+        match self {
+            ReadBatch::Items(reads) => reads.jobs.len() <= SMALL_BATCH && !reads.is_slow(),
+            ReadBatch::Prefetch(read) => read.lookups() <= SMALL_BATCH,
+            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
+        }
+    }
+
+    /// Whether the batch is part of a snapshot transfer, which no client is waiting for.
+    pub fn is_for_snapshot(&self) -> bool {
+        matches!(self, ReadBatch::Chunks(_) | ReadBatch::Table(_))
+    }
+
+    /// Does the work, and blocks the calling thread while it waits for the disk.
+    pub fn run(self) -> Result<ReadResults> {
+        match self {
+            ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
+            ReadBatch::Page(read) => read.run().map(ReadResults::Page),
+            ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),
+            ReadBatch::Chunks(read) => read.run().map(ReadResults::Chunks),
+            ReadBatch::Table(write) => write.run().map(ReadResults::Table),
+        }
+    }
+}

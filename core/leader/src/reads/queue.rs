@@ -1,0 +1,134 @@
+//! Decides how many reads of the store a worker accepts, and when each one starts.
+//!
+//! Quick and [slow](Job::is_slow) jobs are limited separately and never share a batch, so a few deep queries
+//! cannot delay the ordinary misses.
+
+use std::collections::VecDeque;
+
+use liana_model::{Millis, Now};
+use liana_store::Store;
+
+use super::batch::ItemReads;
+use super::job::{Job, Task};
+use crate::timeouts::{BATCH_WAIT, SLOW_QUERY_EXPIRY};
+
+/// With this many jobs of one kind unfinished, further jobs of that kind are shed.
+const MAX_QUICK_JOBS: usize = 16_384;
+const MAX_SLOW_JOBS: usize = 256;
+/// A slow query starts only while fewer slow jobs than this are running.
+const MAX_RUNNING_SLOW_JOBS: usize = 4;
+/// A batch's disk reads are submitted together. Beyond about this many, a larger batch saves no more CPU.
+const BATCH_SIZE: usize = 32;
+
+#[derive(Default)]
+pub struct ReadQueue {
+    /// The jobs that the next flush may start.
+    queued: Vec<Job>,
+    /// Slow queries that wait for a running slow job to finish, each with the time when it began to wait.
+    waiting_slow: VecDeque<(Millis, Job)>,
+    /// How many jobs have been accepted and have not finished, whether they have started or not.
+    unfinished: JobCounts,
+    last_batch_at: Millis,
+    /// How many jobs have ever been accepted. It also serves as a unique number for the next job.
+    pub accepted: u64,
+}
+
+#[derive(Default)]
+struct JobCounts {
+    quick: usize,
+    slow: usize,
+}
+
+impl JobCounts {
+    fn remove(&mut self, job: &Job) {
+        let count = if job.is_slow() { &mut self.slow } else { &mut self.quick };
+        debug_assert!(*count > 0, "a job finished that was never accepted");
+        *count -= 1;
+    }
+}
+
+impl ReadQueue {
+    /// Returns false if the queue is full, in which case the caller must shed the request.
+    pub fn push(&mut self, job: Job) -> bool {
+        let (count, limit) = if job.is_slow() {
+            (&mut self.unfinished.slow, MAX_SLOW_JOBS)
+        } else {
+            (&mut self.unfinished.quick, MAX_QUICK_JOBS)
+        };
+        if *count >= limit {
+            return false;
+        }
+        *count += 1;
+        self.accepted += 1;
+        self.queued.push(job);
+        true
+    }
+
+    /// Takes the jobs that should start now, in batches.
+    ///
+    /// It must be called straight after the store's flush. The batches then see every change that has been sent
+    /// on the streams, which is what [fills](crate::fills) rely on.
+    pub fn start_batches(&mut self, store: &Store, now: Now) -> Vec<ItemReads> {
+        self.limit_slow_queries(now);
+        // Slow jobs go first, so that the jobs that are deferred are at the end.
+        self.queued.sort_by_key(|job| !job.is_slow());
+        let ready = self.queued.len() - self.quick_jobs_to_defer(now);
+        let mut batches: Vec<ItemReads> = Vec::new();
+        if ready == 0 {
+            return batches;
+        }
+        let reader = store.reader();
+        self.last_batch_at = now.steady;
+        for job in self.queued.drain(..ready) {
+            let Some(replica) = store.replica(job.shard) else {
+                // The replica has moved to another node. Its stream has closed, so no follower awaits this job.
+                self.unfinished.remove(&job);
+                continue;
+            };
+            let prefix = replica.prefix();
+            match batches.last_mut() {
+                Some(batch) if batch.jobs.len() < BATCH_SIZE && !batch.is_slow() && !job.is_slow() => {
+                    batch.jobs.push((prefix, job));
+                }
+                _ => batches.push(ItemReads { reader: reader.clone(), jobs: vec![(prefix, job)] }),
+            }
+        }
+        batches
+    }
+
+    /// Must be called once for each job that was started.
+    pub fn finish(&mut self, job: &Job) {
+        self.unfinished.remove(job);
+    }
+
+    pub fn unfinished(&self) -> usize {
+        self.unfinished.quick + self.unfinished.slow
+    }
+
+    /// Whether some jobs were left for a later flush, which should come within milliseconds.
+    pub fn has_deferred_jobs(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    /// The misses that arrive while a batch is running form the next batch, which starts when it is full or when
+    /// the running batch ends. So batches grow with the load, and a miss on an idle leader never waits.
+    fn quick_jobs_to_defer(&self, now: Now) -> usize {
+        let queued = self.queued.iter().filter(|job| !job.is_slow()).count();
+        let is_batch_running = self.unfinished.quick > queued;
+        if is_batch_running && now.since(self.last_batch_at) < BATCH_WAIT { queued % BATCH_SIZE } else { 0 }
+    }
+
+    /// Moves new slow queries to `waiting_slow`, and lets the oldest ones out while there is room for them to run.
+    fn limit_slow_queries(&mut self, now: Now) {
+        let is_slow_query = |job: &mut Job| job.is_slow() && !matches!(job.task, Task::ScanIds(_));
+        self.waiting_slow.extend(self.queued.extract_if(.., is_slow_query).map(|job| (now.steady, job)));
+        while self.unfinished.slow - self.waiting_slow.len() < MAX_RUNNING_SLOW_JOBS {
+            let Some((since, job)) = self.waiting_slow.pop_front() else { break };
+            if now.since(since) < SLOW_QUERY_EXPIRY {
+                self.queued.push(job);
+            } else {
+                self.unfinished.remove(&job);
+            }
+        }
+    }
+}

@@ -1,0 +1,121 @@
+use bytes::Bytes;
+use liana_model::Key;
+use liana_model::list::List;
+use liana_model::object::Object;
+use liana_model::query::Query;
+use liana_protocol::peer::{ConnectionEvent, Message, StreamEvent};
+
+use super::cluster::*;
+
+/// Returns the state in the fill that ends these events.
+fn filled_state(events: &[StreamEvent]) -> Bytes {
+    match events.last() {
+        Some(StreamEvent::Fill { state, .. }) => state.clone(),
+        _ => panic!("no fill ends {events:?}"),
+    }
+}
+
+#[test]
+fn a_write_that_commits_during_the_read_is_in_the_fill() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    cluster.write(put(post, "old"));
+    cluster.open_stream(FOLLOWER);
+
+    cluster.hold_reads();
+    cluster.fetch(FOLLOWER, Key::object(post));
+    let receipt = cluster.write(put(post, "new"));
+    assert_eq!(cluster.take_events(FOLLOWER), [], "the follower does not subscribe to the post yet");
+    cluster.finish_held_reads();
+
+    let events = cluster.take_events(FOLLOWER);
+    assert_eq!(Object::decode(&filled_state(&events)).unwrap().data, b"new");
+    assert!(
+        matches!(events[0], StreamEvent::Advance { watermark, .. } if watermark.version >= receipt.version),
+        "the watermark must cover the fill before the fill arrives"
+    );
+}
+
+#[test]
+fn links_that_are_added_during_the_read_are_in_the_fill_exactly_once() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    cluster.write(add_link(post, LIKES, 1));
+    cluster.open_stream(FOLLOWER);
+
+    cluster.hold_reads();
+    cluster.fetch(FOLLOWER, Key::list(post, LIKES.id));
+    cluster.write(add_link(post, LIKES, 2));
+    let last = cluster.write(add_link(post, LIKES, 3));
+    cluster.finish_held_reads();
+
+    let state = filled_state(&cluster.take_events(FOLLOWER));
+    let list = List::decode(&state);
+    assert_eq!((list.version, list.count), (last.version, 3));
+    assert_eq!(list.links.map(|link| link.position.id2).collect::<Vec<_>>(), [3, 2, 1]);
+}
+
+#[test]
+fn followers_that_miss_the_same_item_share_one_read_and_later_misses_need_none() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    cluster.write(put(post, "hello"));
+    cluster.open_stream(FOLLOWER);
+    cluster.open_stream(OTHER_FOLLOWER);
+
+    cluster.hold_reads();
+    cluster.fetch(FOLLOWER, Key::object(post));
+    cluster.fetch(OTHER_FOLLOWER, Key::object(post));
+    cluster.finish_held_reads();
+    let state = filled_state(&cluster.take_events(FOLLOWER));
+    assert_eq!(filled_state(&cluster.take_events(OTHER_FOLLOWER)), state);
+
+    cluster.fetch(FOLLOWER, Key::object(post));
+    assert_eq!(filled_state(&cluster.take_events(FOLLOWER)), state);
+    assert_eq!(cluster.store_reads(), 1);
+}
+
+#[test]
+fn a_follower_that_reconnects_during_the_read_gets_no_fill_without_a_stream() {
+    let mut cluster = Cluster::one_region();
+    cluster.open_stream(FOLLOWER);
+
+    cluster.hold_reads();
+    cluster.fetch(FOLLOWER, Key::object(cluster.an_id()));
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Down);
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Up);
+    cluster.finish_held_reads();
+
+    assert_eq!(cluster.take_events(FOLLOWER), []);
+}
+
+/// Asks whether the user likes the post, as a follower does when the list is too long to cache.
+fn likes(cluster: &mut Cluster, post: u64, user: u64) -> bool {
+    let queries = vec![Query::by_ids([user])];
+    let query = Message::Query { request: 1, key: Key::list(post, LIKES.id), queries, max_bytes: 1000 };
+    cluster.send(FOLLOWER, LEADER, query);
+    match cluster.take_events(FOLLOWER).last() {
+        Some(StreamEvent::Answer { states, .. }) => List::decode(&states[0]).held == 1,
+        other => panic!("the query got {other:?}"),
+    }
+}
+
+#[test]
+fn a_list_with_many_lookups_rules_out_absent_links_without_the_store_and_still_finds_new_ones() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    for user in 0..200 {
+        cluster.write(add_link(post, LIKES, user));
+    }
+    cluster.open_stream(FOLLOWER);
+    for stranger in 1000..1000 + 2 * HOT_THRESHOLD {
+        assert!(!likes(&mut cluster, post, stranger));
+    }
+
+    let reads_before = cluster.store_reads();
+    assert!((2000..2100).all(|stranger| !likes(&mut cluster, post, stranger)));
+    assert!(cluster.store_reads() - reads_before < 5, "the Bloom filter should rule out nearly all of them");
+
+    cluster.write(add_link(post, LIKES, 2000));
+    assert!((0..200).chain([2000]).all(|user| likes(&mut cluster, post, user)));
+}

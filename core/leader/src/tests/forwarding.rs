@@ -1,0 +1,58 @@
+use liana_model::NodeId;
+use liana_model::command::{Outcome, Refusal};
+use liana_protocol::peer::{ConnectionEvent, Message, Proposal};
+
+use super::cluster::*;
+
+/// The leader and a follower of the second region. Shard 0's primary is in the first.
+const REMOTE_LEADER: NodeId = 3;
+const REMOTE_FOLLOWER: NodeId = 4;
+
+const NO_PRIMARY: Option<Outcome> = Some(Outcome::Refused(Refusal::NoPrimary));
+
+#[test]
+fn a_write_from_another_region_is_forwarded_to_the_primary_and_its_outcome_comes_back() {
+    let mut cluster = Cluster::three_regions();
+    assert!(cluster.replica(LEADER, 0).is_primary());
+
+    cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(cluster.an_id(), "hello"));
+
+    let receipt = cluster.take_receipt(REMOTE_FOLLOWER);
+    assert!(cluster.replica(LEADER, 0).watermark().version >= receipt.version);
+}
+
+#[test]
+fn a_proposal_that_has_been_forwarded_once_is_refused_and_not_forwarded_again() {
+    let mut cluster = Cluster::three_regions();
+    let proposal = cluster.proposal(FOLLOWER, put(cluster.an_id(), "hello"));
+
+    // The first region's leader has taken the second region's for the primary.
+    cluster.send(LEADER, REMOTE_LEADER, Message::Propose(proposal));
+
+    assert_eq!(cluster.take_outcome(FOLLOWER), NO_PRIMARY);
+}
+
+#[test]
+fn a_proposal_for_the_primary_of_another_term_is_refused() {
+    let mut cluster = Cluster::one_region();
+    let term = cluster.replica(LEADER, 0).primary().unwrap().term;
+    let proposal = cluster.proposal(FOLLOWER, put(cluster.an_id(), "hello"));
+
+    cluster.send(FOLLOWER, LEADER, Message::Propose(Proposal { term: Some(term + 1), ..proposal }));
+
+    assert_eq!(cluster.take_outcome(FOLLOWER), NO_PRIMARY);
+}
+
+#[test]
+fn followers_are_told_when_a_forwarded_write_may_be_lost_and_the_next_write_is_refused() {
+    let mut cluster = Cluster::three_regions();
+    cluster.loses = |message| matches!(message, Message::Propose(_));
+    cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(cluster.an_id(), "in flight"));
+
+    cluster.handle(REMOTE_LEADER, LEADER, ConnectionEvent::Down);
+    cluster.wait(100);
+    assert_eq!(cluster.take_messages(REMOTE_FOLLOWER), [Message::ForwardingFailed { leader: LEADER }]);
+
+    cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(cluster.an_id(), "next"));
+    assert_eq!(cluster.take_outcome(REMOTE_FOLLOWER), NO_PRIMARY);
+}

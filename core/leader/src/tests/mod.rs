@@ -1,0 +1,8 @@
+//! Stories about real leaders, with real stores in memory. Each test plays the followers, one message at a time.
+
+mod cluster;
+mod fills;
+mod forwarding;
+mod outbox;
+mod replay;
+mod subscriptions;

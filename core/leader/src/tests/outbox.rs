@@ -1,0 +1,94 @@
+use liana_model::command::{Command, Outcome};
+use liana_model::list::List;
+use liana_model::query::Query;
+use liana_model::{Id, Key};
+use liana_protocol::peer::{Hedge, Message, Proposal};
+
+use super::cluster::*;
+use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
+
+/// Proposes a friendship that shard 0 orders, and whose inverse lies on shard 1. Returns the id on shard 1.
+fn propose_friendship(cluster: &mut Cluster) -> Id {
+    let alice = cluster.an_id();
+    let is_ordered_by_shard_0 =
+        |&bob: &Id| cluster.topology.shards_for(&add_link(alice, FRIEND, bob)) == Some((0, Some(1)));
+    let bob = cluster.ids_on(1).find(is_ordered_by_shard_0).unwrap();
+    cluster.propose(FOLLOWER, LEADER, add_link(alice, FRIEND, bob));
+    bob
+}
+
+/// Reads the list with a hedge, which needs no stream.
+fn count_friends(cluster: &mut Cluster, id: Id) -> u64 {
+    let from = cluster.replica(LEADER, 1).position();
+    let queries = vec![Query::Count];
+    let hedge = Hedge { request: 1, key: Key::list(id, FRIEND.id), queries, from };
+    cluster.send(OTHER_FOLLOWER, LEADER, Message::Hedge(hedge));
+    match &cluster.take_messages(OTHER_FOLLOWER)[..] {
+        [Message::HedgeAnswer(answer)] => List::decode(&answer.states[0]).count,
+        other => panic!("the hedge got {other:?}"),
+    }
+}
+
+fn outbox_length(cluster: &Cluster) -> u64 {
+    cluster.replica(LEADER, 0).outbox_backlog(1).count()
+}
+
+fn is_inverse_write(message: &Message) -> bool {
+    matches!(message, Message::Propose(Proposal { command: Command::InverseWrites { .. }, .. }))
+}
+
+#[test]
+fn a_link_is_acknowledged_with_its_inverse_and_the_outbox_is_then_trimmed() {
+    let mut cluster = Cluster::three_regions();
+    let bob = propose_friendship(&mut cluster);
+
+    assert!(matches!(cluster.take_receipt(FOLLOWER).inverse, Some((1, _))));
+    assert_eq!(outbox_length(&cluster), 1);
+    cluster.wait(600);
+    assert_eq!(outbox_length(&cluster), 0);
+    assert_eq!(count_friends(&mut cluster, bob), 1);
+}
+
+#[test]
+fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
+    let mut cluster = Cluster::three_regions();
+    cluster.loses = is_inverse_write;
+    let bob = propose_friendship(&mut cluster);
+    assert_eq!(cluster.take_outcome(FOLLOWER), None);
+    assert_eq!(count_friends(&mut cluster, bob), 0);
+
+    cluster.loses = |_| false;
+    cluster.wait(OUTBOX_RESEND + 300);
+
+    assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
+    assert_eq!(count_friends(&mut cluster, bob), 1);
+}
+
+#[test]
+fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() {
+    let mut cluster = Cluster::three_regions();
+    cluster.loses =
+        |message| matches!(message, Message::Outcome { outcome: Outcome::InversesApplied { .. }, .. });
+    let bob = propose_friendship(&mut cluster);
+    assert_eq!(cluster.take_outcome(FOLLOWER), None);
+
+    cluster.loses = |_| false;
+    cluster.wait(OUTBOX_RESEND + 300);
+
+    assert!(cluster.take_receipt(FOLLOWER).inverse.is_some());
+    assert_eq!(count_friends(&mut cluster, bob), 1);
+}
+
+#[test]
+fn after_a_long_outage_the_client_is_told_unknown_and_the_inverse_still_arrives() {
+    let mut cluster = Cluster::three_regions();
+    cluster.loses = is_inverse_write;
+    let bob = propose_friendship(&mut cluster);
+    cluster.wait(OUTBOX_REPLY_EXPIRY + 100);
+    assert_eq!(cluster.take_outcome(FOLLOWER), Some(Outcome::Unknown));
+
+    cluster.loses = |_| false;
+    cluster.wait(OUTBOX_RESEND + 600);
+
+    assert_eq!((count_friends(&mut cluster, bob), outbox_length(&cluster)), (1, 0));
+}

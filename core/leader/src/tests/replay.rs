@@ -1,0 +1,61 @@
+use liana_model::Key;
+use liana_model::change::Change;
+use liana_protocol::peer::{ConnectionEvent, StreamEvent};
+
+use super::cluster::*;
+
+/// Returns the replay with which the follower's stream has opened.
+fn take_replay(cluster: &mut Cluster) -> Option<Vec<Change>> {
+    match cluster.take_events(FOLLOWER).first() {
+        Some(StreamEvent::Opened { missed, .. }) => missed.clone(),
+        other => panic!("the stream began with {other:?}"),
+    }
+}
+
+#[test]
+fn a_follower_that_moves_to_another_replica_is_sent_only_the_changes_to_what_it_caches() {
+    let mut cluster = Cluster::three_regions();
+    let ids: Vec<_> = cluster.ids_on(0).take(2).collect();
+    cluster.write(put(ids[0], "seen"));
+    let position = cluster.replica(LEADER, 0).position();
+    let missed = cluster.write(put(ids[0], "missed"));
+    cluster.write(put(ids[1], "not cached"));
+    cluster.wait(300);
+
+    let other_leader = cluster.topology.find_node("r1-leader-1").unwrap();
+    cluster.subscribe(FOLLOWER, other_leader, position, &[Key::object(ids[0])]);
+
+    let replay = take_replay(&mut cluster).unwrap();
+    assert_eq!(replay.iter().map(|change| change.version).collect::<Vec<_>>(), [missed.version]);
+}
+
+#[test]
+fn a_follower_that_has_missed_more_than_the_buffer_holds_must_drop_its_cache() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    let position = cluster.replica(LEADER, 0).position();
+    cluster.write(put(post, &"x".repeat(REPLAY_BYTES)));
+    cluster.wait(300);
+
+    cluster.subscribe(FOLLOWER, LEADER, position, &[Key::object(post)]);
+    assert_eq!(take_replay(&mut cluster), None);
+
+    cluster.write(put(post, "later"));
+    assert_eq!(cluster.take_changes(FOLLOWER), [], "its subscriptions ended with its cache");
+}
+
+#[test]
+fn a_replica_that_is_behind_the_follower_opens_the_stream_only_when_it_has_caught_up() {
+    let mut cluster = Cluster::three_regions();
+    let post = cluster.an_id();
+    let other_leader = cluster.topology.find_node("r2-leader-1").unwrap();
+    cluster.handle(LEADER, other_leader, ConnectionEvent::Down);
+    cluster.write(put(post, "hello"));
+
+    cluster.subscribe(FOLLOWER, other_leader, cluster.replica(LEADER, 0).position(), &[]);
+    assert_eq!(cluster.take_messages(FOLLOWER), []);
+
+    cluster.handle(LEADER, other_leader, ConnectionEvent::Up);
+    cluster.wait(1000);
+    assert_eq!(take_replay(&mut cluster), Some(Vec::new()));
+}

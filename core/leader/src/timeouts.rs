@@ -1,0 +1,53 @@
+//! Every duration that the leader tier waits for, and the reason for its length.
+//!
+//! None of them affects correctness: a wrong value costs latency or work, but never a right answer. They are
+//! measured on the steady clock. Most are checked only on a *tick*, which comes every [`liana_store::TICK`]
+//! (100 ms). Every third tick is a *heartbeat tick*, on which every follower is sent each shard's watermark.
+//!
+//! Raft's timeouts belong to [`liana_store`], and those of connections are in
+//! [`liana_protocol::peer::timing`].
+
+use liana_model::Millis;
+
+// Reads of the store.
+
+/// The longest time for which misses wait for the batch in flight, so that they can form a larger batch. A
+/// batch that takes longer than this has met a slow disk, and waiting for it would only spread the delay.
+pub const BATCH_WAIT: Millis = 2;
+
+/// A slow query that has been queued for this long is dropped, because its follower has given up on it.
+pub const SLOW_QUERY_EXPIRY: Millis = 4600;
+
+/// A read view that nobody has scanned for this long is closed, so that the engine can drop old rows.
+pub const READ_VIEW_EXPIRY: Millis = 60_000;
+
+// Hot items.
+
+/// The least time between two updates of a stream that has a hot item. The item's changes collect meanwhile,
+/// and are merged into one.
+pub const HOT_UPDATE_INTERVAL: Millis = 20;
+
+/// The period, in ticks, over which a list's lookups by id are counted to decide whether it needs a Bloom filter.
+pub const LOOKUP_WINDOW_TICKS: u64 = 10;
+
+/// A list's Bloom filter is dropped after this many ticks without use.
+pub const BLOOM_FILTER_EXPIRY_TICKS: u64 = 300;
+
+// The outbox.
+
+/// If the destination confirms nothing for this long, the unconfirmed inverse writes are sent again.
+pub const OUTBOX_RESEND: Millis = 1200;
+
+/// A write whose inverse is still unconfirmed after this long is answered `Unknown`, because its follower has
+/// stopped waiting. Delivery of the inverse write continues.
+pub const OUTBOX_REPLY_EXPIRY: Millis = 5000;
+
+// Graceful shutdown.
+
+/// How long a stopping node keeps forwarding writes after it has handed over its primaries. It allows the new
+/// primaries to be elected and the writes that waited for them to be forwarded, so that no write waits twice.
+pub const SHUTDOWN_HANDOVER_GRACE: Millis = 500;
+
+/// The longest time for which a stopping node waits for the outcomes of the writes that it has forwarded. A
+/// write with an inverse may need two round trips between regions.
+pub const SHUTDOWN_DRAIN: Millis = 1500;

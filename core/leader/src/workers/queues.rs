@@ -1,0 +1,71 @@
+//! What passes between the dispatcher and a worker.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use liana_model::NodeId;
+use liana_model::cluster::Topology;
+use liana_protocol::peer::raft::GroupMessage;
+use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
+
+/// What the dispatcher passes to a worker: a [`ConnectionInput`], or a message from another worker.
+#[derive(Debug)]
+pub enum Input {
+    /// The connection to a peer has come up, gone down, or delivered a message.
+    Connection(NodeId, ConnectionEvent),
+    /// The connection to a peer has become congested, or has stopped being congested.
+    Congested(NodeId, bool),
+    /// The node has learned of a later cluster config.
+    ClusterConfig(Arc<Topology>),
+    /// A batch of inverse writes from another worker, or the outcome of one.
+    Local(Message),
+}
+
+/// What one iteration of a worker leaves for the dispatcher.
+#[derive(Default)]
+pub struct Output {
+    /// A cluster config that the catalog has committed.
+    pub(crate) config: Option<Arc<Topology>>,
+    /// The encoded messages for other nodes.
+    pub(crate) outgoing: Vec<Outgoing>,
+    /// The peers to which the worker needs a connection.
+    pub(crate) wanted: BTreeSet<NodeId>,
+    /// The messages for the node's other workers.
+    pub(crate) local: Vec<Message>,
+}
+
+impl From<ConnectionInput> for Input {
+    #[inline]
+    fn from(input: ConnectionInput) -> Input {
+        match input {
+            ConnectionInput::Connection(peer, event) => Input::Connection(peer, event),
+            ConnectionInput::Congested(peer, is_congested) => Input::Congested(peer, is_congested),
+            ConnectionInput::ClusterConfig(topology) => Input::ClusterConfig(topology),
+        }
+    }
+}
+
+impl Input {
+    /// Roughly how much memory the input holds while it waits in a queue.
+    pub fn size(&self) -> usize {
+        let (Input::Connection(_, ConnectionEvent::Message(message)) | Input::Local(message)) = self else {
+            return size_of::<Input>();
+        };
+        let payload = match message {
+            Message::Propose(proposal) => proposal.command.size(),
+            Message::Group { message: GroupMessage::Raft(raft), .. } => {
+                raft.entries.iter().map(|(_, data)| data.len()).sum()
+            }
+            Message::Group { message: GroupMessage::Snapshot(chunk), .. } => chunk.rows.0.len(),
+            _ => 0,
+        };
+        size_of::<Input>() + payload
+    }
+}
+
+impl Output {
+    /// Whether there is nothing for the dispatcher to do, so that it need not be woken.
+    pub fn is_empty(&self) -> bool {
+        self.config.is_none() && self.outgoing.is_empty() && self.wanted.is_empty() && self.local.is_empty()
+    }
+}

@@ -20,7 +20,7 @@ groups:
           action: Put back any missing disk, and delete nothing. Run `liana recover` to see what survives, and follow the runbook.
 
       - alert: LianaShardsUnreadable
-        expr: liana_troubled_shards{trouble="unreadable"} > 0
+        expr: liana_degraded_shards{reason="unreadable"} > 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -28,7 +28,7 @@ groups:
           action: Look at the leaders of its region, and at its network.
 
       - alert: LianaShardsUnwritable
-        expr: liana_troubled_shards{trouble="unwritable"} > 0
+        expr: liana_degraded_shards{reason="unwritable"} > 0
         for: 30s
         labels: {severity: page}
         annotations:

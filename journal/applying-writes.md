@@ -52,7 +52,7 @@ Shorter heads for long lists would move the balance, and so would a deployment w
 | When memory runs short, looking ahead stops first, then reads slow down, and values are dropped last | The first version had one limit for entries and values. A deep backlog would have filled it with entries, and made every read a blocking one just when the node was busiest. |
 | An entry waits for its reads even if they are slow | A timeout would turn a slow disk into a stalled worker. |
 
-Three cases still read on the worker's thread, and `liana_blocking_reads_total` counts them: `LINK.RETYPE` of a link beyond its list's head, an `OBJ.ADD` whose
+Three cases still read on the worker's thread, and `liana_store_blocking_reads_total` counts them: `LINK.RETYPE` of a link beyond its list's head, an `OBJ.ADD` whose
 next id is taken, and delivering the inverse writes that an earlier primary left.
 
 The simulator runs these reads like any others: late, out of order, against damaged rows, and with a limit of memory as low as zero. The planted defect

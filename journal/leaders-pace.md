@@ -22,7 +22,7 @@ its generator was losing time too, so only the first column is clean.
 | That, and turns of 8 ms, waiting for reads as below | 52% | 91.0% |
 
 A fixed gap would hold a client that asks one thing at a time to a miss for each gap. Waiting for an answer holds it up not at all, and needs no setting: whatever pace
-the leader keeps, its followers keep too. So a busy link waits for an answer, or 8 ms ([spacing.rs](../server/node/src/spacing.rs)). Neither half did much alone, since
+the leader keeps, its followers keep too. So a busy link waits for an answer, or 8 ms ([pacing.rs](../server/node/src/pacing.rs)). Neither half did much alone, since
 a turn costs about as much as its packets.
 
 **Reads in the same turn.** A miss waited for its follower to send, then for the leader's turn, and then for one more to collect what the store had read. The leader now waits up to 3 ms for those reads before it rests.

@@ -56,7 +56,7 @@ is five more busy threads for two or three seconds. A short run shows it: five r
 The last is one run, on a later commit, straight before the 94.6%. The idle class was dropped: its gain was within the noise, and a thread
 that holds RocksDB's lock should not starve. Nothing else stalled. One region at twice the soak's writes, with `ONCE` keys expiring every 30 s and
 the log being truncated, had no late render in 7 million, and no step over 50 ms. The generator's tables are of fixed size, and files
-are deleted only by background threads. Nodes now [log any slow step](../server/node/src/stall.rs), and the soak ends by
+are deleted only by background threads. Nodes now [log any slow step](../server/node/src/slow_steps.rs), and the soak ends by
 [setting its late seconds](../benchmarks/python/witness.py) beside those, and beside what every thread, the disk and the host did.
 
 The graph was also wrong for the test. Ten minutes of writes made it four times as large, and the misses doubled, so 70% of the first

@@ -28,7 +28,7 @@ slots to followers, by the highest hash that has room ([owners](../core/model/sr
 is simpler, but a new follower would move half of them. Fixed groups are uneven unless the numbers divide. A leader now sent 340 packets a
 second to each of four followers, and about 10 to each other one.
 
-**Spacing** ([spacing.rs](../server/node/src/spacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
+**Spacing** ([pacing.rs](../server/node/src/pacing.rs)) is a quarter of the round trip, and lets a burst of four through, so that a lone write need
 not wait. Under load, writes are slower by some tens of milliseconds. A lone one then measured 2 to 4 ms slower too, but [that was the machine](commit-path.md#a-lone-write).
 
 **The measurement got in its own way.** Fifteen generators each read 100 servers' metrics as the trial began, and the small ones stalled for

@@ -10,7 +10,7 @@ from pathlib import Path
 from statistics import mean
 
 IDLE_SECONDS = 8
-METRICS = ("process_cpu_seconds_total", "process_resident_memory_bytes", "liana_links")
+METRICS = ("process_cpu_seconds_total", "process_resident_memory_bytes", "liana_peer_connections")
 
 
 def scrape(address):

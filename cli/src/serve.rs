@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{Limits, Options};
+use liana_node::{ClientLimits, Options};
 use liana_security::{Identity, KeyFolder};
 use tracing_subscriber::EnvFilter;
 
@@ -98,9 +98,9 @@ struct LimitArgs {
 }
 
 impl LimitArgs {
-    fn limits(&self, memory: usize) -> Limits {
+    fn limits(&self, memory: usize) -> ClientLimits {
         let bytes = |size: ByteSize| size.as_u64() as usize;
-        Limits {
+        ClientLimits {
             clients: self.max_clients as usize,
             request: bytes(self.max_request),
             replies: bytes(self.max_replies),
@@ -177,6 +177,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),
-        None => liana_node::serve_alone(args.port, args.http_port, args.cluster_port, options),
+        None => liana_node::serve_standalone(args.port, args.http_port, args.cluster_port, options),
     }
 }

@@ -6,7 +6,7 @@ tests:
   - name: a failover
     interval: 15s
     input_series:
-      - {series: 'liana_troubled_shards{trouble="unwritable"}', values: 0x4 4 0x60}
+      - {series: 'liana_degraded_shards{reason="unwritable"}', values: 0x4 4 0x60}
       - {series: 'liana_lag_seconds{tier="follower", home="a"}', values: 0.3x4 6 0.3x60}
       - {series: 'liana_writes_total{job="liana"}', values: 0+1500x65}
       - {series: 'liana_errors_total{job="liana", operation="write", code="UNKNOWN"}', values: 0x4 100x60}
@@ -52,8 +52,8 @@ tests:
     interval: 15s
     input_series:
       - {series: 'up{job="liana"}', values: 0x65}
-      - {series: 'liana_troubled_shards{trouble="unwritable"}', values: 4x65}
-      - {series: 'liana_troubled_shards{trouble="unreadable"}', values: 4x65}
+      - {series: 'liana_degraded_shards{reason="unwritable"}', values: 4x65}
+      - {series: 'liana_degraded_shards{reason="unreadable"}', values: 4x65}
       - {series: 'liana_lag_seconds{tier="follower", home="a"}', values: 0+15x65}
       - {series: liana_replicas, values: 4x65}
       - {series: liana_replicas_current, values: 3x65}

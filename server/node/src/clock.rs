@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use liana_model::{Millis, Now};
 
 /// A loop that holds something back, such as a hot item's changes, sleeps no longer than this.
-pub const LOOK_AGAIN: Duration = Duration::from_millis(5);
+pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
 pub fn now() -> Now {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);

@@ -24,17 +24,21 @@ const USUAL_OTHER_FILES: usize = 16_384;
 
 /// The most connections of each kind that may be open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Connections {
+pub struct ConnectionLimits {
     pub clients: usize,
     pub http: usize,
     /// Links to other nodes, and connections to the peer port that have not yet greeted.
     pub peers: usize,
 }
 
-impl Connections {
+impl ConnectionLimits {
     /// The file limit must have been [raised](raise_file_limit).
-    pub fn fitting_the_process(roles: &[Role], threads: usize, max_clients: usize) -> Result<Connections> {
-        Connections::fitting(file_limit(), roles, threads, max_clients)
+    pub fn fitting_the_process(
+        roles: &[Role],
+        threads: usize,
+        max_clients: usize,
+    ) -> Result<ConnectionLimits> {
+        ConnectionLimits::fitting(file_limit(), roles, threads, max_clients)
     }
 
     pub fn log_if_fewer_than(&self, max_clients: usize) {
@@ -46,14 +50,14 @@ impl Connections {
         }
     }
 
-    fn fitting(limit: usize, roles: &[Role], threads: usize, max_clients: usize) -> Result<Connections> {
+    fn fitting(limit: usize, roles: &[Role], threads: usize, max_clients: usize) -> Result<ConnectionLimits> {
         let store = if roles.contains(&Role::Leader) { store_share(limit) } else { 0 };
         let sockets = limit.saturating_sub(store + FIXED + FOR_EACH_THREAD * threads);
         ensure!(sockets >= FEWEST_SOCKETS, "the file limit of {limit} is too low; raise it with ulimit -n");
         let http = (sockets / 4 / FOR_EACH_HTTP).min(MOST_HTTP).min(max_clients);
         let rest = sockets - http * FOR_EACH_HTTP;
         let peers = if roles.contains(&Role::Follower) { sockets / 8 } else { rest };
-        Ok(Connections { clients: (rest - peers).min(max_clients), http, peers })
+        Ok(ConnectionLimits { clients: (rest - peers).min(max_clients), http, peers })
     }
 }
 
@@ -65,8 +69,8 @@ pub fn raise_file_limit() {
 
 /// The kernel doubles its table of a process's files when that is full, and a thread that opens a file waits 10 to 40 ms for
 /// it. The table never shrinks, so one descriptor with a high number makes it large enough for good.
-pub fn reserve_file_table(any: impl AsFd, connections: Connections) {
-    let Connections { clients, http, peers } = connections;
+pub fn reserve_file_table(any: impl AsFd, connections: ConnectionLimits) {
+    let ConnectionLimits { clients, http, peers } = connections;
     let wanted = FIXED + clients + FOR_EACH_HTTP * http + peers.min(USUAL_OTHER_FILES) + USUAL_OTHER_FILES;
     _ = rustix::io::fcntl_dupfd_cloexec(any, wanted.min(file_limit() - 1) as i32);
 }
@@ -98,8 +102,8 @@ mod tests {
     fn the_shares_never_add_up_to_more_than_the_limit() {
         for roles in [&[Role::Leader][..], &[Role::Follower], &[Role::Leader, Role::Follower]] {
             for limit in [256, 1024, 20_000, 1 << 20] {
-                let Connections { clients, http, peers } =
-                    Connections::fitting(limit, roles, 2, 20_000).unwrap();
+                let ConnectionLimits { clients, http, peers } =
+                    ConnectionLimits::fitting(limit, roles, 2, 20_000).unwrap();
                 let store = if roles[0] == Role::Leader { store_share(limit) } else { 0 };
                 assert!(FIXED + store + clients + FOR_EACH_HTTP * http + peers <= limit);
                 assert!(http > 0 && peers > 0 && (clients > 0) == roles.contains(&Role::Follower));
@@ -109,7 +113,7 @@ mod tests {
 
     #[test]
     fn a_high_limit_leaves_the_flag_in_force_and_a_tiny_one_is_refused() {
-        assert_eq!(Connections::fitting(1 << 20, &[Role::Follower], 8, 20_000).unwrap().clients, 20_000);
-        assert!(Connections::fitting(128, &[Role::Leader], 1, 20_000).is_err());
+        assert_eq!(ConnectionLimits::fitting(1 << 20, &[Role::Follower], 8, 20_000).unwrap().clients, 20_000);
+        assert!(ConnectionLimits::fitting(128, &[Role::Leader], 1, 20_000).is_err());
     }
 }

@@ -16,21 +16,21 @@
 
 mod admin;
 mod clock;
+mod context;
 mod descriptors;
 mod disk;
 mod follower;
 mod http;
 mod leader;
-mod life;
+mod lifecycle;
 mod memory;
 mod metrics;
 mod net;
-mod plan;
+mod pacing;
 mod reporter;
 mod serve;
-mod spacing;
-mod stall;
+mod slow_steps;
 
+pub use context::{ClientLimits, Options};
 pub use memory::{available as available_memory, client_memory};
-pub use plan::{Limits, Options};
-pub use serve::{serve_alone, serve_node};
+pub use serve::{serve_node, serve_standalone};

@@ -28,7 +28,7 @@ impl Reporter {
 
     /// One for each tier that has started. The last speaks for the whole process too.
     pub fn reports(&self) -> Vec<Report> {
-        let posted = self.metrics.board.latest().map(|(_, report)| Report {
+        let posted = self.metrics.reports.latest().map(|(_, report)| Report {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
             ..report

@@ -14,17 +14,17 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::admin::{self, AdminChannel};
-use crate::descriptors::{self, Connections};
+use crate::context::{NodeContext, Options};
+use crate::descriptors::{self, ConnectionLimits};
 use crate::disk::DataFolder;
-use crate::life::{Life, StopSignals};
+use crate::lifecycle::{Lifecycle, StopSignals};
 use crate::metrics::Metrics;
 use crate::net::{Ports, listen};
-use crate::plan::{Options, Plan};
 use crate::{follower, http, leader};
 
 const ALONE_REGION: &str = "local";
 const ALONE_SHARDS: u16 = 4;
-/// Above the ports that Linux gives to outgoing connections.
+/// Above the ports that Linux gives to outgoing connection_limits.
 const DYNAMIC_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 
 /// The addresses of a process that holds every tier.
@@ -64,7 +64,12 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
 }
 
 /// Runs a leader and a follower in one process, as a cluster of their own.
-pub fn serve_alone(port: u16, http_port: u16, cluster_port: Option<u16>, mut options: Options) -> Result<()> {
+pub fn serve_standalone(
+    port: u16,
+    http_port: u16,
+    cluster_port: Option<u16>,
+    mut options: Options,
+) -> Result<()> {
     let id =
         DataFolder::cluster_of(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
     let client = listen(&format!("127.0.0.1:{port}"), options.bind)?;
@@ -127,24 +132,25 @@ fn run(
     descriptors::raise_file_limit();
     crate::memory::choose_page_size(roles == [Role::Follower], options.memory);
     let options = Options { threads: options.threads.min(descriptors::most_threads()), ..options };
-    let connections = Connections::fitting_the_process(&roles, options.threads, options.limits.clients)?;
-    descriptors::reserve_file_table(&http, connections);
+    let connection_limits =
+        ConnectionLimits::fitting_the_process(&roles, options.threads, options.limits.clients)?;
+    descriptors::reserve_file_table(&http, connection_limits);
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, tiers[0].0, lone.is_some())?);
     tracing::info!(threads = options.threads, memory_mib = (options.memory * tiers.len()) >> 20, "starting");
-    connections.log_if_fewer_than(options.limits.clients);
+    connection_limits.log_if_fewer_than(options.limits.clients);
     let (metrics, stop) = (Arc::new(Metrics::new(&roles)), Arc::new(AtomicBool::new(false)));
     let door = Arc::new(follower::Door::default());
     let web_door = roles.contains(&Role::Follower).then(|| door.clone());
     let topology = Arc::new(topology);
-    let plan = Plan {
+    let context = NodeContext {
         topology: topology.clone(),
         me: tiers[0].0,
-        is_lone_server: lone.is_some(),
+        is_standalone: lone.is_some(),
         options,
-        connections,
+        connection_limits,
         metrics: metrics.clone(),
         stop: stop.clone(),
-        life: Arc::new(Life::new(topology)),
+        lifecycle: Arc::new(Lifecycle::new(topology)),
         admin: Arc::new(AdminChannel::new()),
     };
 
@@ -152,14 +158,15 @@ fn run(
         let signals = StopSignals::listen()?;
         let mut running = JoinSet::new();
         for ((me, ports), role) in tiers.into_iter().zip(roles) {
-            let (plan, folder, door) = (Plan { me, ..plan.clone() }, folder.clone(), door.clone());
+            let (context, folder, door) =
+                (NodeContext { me, ..context.clone() }, folder.clone(), door.clone());
             running.spawn(async move {
-                if plan.is_lone_server && role == Role::Follower {
-                    admin::bootstrap_if_new(&plan, &folder).await?;
+                if context.is_standalone && role == Role::Follower {
+                    admin::bootstrap_if_new(&context, &folder).await?;
                 }
                 let tier = tokio::task::spawn_blocking(move || match role {
-                    Role::Leader => leader::run(&plan, &folder, &ports.main),
-                    Role::Follower => follower::run(&plan, ports, &door),
+                    Role::Leader => leader::run(&context, &folder, &ports.main),
+                    Role::Follower => follower::run(&context, ports, &door),
                 });
                 tier.await?
             });
@@ -167,8 +174,8 @@ fn run(
         tokio::spawn(admin::announce_losses(metrics.clone(), lone.as_ref().map(|it| it.clients.clone())));
         tokio::spawn(greet_when_ready(metrics.clone(), lone));
         let result = tokio::select! {
-            () = leave_when_due(&plan, &folder, signals) => Ok(()),
-            failed = http::serve(http, &plan, web_door) => failed.context("serving HTTP"),
+            () = leave_when_due(&context, &folder, signals) => Ok(()),
+            failed = http::serve(http, &context, web_door) => failed.context("serving HTTP"),
             Some(ended) = running.join_next() => ended?,
         };
         stop.store(true, Ordering::Relaxed);
@@ -177,14 +184,14 @@ fn run(
 }
 
 /// Leaves in good order, on a signal or on being removed from the cluster. A further signal cuts that short.
-async fn leave_when_due(plan: &Plan, folder: &DataFolder, mut signals: StopSignals) {
+async fn leave_when_due(context: &NodeContext, folder: &DataFolder, mut signals: StopSignals) {
     tokio::select! {
         () = signals.next() => {}
-        () = plan.life.follow_shapes(plan.me, folder) => {}
+        () = context.lifecycle.follow_shapes(context.me, folder) => {}
     }
     tracing::info!("stopping; a further signal stops the node at once");
     tokio::select! {
-        () = plan.life.leave(&plan.metrics) => {}
+        () = context.lifecycle.leave(&context.metrics) => {}
         () = signals.next() => {}
     }
 }

@@ -47,7 +47,7 @@ impl AdminChannel {
         self.receiver.recv_timeout(timeout).ok()
     }
 
-    pub fn post_follower_inventory(&self, inventory: Inventory) {
+    pub fn publish_follower_inventory(&self, inventory: Inventory) {
         *lock(&self.follower) = Some(inventory);
     }
 

@@ -14,13 +14,13 @@ use tokio::time::sleep;
 
 use super::channel::{AdminChannel, Unanswered};
 use crate::clock;
+use crate::context::NodeContext;
 use crate::disk::DataFolder;
-use crate::plan::Plan;
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// Returns when the folder has a history, or the node is stopping.
-pub async fn bootstrap_if_new(plan: &Plan, folder: &DataFolder) -> Result<()> {
+pub async fn bootstrap_if_new(context: &NodeContext, folder: &DataFolder) -> Result<()> {
     if !folder.awaits_bootstrap() {
         return Ok(());
     }
@@ -28,8 +28,8 @@ pub async fn bootstrap_if_new(plan: &Plan, folder: &DataFolder) -> Result<()> {
     let history = HistoryId::NONE.successor(clock::now().wall_us);
     loop {
         let outcome = tokio::select! {
-            outcome = attempt(&plan.admin, history) => outcome,
-            () = until_stopping(plan) => return Ok(()),
+            outcome = attempt(&context.admin, history) => outcome,
+            () = until_stopping(context) => return Ok(()),
         };
         // The node has another history if the last start crashed just before it removed the mark.
         if matches!(outcome, Ok(Outcome::Done | Outcome::Declined(Declined::HasHistory))) {
@@ -39,8 +39,8 @@ pub async fn bootstrap_if_new(plan: &Plan, folder: &DataFolder) -> Result<()> {
     }
 }
 
-async fn until_stopping(plan: &Plan) {
-    while !plan.is_stopping() {
+async fn until_stopping(context: &NodeContext) {
+    while !context.is_stopping() {
         sleep(RETRY_AFTER).await;
     }
 }

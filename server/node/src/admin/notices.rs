@@ -25,7 +25,7 @@ pub async fn announce_losses(metrics: Arc<Metrics>, lone_server: Option<String>)
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        let Some((_, report)) = metrics.board.latest().next() else { continue };
+        let Some((_, report)) = metrics.reports.latest().next() else { continue };
         let need = need_of(&report, lone_server.is_some());
         // A report may be older than the last order, so a need counts once two reports in a row show it.
         if need == previous && need != announced {

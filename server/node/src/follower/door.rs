@@ -24,7 +24,7 @@ impl Door {
         let (worker, metrics) = self.0.get().ok_or_else(|| io::Error::other("it is still starting"))?;
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
-        metrics.connections.inc();
+        metrics.client_connections.inc();
         worker.send_client(NewClient { stream: theirs, origin: Origin::Inside });
         Ok(ours)
     }

@@ -19,16 +19,16 @@ use super::turn_spacing::LoadMeter;
 use super::worker::Worker;
 use super::{HUB, Node};
 use crate::clock::Ticker;
-use crate::metrics::POST_EVERY;
+use crate::context::NodeContext;
+use crate::metrics::REPORT_INTERVAL;
 use crate::net::{Mesh, Ports};
-use crate::plan::Plan;
 
 const CLIENTS: Token = Token(MAIL.0 + 1);
 /// While a partition has too much input waiting, the hub looks this often whether it may read the links again.
 const WHILE_FULL: Duration = Duration::from_millis(1);
 
 pub struct Hub<'a> {
-    plan: &'a Plan,
+    context: &'a NodeContext,
     node: &'a Node<'a>,
     worker: Worker<'a>,
     listeners: Vec<(TcpListener, Origin)>,
@@ -97,16 +97,16 @@ impl<'a> Hub<'a> {
             registry.register(listener, CLIENTS, mio::Interest::READABLE)?;
         }
         Ok(Hub {
-            plan: node.plan,
+            context: node.context,
             node,
-            mesh: Mesh::new(node.plan, registry, None)?,
+            mesh: Mesh::new(node.context, registry, None)?,
             worker: Worker::new(node, HUB),
             listeners,
             accepted: 0,
             coalescer: Coalescer::default(),
             load: LoadMeter::default(),
             dispatcher: Dispatcher::new(&node.shared),
-            posting: Ticker::new(POST_EVERY),
+            posting: Ticker::new(REPORT_INTERVAL),
             outputs: Vec::new(),
         })
     }
@@ -118,11 +118,11 @@ impl<'a> Hub<'a> {
     fn accept(&mut self) {
         let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
         while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {
-            let connections = &self.plan.metrics.connections;
-            if self.plan.life.is_leaving() {
+            let connections = &self.context.metrics.client_connections;
+            if self.context.lifecycle.is_leaving() {
                 continue;
             }
-            if connections.get() as usize >= self.plan.connections.clients {
+            if connections.get() as usize >= self.context.connection_limits.clients {
                 _ = stream.write(b"-OVERLOADED this follower has too many connections\r\n");
                 continue;
             }
@@ -148,7 +148,7 @@ impl<'a> Hub<'a> {
             self.dispatcher.collect(output);
             all_jobs += jobs;
         }
-        let hits = self.plan.metrics.hits.get();
+        let hits = self.context.metrics.hits.get();
         if let Some(is_on) = self.load.note(hits / self.node.serving.len() as u64, all_jobs, now.steady) {
             self.node.turn_spacing.set(is_on);
         }
@@ -158,10 +158,10 @@ impl<'a> Hub<'a> {
     }
 
     fn report(&mut self, now: Now) {
-        let (tier, shared) = (self.plan.metrics.tier(Role::Follower), &self.node.shared);
+        let (tier, shared) = (self.context.metrics.tier(Role::Follower), &self.node.shared);
         tier.cache_bytes.set(shared.cache_bytes() as i64);
         tier.cache_entries.set(shared.cache_entries() as i64);
-        tier.links.set(self.mesh.links() as i64);
+        tier.peer_connections.set(self.mesh.links() as i64);
         let was_ready = tier.ready.get();
         tier.ready.set(shared.is_ready().into());
         if self.posting.fires(now) || tier.ready.get() != was_ready {
@@ -170,14 +170,14 @@ impl<'a> Hub<'a> {
     }
 
     fn post(&mut self) {
-        let (metrics, shared) = (&self.plan.metrics, &self.node.shared);
+        let (metrics, shared) = (&self.context.metrics, &self.node.shared);
         metrics.requests.learn_types(&shared.schema().catalog);
         let (topology, status) = (self.dispatcher.mux.topology().clone(), shared.status());
         let (follower, cache_bytes) = (Some(status.report(&topology)), shared.cache_bytes() as u64);
-        let (node, seen) = (topology.node(self.plan.me).name.clone(), status.seen);
+        let (node, seen) = (topology.node(self.context.me).name.clone(), status.seen);
         let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
-        self.plan.admin.post_follower_inventory(Inventory { node, seen, ..Inventory::default() });
-        self.plan.life.note_shape(&topology);
-        metrics.board.post(&topology, self.plan.me, report, self.dispatcher.mux.connections());
+        self.context.admin.publish_follower_inventory(Inventory { node, seen, ..Inventory::default() });
+        self.context.lifecycle.observe_config(&topology);
+        metrics.reports.publish(&topology, self.context.me, report, self.dispatcher.mux.connections());
     }
 }

@@ -30,8 +30,8 @@ use self::partitions::Runnable;
 use self::scheduler::{Scheduler, Turns};
 use self::turn_spacing::TurnSpacing;
 use self::worker::Worker;
+use crate::context::NodeContext;
 use crate::net::Ports;
-use crate::plan::Plan;
 
 pub use self::door::Door;
 
@@ -41,7 +41,7 @@ const HUB_SERVES_UP_TO: usize = 8;
 
 /// What the workers share.
 struct Node<'a> {
-    plan: &'a Plan,
+    context: &'a NodeContext,
     shared: Arc<Shared>,
     /// The workers that have clients.
     serving: Range<usize>,
@@ -53,47 +53,47 @@ struct Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    fn new(plan: &'a Plan, polls: &[Poll]) -> io::Result<Node<'a>> {
-        let (topology, cache_bytes, threads) = (&plan.topology, plan.options.memory, polls.len());
+    fn new(context: &'a NodeContext, polls: &[Poll]) -> io::Result<Node<'a>> {
+        let (topology, cache_bytes, threads) = (&context.topology, context.options.memory, polls.len());
         let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
         let layout = Layout::balanced(topology, serving.len(), cache_bytes);
         let settings = Settings {
-            write_bytes: plan.options.limits.memory / 2,
+            write_bytes: context.options.limits.memory / 2,
             readers: threads,
             interest: Interest::fitting(topology),
             ..Settings::for_one_thread(cache_bytes)
         };
-        let shared = Shared::new(topology.clone(), plan.me, layout, settings);
+        let shared = Shared::new(topology.clone(), context.me, layout, settings);
         let owners = (0..shared.partitions()).zip(serving.clone());
         let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();
         let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
         let (client_bytes, turn_spacing) = Default::default();
-        Ok(Node { plan, shared, serving, partitions, mailboxes, client_bytes, turn_spacing })
+        Ok(Node { context, shared, serving, partitions, mailboxes, client_bytes, turn_spacing })
     }
 
     fn count(&self, Tally { hits, misses }: Tally) {
         // All threads share the counters, so they are touched only when they must be.
         if hits > 0 {
-            self.plan.metrics.hits.inc_by(hits);
+            self.context.metrics.hits.inc_by(hits);
         }
         if misses > 0 {
-            self.plan.metrics.misses.inc_by(misses);
+            self.context.metrics.misses.inc_by(misses);
         }
     }
 }
 
-pub fn run(plan: &Plan, ports: Ports, door: &Door) -> Result<()> {
-    let polls = (0..plan.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
-    let node = &Node::new(plan, &polls)?;
+pub fn run(context: &NodeContext, ports: Ports, door: &Door) -> Result<()> {
+    let polls = (0..context.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
+    let node = &Node::new(context, &polls)?;
     tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
-    door.open(node.mailboxes[polls.len() - 1].clone(), plan.metrics.clone());
+    door.open(node.mailboxes[polls.len() - 1].clone(), context.metrics.clone());
     let hub: Box<dyn Turns> = Box::new(Hub::new(node, polls[HUB].registry(), ports)?);
     let others = (1..polls.len()).map(|number| Box::new(Worker::new(node, number)) as _);
     let scheduler = Scheduler::new(node, std::iter::once(hub).chain(others));
     // The first thread to end stops the others.
     let run = &|(number, poll)| {
         let result = scheduler.run(number, poll);
-        plan.stop.store(true, Ordering::Relaxed);
+        context.stop.store(true, Ordering::Relaxed);
         result
     };
     std::thread::scope(|scope| {

@@ -158,7 +158,7 @@ impl<'a> Runner<'a> {
     }
 
     fn run(&mut self, runnable: &Runnable, mut partition: MutexGuard<Partition>, ticking: bool) {
-        let (now, metrics) = (clock::now(), &self.node.plan.metrics);
+        let (now, metrics) = (clock::now(), &self.node.context.metrics);
         self.update(runnable, &mut partition, now);
         let jobs = runnable.jobs.take_all(&mut self.jobs);
         let (counts, job_count) = (JobCounts::of(jobs.as_slice()), jobs.len());

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::Node;
 use super::worker::Worker;
 use crate::clock;
-use crate::stall::Watch;
+use crate::slow_steps::SlowStepTimer;
 
 /// A turn that starts with no more events than this counts as short.
 const FEW_EVENTS: usize = 2;
@@ -53,7 +53,7 @@ impl<'a> Scheduler<'a> {
     pub fn run(&self, number: usize, mut poll: Poll) -> io::Result<()> {
         let (mut events, mailbox) = (Events::with_capacity(1024), &self.node.mailboxes[number]);
         let mut timeout = Duration::ZERO;
-        while !self.node.plan.is_stopping() {
+        while !self.node.context.is_stopping() {
             let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
             let polled = poll.poll(&mut events, Some(if sleeps { timeout } else { Duration::ZERO }));
             mailbox.wake_up();
@@ -78,7 +78,7 @@ impl<'a> Scheduler<'a> {
         registry: &Registry,
         has_slept: bool,
     ) -> Duration {
-        let (mut slot, _watch) = (self.workers[number].lock(), Watch::for_reads("a turn"));
+        let (mut slot, _timer) = (self.workers[number].lock(), SlowStepTimer::for_reads("a turn"));
         let own = &mut slot.turns;
         let ticking = own.take_events(events, registry);
         own.worker().runner.may_take_a_turn = has_slept && !ticking && events.iter().count() <= FEW_EVENTS;

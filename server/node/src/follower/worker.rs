@@ -21,8 +21,8 @@ use super::mail::{Mailbox, NewClient, Origin};
 use super::partitions::Runner;
 use super::quota::Quota;
 use crate::clock::{self, Ticker};
+use crate::context::NodeContext;
 use crate::net::{SCRATCH, Socket, Tls};
-use crate::plan::Plan;
 
 /// As many as one system call takes.
 const PIECES: usize = 1024;
@@ -35,7 +35,7 @@ const LARGE_ANSWER: usize = 64 << 10;
 const TOGETHER: usize = 32;
 
 pub struct Worker<'a> {
-    plan: &'a Plan,
+    context: &'a NodeContext,
     node: &'a Node<'a>,
     number: usize,
     pub runner: Runner<'a>,
@@ -60,15 +60,15 @@ pub struct Worker<'a> {
 
 impl<'a> Worker<'a> {
     pub fn new(node: &'a Node<'a>, number: usize) -> Self {
-        let plan = node.plan;
+        let context = node.context;
         let (ticker, scratch) = (Ticker::new(TICK), vec![0; SCRATCH]);
         let (clients, stirred, mut desk): (_, _, Desk) = Default::default();
         desk.added = rand::random();
         let (limits, users) =
-            (plan.options.limits, plan.options.identity.as_ref().map(|it| it.users.clone()));
+            (context.options.limits, context.options.identity.as_ref().map(|it| it.users.clone()));
         let sizes = Sizes { request: limits.request, replies: limits.replies };
         Worker {
-            plan,
+            context,
             number,
             node,
             runner: Runner::new(node, number),
@@ -117,9 +117,9 @@ impl<'a> Worker<'a> {
         if ticking {
             self.report();
             self.budget.enforce(&mut self.clients);
-            let leaving = self.plan.life.is_leaving();
+            let leaving = self.context.lifecycle.is_leaving();
             for (place, client) in &mut self.clients {
-                if client.has_outstayed(self.plan.options.limits.idle, self.desk.now) {
+                if client.has_outstayed(self.context.options.limits.idle, self.desk.now) {
                     client.expel();
                 }
                 if leaving {
@@ -136,10 +136,11 @@ impl<'a> Worker<'a> {
     fn admit(&mut self, NewClient { stream, origin }: NewClient, registry: &Registry) {
         let is_from_outside = origin != Origin::Inside;
         let place = self.clients.vacant_entry();
-        let tls = self.plan.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
+        let tls =
+            self.context.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
         let register = |tls| Socket::register(stream, tls, registry, Token(place.key()));
         let Ok(socket) = tls.transpose().and_then(register) else {
-            return self.plan.metrics.connections.dec();
+            return self.context.metrics.client_connections.dec();
         };
         self.admitted += 1;
         let id = client_id::new(self.admitted, self.number, place.key());
@@ -244,7 +245,7 @@ impl<'a> Worker<'a> {
                 }
                 _ => {
                     self.budget.release(&mut self.clients.remove(place));
-                    self.plan.metrics.connections.dec();
+                    self.context.metrics.client_connections.dec();
                     false
                 }
             }
@@ -258,7 +259,7 @@ impl<'a> Worker<'a> {
     }
 
     fn report(&mut self) {
-        let requests = &self.plan.metrics.requests;
+        let requests = &self.context.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
         requests.add(&std::mem::take(&mut self.desk.refusals));
         // While a report is being made of it, the samples can wait.

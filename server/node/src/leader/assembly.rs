@@ -13,17 +13,22 @@ use super::polling::{POLLING_THREADS, Polling};
 use super::scheduler::Scheduler;
 use super::supervisor::Supervisor;
 use super::worker::Worker;
+use crate::context::NodeContext;
 use crate::disk::{DataFolder, Rocks, Scrub, reader_threads};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
-use crate::plan::Plan;
 
 /// Returns when the node is stopping, or when a disk that had failed works again.
-pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: StartMode) -> Result<(), Stop> {
-    let budget = LeaderBudget::new(plan.options.memory, memory::available());
+pub fn run(
+    context: &NodeContext,
+    folder: &DataFolder,
+    listener: &TcpListener,
+    start: StartMode,
+) -> Result<(), Stop> {
+    let budget = LeaderBudget::new(context.options.memory, memory::available());
     let read_only = start == StartMode::ReadOnly;
-    let rocks = Rocks::open(folder.path(), budget.store, read_only, plan.metrics.disk.clone())?;
-    let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), plan.options.scrub_rate));
+    let rocks = Rocks::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
+    let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), context.options.scrub_rate));
     let settings = Settings {
         cache_bytes: budget.items,
         replay_bytes: budget.replay,
@@ -31,19 +36,19 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener, start: Star
         hot_threshold: Settings::HOT_THRESHOLD,
         store: liana_store::Settings {
             start,
-            log_age: plan.options.log_age.as_millis() as u64,
-            log_bytes: plan.options.log_bytes.map_or_else(|| folder.room_for_log(), Ok)?,
-            snapshot_bytes_per_second: plan.options.snapshot_rate,
+            log_age: context.options.log_age.as_millis() as u64,
+            log_bytes: context.options.log_bytes.map_or_else(|| folder.room_for_log(), Ok)?,
+            snapshot_bytes_per_second: context.options.snapshot_rate,
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
             ..Default::default()
         },
     };
     let (assignment, poll) =
-        (WorkerAssignment::balanced(&plan.topology, plan.me, plan.options.workers), Poll::new()?);
-    let (node, inboxes) = Node::open(plan, rocks, &assignment, settings, &poll)?;
-    let mesh = Mesh::new(plan, poll.registry(), Some(listener.try_clone()?))?;
-    let network = Network::new(&node, Dispatcher::new(plan.me, node.topology(), assignment), mesh);
+        (WorkerAssignment::balanced(&context.topology, context.me, context.options.workers), Poll::new()?);
+    let (node, inboxes) = Node::open(context, rocks, &assignment, settings, &poll)?;
+    let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
+    let network = Network::new(&node, Dispatcher::new(context.me, node.topology(), assignment), mesh);
     run_threads(&node, folder, inboxes, (network, poll), read_only);
     node.ending.into_inner().expect("the supervisor has ended")
 }

@@ -12,8 +12,8 @@ use super::disk_queues::{DiskQueues, SyncRequest, Upkeep};
 use super::node::Node;
 use super::scheduler::Scheduler;
 use crate::clock;
-use crate::spacing::Spacing;
-use crate::stall::Watch;
+use crate::pacing::Pacer;
+use crate::slow_steps::SlowStepTimer;
 
 const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// One of them reads or writes over 100 MB of a snapshot in a second.
@@ -45,7 +45,7 @@ fn run_reads(scheduler: &Scheduler, mut batches: impl Iterator<Item = (usize, Re
 
 /// Runs one batch, and has its worker take the results.
 pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()> {
-    let watch = (!batch.is_slow()).then(|| Watch::for_reads("a read of the store"));
+    let watch = (!batch.is_slow()).then(|| SlowStepTimer::for_reads("a read of the store"));
     let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);
     let results = batch.run()?;
     drop(watch);
@@ -60,7 +60,7 @@ pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Resul
 /// One sync covers everything that any worker wrote while the last was running: the group commit.
 fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<()> {
     let node = scheduler.node;
-    let mut spacing = Spacing::of_syncs(&node.plan.topology, node.plan.me);
+    let mut spacing = Pacer::of_syncs(&node.context.topology, node.context.me);
     for first in &requests {
         std::thread::sleep(Duration::from_millis(spacing.wait(clock::now().steady)));
         spacing.note(clock::now().steady);

@@ -24,24 +24,24 @@ use liana_store::StartMode;
 use liana_store::engine::DiskError;
 
 use self::node::Stop;
+use crate::context::NodeContext;
 use crate::disk::DataFolder;
-use crate::plan::Plan;
 
-pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
-    let mut start = if plan.options.trust_disk { StartMode::Trusted } else { StartMode::Recovering };
+pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
+    let mut start = if context.options.trust_disk { StartMode::Trusted } else { StartMode::Recovering };
     if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
-    while !plan.is_stopping() {
-        plan.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
-        let stop = assembly::run(plan, folder, listener, start);
-        plan.metrics.tier(Role::Leader).ready.set(0);
+    while !context.is_stopping() {
+        context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
+        let stop = assembly::run(context, folder, listener, start);
+        context.metrics.tier(Role::Leader).ready.set(0);
         start = match stop {
             Ok(()) => StartMode::Recovering,
             Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
                 bail!(
                     "{error}. Nothing was changed; run the release that wrote {}",
-                    plan.options.data.display()
+                    context.options.data.display()
                 )
             }
             Err(Stop::Network(error)) => return Err(error.into()),
@@ -51,7 +51,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
             Err(Stop::Disk(error @ DiskError::Failed(_))) => {
                 tracing::error!(
                     "{error}. This node takes no writes until {} has room and works",
-                    plan.options.data.display()
+                    context.options.data.display()
                 );
                 StartMode::ReadOnly
             }
@@ -61,7 +61,7 @@ pub fn run(plan: &Plan, folder: &DataFolder, listener: &TcpListener) -> Result<(
                 if folder.takes_writes() { StartMode::Recovering } else { StartMode::ReadOnly }
             }
             Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
-                bail!("{error}. Nothing was deleted from {}", plan.options.data.display())
+                bail!("{error}. Nothing was deleted from {}", context.options.data.display())
             }
         };
     }

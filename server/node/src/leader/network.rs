@@ -13,7 +13,7 @@ use mio::Events;
 use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
 use super::node::Node;
 use super::scheduler::Scheduler;
-use crate::clock::{self, LOOK_AGAIN, Ticker};
+use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::net::Mesh;
 
 pub struct Network<'a> {
@@ -55,7 +55,7 @@ impl<'a> Network<'a> {
         let worker_timeout = self.feed_workers(ticking, scheduler)?;
         self.send(scheduler, now);
         let patience =
-            if may_read || self.dispatcher.mux.has_inputs() { self.patience() } else { LOOK_AGAIN };
+            if may_read || self.dispatcher.mux.has_inputs() { self.patience() } else { DEFERRED_WORK_DELAY };
         let timeout = patience.min(worker_timeout).min(self.ticker.timeout(false));
         self.wakes_at = clock::after(timeout);
         Ok(timeout)
@@ -101,8 +101,10 @@ impl<'a> Network<'a> {
     }
 
     fn report(&mut self) {
-        let metrics = &self.node.plan.metrics;
-        metrics.tier(Role::Leader).links.set(self.mesh.links() as i64);
-        metrics.board.count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.connections());
+        let metrics = &self.node.context.metrics;
+        metrics.tier(Role::Leader).peer_connections.set(self.mesh.links() as i64);
+        metrics
+            .reports
+            .count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.connections());
     }
 }

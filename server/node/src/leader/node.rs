@@ -13,8 +13,8 @@ use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
 use super::mailbox::{Inbox, Mailbox, Wake};
+use crate::context::NodeContext;
 use crate::disk::{Rocks, WriteQueue};
-use crate::plan::Plan;
 
 pub enum Stop {
     Disk(DiskError),
@@ -35,7 +35,7 @@ impl From<io::Error> for Stop {
 
 /// What a leader's threads share, for one opening of its store. The vectors have an element for each worker.
 pub struct Node<'a> {
-    pub plan: &'a Plan,
+    pub context: &'a NodeContext,
     pub rocks: Arc<Rocks>,
     /// A worker's lock is held for each turn. Only the supervisor and the upkeep thread compete for it, and the lock is
     /// fair, so a busy worker cannot keep them out.
@@ -54,7 +54,7 @@ pub type Receiving = (Inbox, Option<Parker>);
 
 impl<'a> Node<'a> {
     pub fn open(
-        plan: &'a Plan,
+        context: &'a NodeContext,
         rocks: Arc<Rocks>,
         assignment: &WorkerAssignment,
         settings: Settings,
@@ -63,8 +63,9 @@ impl<'a> Node<'a> {
         let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
         let (mut leaders, mut write_queues, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
         for shards in assignment.sets() {
-            let (queue, topology) = (Arc::new(WriteQueue::start(rocks.clone())), plan.topology.clone());
-            let leader = Leader::open(queue.clone(), topology, (plan.me, shards), rand::random(), settings)?;
+            let (queue, topology) = (Arc::new(WriteQueue::start(rocks.clone())), context.topology.clone());
+            let leader =
+                Leader::open(queue.clone(), topology, (context.me, shards), rand::random(), settings)?;
             queue.catch_up()?;
             leaders.push(Mutex::new(leader));
             write_queues.push(queue);
@@ -78,13 +79,13 @@ impl<'a> Node<'a> {
         }
         let (cache_bytes, ending) = (settings.cache_bytes, OnceLock::new());
         Ok((
-            Node { plan, rocks, leaders, write_queues, mailboxes, network_waker, cache_bytes, ending },
+            Node { context, rocks, leaders, write_queues, mailboxes, network_waker, cache_bytes, ending },
             inboxes,
         ))
     }
 
     pub fn is_running(&self) -> bool {
-        self.ending.get().is_none() && !self.plan.is_stopping()
+        self.ending.get().is_none() && !self.context.is_stopping()
     }
 
     pub fn wake_network(&self) {

@@ -37,7 +37,7 @@ impl<'a> Orders<'a> {
     }
 
     fn inventory(&self) -> Result<Inventory> {
-        let (topology, me) = (self.node.topology(), self.node.plan.me);
+        let (topology, me) = (self.node.topology(), self.node.context.me);
         Ok(Inventory {
             node: topology.node(me).name.clone(),
             boot_nonce: self.boot_nonce,

@@ -15,7 +15,7 @@ use super::node::{Node, Stop};
 use super::orders::Orders;
 use crate::clock::{self, Ticker};
 use crate::disk::DataFolder;
-use crate::metrics::POST_EVERY;
+use crate::metrics::REPORT_INTERVAL;
 
 const TRY_DISK_EVERY: Millis = 3000;
 
@@ -30,7 +30,7 @@ pub struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     pub fn new(node: &'a Node, folder: &'a DataFolder, disk: DiskThreads) -> Self {
-        let (posting, reported) = (Ticker::new(POST_EVERY), Stats::default());
+        let (posting, reported) = (Ticker::new(REPORT_INTERVAL), Stats::default());
         Supervisor { node, folder, disk, is_stopping: false, posting, reported }
     }
 
@@ -46,7 +46,7 @@ impl<'a> Supervisor<'a> {
                 tracing::info!("the disk works again");
                 break;
             }
-            if let Some(request) = self.node.plan.admin.next_request(Duration::from_millis(TICK)) {
+            if let Some(request) = self.node.context.admin.next_request(Duration::from_millis(TICK)) {
                 orders.serve(request)?;
             }
         }
@@ -54,18 +54,18 @@ impl<'a> Supervisor<'a> {
     }
 
     fn attend_to_life(&mut self) {
-        let (life, leaders) = (&self.node.plan.life, &self.node.leaders);
+        let (life, leaders) = (&self.node.context.lifecycle, &self.node.leaders);
         if life.is_leaving() && !self.is_stopping {
             self.is_stopping = true;
             leaders.iter().for_each(|leader| leader.lock().begin_stopping());
             self.disk.see_to(Upkeep::Flush);
         }
         life.note_leader(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
-        life.note_shape(&self.node.topology());
+        life.observe_config(&self.node.topology());
     }
 
     fn report(&mut self, now: Now) {
-        let metrics = &self.node.plan.metrics;
+        let metrics = &self.node.context.metrics;
         let stats: Stats = self.node.leaders.iter().map(|leader| leader.lock().stats(clock::now())).sum();
         let before = std::mem::replace(&mut self.reported, stats);
         metrics.fills.inc_by(stats.fills - before.fills);
@@ -88,9 +88,9 @@ impl<'a> Supervisor<'a> {
     }
 
     fn post(&self, stats: &Stats) {
-        let plan = self.node.plan;
+        let context = self.node.context;
         // A lone server answers nobody before its first history, so if it has none, it has lost it.
-        let mut has_history = plan.is_lone_server || stats.copies_quarantined > 0;
+        let mut has_history = context.is_standalone || stats.copies_quarantined > 0;
         let mut replicas = Vec::new();
         for leader in &self.node.leaders {
             let leader = leader.lock();
@@ -99,13 +99,13 @@ impl<'a> Supervisor<'a> {
         }
         replicas.sort_by_key(|replica| replica.shard);
         let damage = DamageReport {
-            found: plan.metrics.damage.found.get(),
-            repaired: plan.metrics.damage.repaired.get(),
+            found: context.metrics.damage.found.get(),
+            repaired: context.metrics.damage.repaired.get(),
             rebuilding: stats.replicas_rebuilding,
             copies_quarantined: stats.copies_quarantined,
         };
         let cache_bytes = stats.cache_bytes as u64;
         let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };
-        plan.metrics.board.post_report(&self.node.topology(), plan.me, report);
+        context.metrics.reports.publish_report(&self.node.topology(), context.me, report);
     }
 }

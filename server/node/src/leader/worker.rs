@@ -11,8 +11,8 @@ use super::backlog::flush_within_share;
 use super::disk_queues::{DiskThreads, Upkeep};
 use super::mailbox::Inbox;
 use super::node::Node;
-use crate::clock::{self, LOOK_AGAIN};
-use crate::stall::Watch;
+use crate::clock::{self, DEFERRED_WORK_DELAY};
+use crate::slow_steps::SlowStepTimer;
 
 /// How soon a worker looks again at a write queue that has backed up.
 const RECHECK_QUEUE: Duration = Duration::from_millis(1);
@@ -39,7 +39,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn take_turn(&mut self, leader: &mut Leader) -> Result<Output> {
-        let (now, began, _watch) = (clock::now(), Instant::now(), Watch::for_reads("a turn"));
+        let (now, began, _timer) = (clock::now(), Instant::now(), SlowStepTimer::for_reads("a turn"));
         let ticking = self.inbox.take_tick();
         for inputs in self.inbox.take_inputs() {
             inputs.iter().for_each(|input| leader.prefetch(input));
@@ -54,7 +54,7 @@ impl<'a> Worker<'a> {
         self.timeout = match (leader.store().is_busy(), leader.has_deferred_work()) {
             (true, _) if is_backed_up => RECHECK_QUEUE,
             (true, _) => Duration::ZERO,
-            (false, true) => LOOK_AGAIN,
+            (false, true) => DEFERRED_WORK_DELAY,
             (false, false) => Duration::from_millis(2 * TICK),
         };
         Ok(leader.take_output())

@@ -23,7 +23,10 @@ impl Damage {
                 "liana_replicas_rebuilding",
                 "Replicas that were empty, damaged or rolled back, and are not yet rebuilt",
             ),
-            set_aside: gauge("liana_copies_set_aside", "Damaged or superseded copies that this leader keeps"),
+            set_aside: gauge(
+                "liana_copies_quarantined",
+                "Damaged or superseded copies that this leader keeps",
+            ),
             found: counter("liana_damage_found_total", "Replicas in which damage was found"),
             repaired: counter("liana_damage_repaired_total", "Damaged replicas that were rebuilt"),
         }

@@ -1,9 +1,9 @@
 //! What a node tells Prometheus.
 
-mod board;
 mod damage;
 mod disk;
 mod histogram;
+mod latest_reports;
 mod requests;
 
 use std::sync::{Mutex, MutexGuard};
@@ -13,12 +13,12 @@ use prometheus::core::Collector;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 
-use self::board::Board;
 use self::damage::Damage;
+use self::latest_reports::LatestReports;
 use self::requests::Requests;
 
-pub use self::board::POST_EVERY;
 pub use self::disk::DiskMetrics;
+pub use self::latest_reports::REPORT_INTERVAL;
 
 pub struct Metrics {
     registry: Registry,
@@ -29,7 +29,7 @@ pub struct Metrics {
     pub fills: IntCounter,
     pub store_reads: IntCounter,
     pub blocking_reads: IntCounter,
-    pub connections: IntGauge,
+    pub client_connections: IntGauge,
     pub replicas: IntGauge,
     pub replicas_current: IntGauge,
     pub replicas_leading: IntGauge,
@@ -39,7 +39,7 @@ pub struct Metrics {
     pub damage: Damage,
     pub disk: DiskMetrics,
     pub requests: Requests,
-    pub board: Board,
+    pub reports: LatestReports,
     /// One for each tier that the process holds.
     tiers: Vec<(Role, Tier)>,
 }
@@ -47,7 +47,7 @@ pub struct Metrics {
 pub struct Tier {
     pub cache_bytes: IntGauge,
     pub cache_entries: IntGauge,
-    pub links: IntGauge,
+    pub peer_connections: IntGauge,
     pub ready: IntGauge,
 }
 
@@ -56,14 +56,14 @@ impl Tier {
         let gauges = [
             ("liana_cache_bytes", "Memory that the cache uses, its index included"),
             ("liana_cache_entries", "Items in the cache"),
-            ("liana_links", "Open links to other nodes"),
+            ("liana_peer_connections", "Open peer_connections to other nodes"),
             ("liana_ready", "1 while every shard is current, and led from its home"),
         ]
         .map(|(name, help)| add(registry, IntGaugeVec::new(Opts::new(name, help), &["tier"])));
         let tier = |&role: &Role| {
-            let [cache_bytes, cache_entries, links, ready] =
+            let [cache_bytes, cache_entries, peer_connections, ready] =
                 gauges.each_ref().map(|gauge| gauge.with_label_values(&[role.as_str()]));
-            (role, Tier { cache_bytes, cache_entries, links, ready })
+            (role, Tier { cache_bytes, cache_entries, peer_connections, ready })
         };
         roles.iter().map(tier).collect()
     }
@@ -94,16 +94,16 @@ impl Metrics {
                 "Fills and queries that this leader had to read from its store",
             ),
             blocking_reads: counter(
-                "liana_blocking_reads_total",
+                "liana_store_blocking_reads_total",
                 "Rows that this leader's workers read for themselves, because no prefetch had supplied them",
             ),
-            connections: gauge("liana_client_connections", "Open connections of clients"),
+            client_connections: gauge("liana_client_connections", "Open connections of clients"),
             replicas: gauge("liana_replicas", "Replicas that this leader holds"),
             replicas_current: gauge(
                 "liana_replicas_current",
                 "Those that have what their group committed a moment ago",
             ),
-            replicas_leading: gauge("liana_replicas_leading", "Those that order their shard's writes"),
+            replicas_leading: gauge("liana_replicas_primary", "Those that order their shard's writes"),
             disk_failed: gauge("liana_disk_failed", "1 while this leader cannot write to its disk"),
             snapshots_installed: counter(
                 "liana_snapshots_installed_total",
@@ -116,7 +116,7 @@ impl Metrics {
             damage: Damage::new(&registry),
             disk: DiskMetrics::new(&registry),
             requests: Requests::new(&registry),
-            board: Board::new(&registry),
+            reports: LatestReports::new(&registry),
             tiers: Tier::of_each(roles, &registry),
             registry,
         }
@@ -133,7 +133,7 @@ impl Metrics {
     pub fn render(&self) -> String {
         self.cpu.inc_by((cpu_seconds() - self.cpu.get()).max(0.0));
         self.resident.set(resident_bytes() as i64);
-        self.board.refresh();
+        self.reports.refresh();
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
     }
 }

@@ -50,7 +50,7 @@ impl Requests {
             fallbacks: counter("liana_fallbacks_total", "Times that a shard fell back on an older replica"),
             hedges: add(registry, IntCounterVec::new(hedges, &["event"])),
             slow_leaders: counter(
-                "liana_slow_leaders_total",
+                "liana_slow_leader_failovers_total",
                 "Times that streams left a leader that stayed slow",
             ),
             heat: Mutex::default(),

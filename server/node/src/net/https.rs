@@ -21,17 +21,21 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::plan::Plan;
+use crate::context::NodeContext;
 
 /// For a handshake, for the head of the next request, for more of a body, and for the last answer of a connection.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// A connection is then asked to close, so that one which only trickles gives its place back.
 const LIFETIME: Duration = Duration::from_secs(300);
 
-pub async fn serve_http(listener: std::net::TcpListener, router: Router, plan: &Plan) -> io::Result<()> {
-    let options = &plan.options;
+pub async fn serve_http(
+    listener: std::net::TcpListener,
+    router: Router,
+    context: &NodeContext,
+) -> io::Result<()> {
+    let options = &context.options;
     let listener = TcpListener::from_std(listener)?;
-    let places = Arc::new(Semaphore::new(plan.connections.http));
+    let places = Arc::new(Semaphore::new(context.connection_limits.http));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
     let patience = options.limits.idle.min(PATIENCE);
     let router = liana_http::limit_memory(router, options.limits.memory, patience);

@@ -26,7 +26,7 @@ use super::online::{MAX_REPAIRS, too_much_damage};
 use super::tuning::NEW_TABLES_IN_A_BURST;
 use super::unreadable::just_after;
 use crate::disk::scratch::Scratch;
-use crate::stall::Watch;
+use crate::slow_steps::SlowStepTimer;
 
 /// An ingestion holds up the node's writes for three syncs, which fewer rows than this are not worth.
 pub const SMALLEST_FILE: usize = 1 << 20;
@@ -126,7 +126,7 @@ impl Rocks {
     }
 
     fn ingest_file(&self, table: &StagedTable) -> Result<()> {
-        let _watch = Watch::for_writes("an ingestion of a table");
+        let _timer = SlowStepTimer::for_writes("an ingestion of a table");
         let mut may_flush = false;
         for _ in 0..MAX_REPAIRS {
             let mut writer = self.lock_writer()?;

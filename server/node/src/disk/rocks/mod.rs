@@ -52,7 +52,7 @@ use self::view::View;
 use super::synced::SyncedRecord;
 use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
-use crate::stall::Watch;
+use crate::slow_steps::SlowStepTimer;
 
 pub use self::scrub::Scrub;
 
@@ -142,7 +142,7 @@ impl Rocks {
 
     /// Makes every earlier write durable. Writes go on meanwhile.
     pub fn sync(&self) -> Result<()> {
-        let _watch = Watch::for_writes("a sync");
+        let _timer = SlowStepTimer::for_writes("a sync");
         let synced =
             self.synced.as_ref().ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
         let instance = &self.view().instance;
@@ -171,7 +171,7 @@ impl Rocks {
     /// Writes side by side with other threads. Returns false, having written nothing, if damage is involved, or
     /// if it was to give up at a stall.
     fn write_shared(&self, writer: &Result<()>, batch: &Batch, stall: Stall) -> Result<bool> {
-        let _watch = Watch::for_reads("a write to the store");
+        let _timer = SlowStepTimer::for_reads("a write to the store");
         writer.clone()?;
         let view = self.view();
         if view.unreadable.after_clearing(&batch.cleared).is_some() {

@@ -14,7 +14,7 @@ use super::table::{TableFile, TableReader};
 use super::view::{Attempt, View};
 use crate::disk::folder::STORE;
 use crate::disk::synced::Synced;
-use crate::stall::Watch;
+use crate::slow_steps::SlowStepTimer;
 
 /// One operation may meet one damaged table after another. A disk with more than this many has failed.
 pub const MAX_REPAIRS: usize = 64;
@@ -55,7 +55,7 @@ impl Rocks {
     /// The caller holds the writer's lock.
     pub(super) fn replace_instance(&self, view: &View, complaint: &str) -> Result<()> {
         let Some(synced) = &self.synced else { return self.refuse_table(view, complaint) };
-        let (old, _watch) = (&view.instance, Watch::for_writes("a repair of the store"));
+        let (old, _timer) = (&view.instance, SlowStepTimer::for_writes("a repair of the store"));
         // The flush leaves no write-ahead log to replay. It fails if a compaction has already met the damage.
         _ = old.flush();
         old.db.cancel_all_background_work(true);

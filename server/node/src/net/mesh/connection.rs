@@ -7,7 +7,7 @@ use liana_protocol::buffer::discard;
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello, Message};
 
 use crate::net::socket::Socket;
-use crate::spacing::Spacing;
+use crate::pacing::Pacer;
 
 /// So many bytes are worth sending at once.
 const FULL: usize = 32 << 10;
@@ -26,7 +26,7 @@ pub struct Connection {
     /// When it last brought more than a ping.
     pub used_at: Millis,
     pub sent_at: Millis,
-    pub spacing: Spacing,
+    pub spacing: Pacer,
 }
 
 impl Connection {
@@ -42,7 +42,7 @@ impl Connection {
             heard_at: now.steady,
             used_at: now.steady,
             sent_at: now.steady,
-            spacing: Spacing::default(),
+            spacing: Pacer::default(),
         }
     }
 

@@ -25,7 +25,7 @@ use self::connection::Connection;
 use super::addresses::Resolver;
 use super::socket::SCRATCH;
 use crate::clock;
-use crate::plan::Plan;
+use crate::context::NodeContext;
 
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
@@ -61,25 +61,25 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(
-        plan: &Plan,
+        context: &NodeContext,
         registry: &Registry,
         listener: Option<std::net::TcpListener>,
     ) -> io::Result<Mesh> {
-        let (topology, me) = (plan.topology.clone(), plan.me);
+        let (topology, me) = (context.topology.clone(), context.me);
         let mut listener = listener.map(TcpListener::from_std);
         if let Some(listener) = &mut listener {
             registry.register(listener, Token(LISTENER), Interest::READABLE)?;
         }
         Ok(Mesh {
             hello: Hello::new(&topology, me),
-            identity: plan.options.identity.clone(),
+            identity: context.options.identity.clone(),
             topology,
             me,
             registry: registry.try_clone()?,
             listener,
             resolver: Resolver::default(),
             connections: Slab::new(),
-            room: plan.connections.peers,
+            room: context.connection_limits.peers,
             by_peer: BTreeMap::new(),
             dialled_at: BTreeMap::new(),
             stirred: BTreeSet::new(),

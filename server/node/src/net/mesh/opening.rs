@@ -12,7 +12,7 @@ use super::connection::Connection;
 use super::{LISTENER, Mesh};
 use crate::net::socket::Socket;
 use crate::net::tls::Tls;
-use crate::spacing::Spacing;
+use crate::pacing::Pacer;
 
 /// Connections that have not yet said who they are. A few are let in even if the links take all the room.
 const FEWEST_STRANGERS: usize = 4;
@@ -91,7 +91,7 @@ impl Mesh {
             connection.greeting = self.hello.line(&self.topology, peer).into_bytes();
         }
         (connection.peer, connection.linked, connection.heard_at) = (Some(peer), true, now.steady);
-        connection.spacing = Spacing::between(&self.topology, self.me, peer);
+        connection.spacing = Pacer::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
         self.events.push((peer, ConnectionEvent::Up));
         tracing::info!(peer = self.topology.node(peer).name, "link up");

@@ -183,7 +183,7 @@ fn scrape(node: &Node) -> Option<Process> {
         watermarks: counter("liana_watermarks_total", ""),
         streamed_bytes: if node.client.is_none() { sent(&at_home) } else { 0.0 },
         exported_bytes: sent("") - sent(&at_home),
-        links: counter("liana_links", ""),
+        links: counter("liana_peer_connections", ""),
         resident_bytes: counter("process_resident_memory_bytes", ""),
         cache_bytes: counter("liana_cache_bytes", ""),
         cache_entries: counter("liana_cache_entries", ""),

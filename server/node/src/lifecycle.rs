@@ -16,19 +16,19 @@ use crate::metrics::Metrics;
 const GRACE: Duration = Duration::from_secs(5);
 const GLANCE: Duration = Duration::from_millis(20);
 
-pub struct Life {
+pub struct Lifecycle {
     shape: watch::Sender<Arc<Topology>>,
     leaving: AtomicBool,
     /// The node has a leader, which is not ready to stop.
     leader_is_busy: AtomicBool,
 }
 
-impl Life {
-    pub fn new(shape: Arc<Topology>) -> Life {
-        Life { shape: watch::Sender::new(shape), leaving: false.into(), leader_is_busy: false.into() }
+impl Lifecycle {
+    pub fn new(shape: Arc<Topology>) -> Lifecycle {
+        Lifecycle { shape: watch::Sender::new(shape), leaving: false.into(), leader_is_busy: false.into() }
     }
 
-    pub fn note_shape(&self, shape: &Arc<Topology>) {
+    pub fn observe_config(&self, shape: &Arc<Topology>) {
         if shape.epoch() > self.shape.borrow().epoch() {
             self.shape.send_replace(shape.clone());
         }
@@ -69,7 +69,7 @@ impl Life {
         let began = Instant::now();
         while began.elapsed() < GRACE {
             tokio::time::sleep(GLANCE).await;
-            if !self.leader_is_busy.load(Relaxed) && metrics.connections.get() == 0 {
+            if !self.leader_is_busy.load(Relaxed) && metrics.client_connections.get() == 0 {
                 return;
             }
         }

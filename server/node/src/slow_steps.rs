@@ -9,23 +9,23 @@ const HOLDS_UP_READS: Duration = Duration::from_millis(50);
 const HOLDS_UP_WRITES: Duration = Duration::from_millis(500);
 
 /// Times a step, from now until it is dropped.
-pub struct Watch {
+pub struct SlowStepTimer {
     step: &'static str,
     limit: Duration,
     began: Instant,
 }
 
-impl Watch {
-    pub fn for_reads(step: &'static str) -> Watch {
-        Watch { step, limit: HOLDS_UP_READS, began: Instant::now() }
+impl SlowStepTimer {
+    pub fn for_reads(step: &'static str) -> SlowStepTimer {
+        SlowStepTimer { step, limit: HOLDS_UP_READS, began: Instant::now() }
     }
 
-    pub fn for_writes(step: &'static str) -> Watch {
-        Watch { step, limit: HOLDS_UP_WRITES, began: Instant::now() }
+    pub fn for_writes(step: &'static str) -> SlowStepTimer {
+        SlowStepTimer { step, limit: HOLDS_UP_WRITES, began: Instant::now() }
     }
 }
 
-impl Drop for Watch {
+impl Drop for SlowStepTimer {
     fn drop(&mut self) {
         let took = self.began.elapsed();
         if took > self.limit {

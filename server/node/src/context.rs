@@ -11,8 +11,8 @@ use liana_model::cluster::Topology;
 use liana_security::Identity;
 
 use crate::admin::AdminChannel;
-use crate::descriptors::Connections;
-use crate::life::Life;
+use crate::descriptors::ConnectionLimits;
+use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 
 #[derive(Clone, Debug)]
@@ -39,12 +39,12 @@ pub struct Options {
     pub identity: Option<Arc<Identity>>,
     /// Listen beyond loopback without an identity.
     pub insecure: bool,
-    pub limits: Limits,
+    pub limits: ClientLimits,
 }
 
 /// What a follower's clients may cost it.
 #[derive(Clone, Copy, Debug)]
-pub struct Limits {
+pub struct ClientLimits {
     /// The number of clients that the operator asked for. The file limit may allow fewer.
     pub clients: usize,
     /// In bytes, as are the next two.
@@ -58,21 +58,21 @@ pub struct Limits {
 
 /// All that the threads of one tier share.
 #[derive(Clone)]
-pub struct Plan {
+pub struct NodeContext {
     /// The shape that the node started with.
     pub topology: Arc<Topology>,
     pub me: NodeId,
     /// The process holds every tier, and bootstraps itself in an empty folder.
-    pub is_lone_server: bool,
+    pub is_standalone: bool,
     pub options: Options,
-    pub connections: Connections,
+    pub connection_limits: ConnectionLimits,
     pub metrics: Arc<Metrics>,
     pub stop: Arc<AtomicBool>,
-    pub life: Arc<Life>,
+    pub lifecycle: Arc<Lifecycle>,
     pub admin: Arc<AdminChannel>,
 }
 
-impl Plan {
+impl NodeContext {
     pub fn is_stopping(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
     }

@@ -12,9 +12,9 @@ use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 use super::{add, lock};
 use crate::clock;
 
-pub const POST_EVERY: Millis = 500;
+pub const REPORT_INTERVAL: Millis = 500;
 
-pub struct Board {
+pub struct LatestReports {
     /// Each tier's last report, and when it was posted.
     posts: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
     lag: GaugeVec,
@@ -22,23 +22,23 @@ pub struct Board {
     sent: IntCounterVec,
 }
 
-impl Board {
-    pub fn new(registry: &Registry) -> Board {
+impl LatestReports {
+    pub fn new(registry: &Registry) -> LatestReports {
         let lag = Opts::new("liana_lag_seconds", "The age of the oldest watermark among one home's shards");
-        let troubled = Opts::new("liana_troubled_shards", "Shards that this follower cannot serve fully");
+        let troubled = Opts::new("liana_degraded_shards", "Shards that this follower cannot serve fully");
         let sent = Opts::new("liana_peer_sent_bytes_total", "Bytes sent to other nodes, by their region");
-        Board {
+        LatestReports {
             posts: Mutex::default(),
             lag: add(registry, GaugeVec::new(lag, &["tier", "home"])),
-            troubled: add(registry, IntGaugeVec::new(troubled, &["trouble"])),
+            troubled: add(registry, IntGaugeVec::new(troubled, &["reason"])),
             sent: add(registry, IntCounterVec::new(sent, &["to_region"])),
         }
     }
 
     /// `report` holds what only the tier's logic knows.
-    pub fn post(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Connections) {
+    pub fn publish(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Connections) {
         self.count_sent(topology, links);
-        self.post_report(topology, me, report);
+        self.publish_report(topology, me, report);
     }
 
     pub fn count_sent(&self, topology: &Topology, links: &mut Connections) {
@@ -47,7 +47,7 @@ impl Board {
         }
     }
 
-    pub fn post_report(&self, topology: &Topology, me: NodeId, report: Report) {
+    pub fn publish_report(&self, topology: &Topology, me: NodeId, report: Report) {
         let node = topology.node(me);
         let report = Report { node: node.name.clone(), shards: topology.shards().len(), ..report };
         lock(&self.posts).insert(node.role.as_str(), (clock::now().steady, report));
@@ -65,7 +65,7 @@ impl Board {
     pub fn refresh(&self) {
         self.lag.reset();
         for (role, report) in self.latest() {
-            let stalled = report.age_ms.saturating_sub(POST_EVERY);
+            let stalled = report.age_ms.saturating_sub(REPORT_INTERVAL);
             for (home, lag) in report.lags() {
                 let gauge = self.lag.with_label_values(&[role.as_str(), home]);
                 gauge.set(gauge.get().max((lag + stalled) as f64 / 1e3));

@@ -12,29 +12,29 @@ const LONGEST_GAP: Millis = 20;
 const BURST: Millis = 3;
 
 #[derive(Default)]
-pub struct Spacing {
+pub struct Pacer {
     gap: Millis,
     /// When the next would be due, had all so far been a gap apart.
     due: Millis,
 }
 
-impl Spacing {
-    pub fn between(topology: &Topology, me: NodeId, peer: NodeId) -> Spacing {
+impl Pacer {
+    pub fn between(topology: &Topology, me: NodeId, peer: NodeId) -> Pacer {
         match (topology.node(me).role, topology.node(peer).role) {
-            (Role::Leader, Role::Leader) => Spacing::within(topology.distance(me, peer)),
-            _ => Spacing::default(),
+            (Role::Leader, Role::Leader) => Pacer::within(topology.distance(me, peer)),
+            _ => Pacer::default(),
         }
     }
 
     /// Only where every commit crosses regions.
-    pub fn of_syncs(topology: &Topology, me: NodeId) -> Spacing {
+    pub fn of_syncs(topology: &Topology, me: NodeId) -> Pacer {
         let trips = (0..topology.nodes().len() as NodeId).map(|node| topology.distance(me, node));
         let shortest = trips.filter(|&trip| trip > 0).min();
-        Spacing::within(shortest.filter(|_| topology.spec().survive == Survive::Region).unwrap_or(0))
+        Pacer::within(shortest.filter(|_| topology.spec().survive == Survive::Region).unwrap_or(0))
     }
 
-    fn within(trip: Millis) -> Spacing {
-        Spacing { gap: LONGEST_GAP.min(trip / GAPS_IN_TRIP), ..Spacing::default() }
+    fn within(trip: Millis) -> Pacer {
+        Pacer { gap: LONGEST_GAP.min(trip / GAPS_IN_TRIP), ..Pacer::default() }
     }
 
     /// How long the next must be held back.
@@ -52,7 +52,7 @@ mod tests {
     use super::*;
 
     /// Has something to send at each of these times, and returns those at which it did.
-    fn send(mut spacing: Spacing, times: impl Iterator<Item = Millis>) -> Vec<Millis> {
+    fn send(mut spacing: Pacer, times: impl Iterator<Item = Millis>) -> Vec<Millis> {
         let sends = |&now: &Millis| {
             let sends = spacing.wait(now) == 0;
             if sends {
@@ -65,7 +65,7 @@ mod tests {
 
     #[test]
     fn between_regions_a_quiet_link_sends_at_once_and_a_busy_one_a_gap_apart() {
-        let sent = send(Spacing::within(100), (0..70).chain(500..502));
+        let sent = send(Pacer::within(100), (0..70).chain(500..502));
         assert_eq!(sent, [0, 1, 2, 3, 20, 40, 60, 500, 501]);
     }
 }

@@ -36,16 +36,17 @@ pub async fn read_back(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
             // The plain reads come first, because a FRESH read might repair a stale cache entry and so hide
             // it.
             for freshness in [Freshness::Any, Freshness::Fresh] {
-                let was_reached = read_all(&mut connection, items.clone(), freshness).await;
-                if !was_reached && is_removed(&recorder, &name).await {
-                    break;
+                if !read_all(&recorder, &name, &mut connection, items.clone(), freshness).await {
+                    return Some(name);
                 }
-                ensure!(was_reached, "{name} is still down");
             }
-            Ok(())
+            None
         });
     }
-    followers.join_all().await.into_iter().collect()
+    for name in followers.join_all().await.into_iter().flatten() {
+        ensure!(is_removed(recorder, &name).await, "{name} is still down");
+    }
+    Ok(())
 }
 
 /// Every item that a write named or may have changed.
@@ -57,8 +58,14 @@ fn written(recorder: &Recorder) -> BTreeSet<Item> {
 }
 
 /// Reads the items, and retries those that fail until `RETRY_LIMIT`. Returns whether the follower was
-/// reached.
-async fn read_all(connection: &mut Connection, mut unread: BTreeSet<Item>, freshness: Freshness) -> bool {
+/// reached. An unreachable follower that has been removed from the cluster is not retried.
+async fn read_all(
+    recorder: &Recorder,
+    follower: &str,
+    connection: &mut Connection,
+    mut unread: BTreeSet<Item>,
+    freshness: Freshness,
+) -> bool {
     let deadline = Instant::now() + RETRY_LIMIT;
     let mut was_reached = unread.is_empty();
     loop {
@@ -78,6 +85,57 @@ async fn read_all(connection: &mut Connection, mut unread: BTreeSet<Item>, fresh
         if unread.is_empty() || Instant::now() > deadline {
             return was_reached;
         }
+        if !was_reached && is_removed(recorder, follower).await {
+            return false;
+        }
         sleep(RETRY_PAUSE).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::history::{Clock, Node, Setup, Survive};
+
+    /// A `TOPOLOGY` reply that lists only the follower `remaining`.
+    const TOPOLOGY: &[u8] = b"*1\r\n*5\r\n+remaining\r\n+follower\r\n+r\r\n+address\r\n+http\r\n";
+
+    #[tokio::test]
+    async fn a_removed_follower_is_not_retried() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = |name: &str, address| Node {
+            name: name.into(),
+            region: "r".into(),
+            client_address: Some(address),
+            http_address: String::new(),
+        };
+        // Nothing can listen on port 0, so every connection to the removed follower fails.
+        let nodes = vec![
+            node("removed", "127.0.0.1:0".into()),
+            node("remaining", listener.local_addr().unwrap().to_string()),
+        ];
+        let setup = Setup {
+            started_at: 0,
+            seed: 0,
+            survive: Survive::Nothing,
+            uses_tickets: false,
+            nodes,
+            probes: Vec::new(),
+        };
+        let recorder = Arc::new(Recorder::new(setup, Clock::start()));
+        let mut connection = Connection::new(&recorder, 0, Purpose::ReadBack);
+        let answer_topology = async {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            stream.write_all(TOPOLOGY).await.unwrap();
+            stream
+        };
+        let read = read_all(&recorder, "removed", &mut connection, [Item::Object(1)].into(), Freshness::Any);
+        let both = async { tokio::join!(answer_topology, read) };
+        let (_, was_reached) = timeout(RETRY_LIMIT / 2, both).await.expect("the read-back kept retrying");
+        assert!(!was_reached);
     }
 }

@@ -131,10 +131,10 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
     [ "$row" != replay ] || threads=$((3 * usual_threads))
     flood_threads=
     case $row in overload | deep-overload)
-        # A client gathers reads only while it is busy, so more clients cost the servers more. The search, the flood and the
-        # calm after it must therefore have the same number.
+        # A client gathers reads only while it is busy, so more clients cost the servers more. The search and the calm
+        # after the flood should therefore have the same number. But that many cannot offer the deep overload.
         threads=$(((cores - pinned_cores) / 3 > 0 ? (cores - pinned_cores) / 3 : 1))
-        flood_threads=$threads
+        [ "$row" = deep-overload ] || flood_threads=$threads
         ;;
     esac
     case $row in

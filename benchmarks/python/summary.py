@@ -55,11 +55,12 @@ def flood(report, peak, length):
     during = [second for seconds in regions(report) for second in seconds[: int(length)]]
     per_second = sum(second["on_time"] for second in during) / int(length)
     failed = sum(second["failed"] for second in during) / sum(second["renders"] for second in during)
+    afterwards = min(share(seconds[int(length) + WINDOW :]) for seconds in regions(report))
     delay = max(second["start_delay_ms"] for second in during)
     return (
         f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate ({failed:.0%} of renders "
         f"failed, and the generators were at most {delay} ms behind); "
-        f"after it, {recovery(report, 0.999, int(length))}"
+        f"after it, {recovery(report, 0.999, int(length))}, and the worst has {afterwards:.3%} from second {WINDOW} on"
     )
 
 

@@ -4,18 +4,20 @@
 # region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
 # A region's followers together have as much cache as in `make bench`, so that misses are as common.
 #
-# A render costs a load generator about half of what it costs the servers, and a generator cannot shed load. So in the
-# overload rows the servers have three eighths of the cores to themselves, with a search of their own for the highest rate.
+# A render costs a load generator about half of what it costs the servers, and a generator cannot shed load. So each generator
+# thread has a core that the servers do not use. In the overload rows, which have their own search for the highest rate, the
+# servers keep only three eighths of the cores. The calm row, and any machine of fewer than 8 cores, shares them all.
 #
 #   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm
-#                 The overload is twice the highest rate, and the deep one three times. On request, `none` is a run of the
-#                 usual length with no fault, and `shared-overload` is twice the highest rate with no cores set apart.
+#                 The overload is twice the highest rate, and the deep one three times.
+#                 The row `none` is a run of the usual length with no fault.
+#   SHARE_CORES   if set, the generators and the servers share all cores
 #   RUNS          3, but the calm row has one
 #   LENGTH        seconds in a run, but for cold, overload and calm  30
 #   MINUTES       the length of the calm row                     30
 #   RATE          the highest rate of the three regions, if it is known already
 #   REPLAY_RATE   the same for the replay's region
-#   PINNED_RATE   the same for the overload rows
+#   OVERLOAD_RATE the same for the overload rows
 #   TRACE         a recording, as gzipped CSV                    benchmarks/data/stalls.csv.gz
 #   TRACE_FROM    the second of it at which the first run starts 220
 #   BAD_MACHINE   the machine in it that is starved too          follower-24
@@ -26,8 +28,7 @@
 
 usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
 replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
-length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} pinned_peak=${PINNED_RATE:-} results=() usual_threads=$threads
-pinned_cores=$(((3 * cores + 7) / 8))
+length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} overload_peak=${OVERLOAD_RATE:-} results=() usual_threads=$threads
 figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
 # new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
@@ -125,21 +126,32 @@ calm_row() {
     results+=("calm: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
 }
 
-for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm}; do
+# divide_cores ROW sets the servers' cores, and the generators' threads in each region.
+divide_cores() {
+    pin_script "${all_cpus[@]}"
+    threads=$usual_threads flood_threads= server_cores=$((cores - 3 * usual_threads))
+    case $1 in
     # The replay's one region has as many generator threads as the usual three have in all.
-    threads=$usual_threads
-    [ "$row" != replay ] || threads=$((3 * usual_threads))
-    flood_threads=
-    case $row in overload | deep-overload)
+    replay) threads=$((3 * usual_threads)) ;;
+    overload | deep-overload)
+        server_cores=$((3 * cores / 8))
+        threads=$(((cores - server_cores) / 3))
         # A client gathers reads only while it is busy, so more clients cost the servers more. The search and the calm
         # after the flood should therefore have the same number. But that many cannot offer the deep overload.
-        threads=$(((cores - pinned_cores) / 3 > 0 ? (cores - pinned_cores) / 3 : 1))
-        [ "$row" = deep-overload ] || flood_threads=$threads
+        [ "$1" = deep-overload ] || flood_threads=$threads
         ;;
     esac
+    if [ -n "${SHARE_CORES:-}" ] || [ "$cores" -lt 8 ]; then
+        server_cores= flood_threads=
+        [ "$1" = replay ] || threads=$usual_threads
+    fi
+}
+
+for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm}; do
+    divide_cores "$row"
     case $row in
-    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold | shared-overload) new_cluster "$usual_shape" usual_peak ;;
-    overload | deep-overload) server_cores=$pinned_cores new_cluster "$usual_shape" pinned_peak ;;
+    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold) new_cluster "$usual_shape" usual_peak ;;
+    overload | deep-overload) new_cluster "$usual_shape" overload_peak ;;
     leader-disk)
         [ -n "$usual_peak" ] || new_cluster "$usual_shape" usual_peak
         new_cluster "$usual_shape --disk-faults" usual_peak
@@ -149,7 +161,6 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
     *) echo "error: there is no row called $row" >&2 && exit 2 ;;
     esac
     run_row "$row"
-    case $row in overload | deep-overload) pin_script "${all_cpus[@]}" ;; esac
 done
 echo
 echo "The worst run of each row:"

@@ -30,8 +30,10 @@ fn main() {
                 |run: &Run| run.elected_after.map_or("never".into(), |at| format!("{} ms", at / MS));
             let percent =
                 |time: fn(&Run) -> Micros| 100 * runs.iter().map(time).sum::<u64>() / (RUNS * WATCHED_FOR);
-            let (median, worst) = (elected(&runs[runs.len() / 2]), elected(&runs[runs.len() - 1]));
-            let (led, current) = (percent(|run| run.with_primary), percent(|run| run.all_current));
+            let median = elected(&runs[runs.len() / 2]);
+            let worst = elected(&runs[runs.len() - 1]);
+            let led = percent(|run| run.with_primary);
+            let current = percent(|run| run.all_current);
             println!("{voters:6}{:11} ms{median:>22}{worst:>11}{led:14}%{current:16}%", sync / MS);
         }
     }

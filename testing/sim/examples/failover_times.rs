@@ -73,7 +73,9 @@ fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micr
     let [theirs, ours] = [0, 1].map(|place| cluster.ids_on(0).nth(place).expect("ids do not run out"));
     fault(&mut cluster)?;
 
-    let (began, mut command_ids, mut times) = (cluster.world.now(), [Vec::new(), Vec::new()], [None; 2]);
+    let began = cluster.world.now();
+    let mut command_ids = [Vec::new(), Vec::new()];
+    let mut times = [None; 2];
     for step in 0..1000 {
         if step % 5 == 0 {
             put(&mut cluster, MIDDLE_FOLLOWER, theirs, step);

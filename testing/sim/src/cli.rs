@@ -1,4 +1,4 @@
-//! `liana-sim`: many seeds on every core.
+//! The command line of `liana-sim`, which runs a range of seeds on several threads.
 
 use std::num::NonZero;
 use std::ops::Range;
@@ -9,18 +9,19 @@ use anyhow::{Result, ensure};
 
 use crate::scenario::{Totals, simulate, simulate_damage};
 
+/// The options of `liana-sim`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// One seed, or a range such as 0..2000
     #[arg(long, default_value = "0..2000", value_parser = parse_seeds)]
     seeds: Range<u64>,
-    /// Damage the disks, within what the cluster must repair and beyond
+    /// Damage the disks too, both within what the cluster must repair and beyond it
     #[arg(long)]
     damage: bool,
     /// Print every message, command and fault
     #[arg(long)]
     trace: bool,
-    /// [default: one for each core]
+    /// How many seeds to run at once [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
     /// Stop once this many seeds have failed
@@ -28,39 +29,50 @@ pub struct Args {
     failures: u64,
 }
 
+/// What the threads share: the seeds that are still to run, and the results so far.
 struct Progress {
     seeds: Range<u64>,
     totals: Totals,
     failed: u64,
 }
 
+/// Runs the seeds and prints their totals. Returns an error if any seed broke a promise.
 pub fn run(args: Args) -> Result<()> {
-    let threads = args.threads.or(std::thread::available_parallelism().ok()).filter(|_| !args.trace);
-    let (progress, began) =
-        (Progress { seeds: args.seeds.clone(), totals: Totals::default(), failed: 0 }, Instant::now());
-    let progress = Mutex::new(progress);
+    let began = Instant::now();
+    let progress = Mutex::new(Progress { seeds: args.seeds.clone(), totals: Totals::default(), failed: 0 });
     std::thread::scope(|scope| {
-        for _ in 0..threads.map_or(1, NonZero::get) {
-            scope.spawn(|| work(&args, &progress));
+        for _ in 0..thread_count(&args) {
+            scope.spawn(|| run_seeds(&args, &progress));
         }
     });
-    let Progress { totals, failed, .. } = progress.into_inner().expect("no holder panics");
+    let Progress { totals, failed, .. } = progress.into_inner().expect("no thread panics with the lock");
     println!("{} seeds passed, in {:.1?}\n{totals}", totals.runs, began.elapsed());
     let flag = if args.damage { " --damage" } else { "" };
     ensure!(failed == 0, "{failed} seeds failed; replay one with: liana-sim{flag} --trace --seeds SEED");
     Ok(())
 }
 
-fn work(args: &Args, progress: &Mutex<Progress>) {
-    let progress = || progress.lock().expect("no holder panics");
-    let next = || Some(progress()).filter(|progress| progress.failed < args.failures)?.seeds.next();
+fn thread_count(args: &Args) -> usize {
+    // The traces of several seeds would be interleaved.
+    if args.trace {
+        return 1;
+    }
+    args.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
+}
+
+fn run_seeds(args: &Args, progress: &Mutex<Progress>) {
+    let lock = || progress.lock().expect("no thread panics with the lock");
+    let next_seed = || {
+        let mut progress = lock();
+        if progress.failed < args.failures { progress.seeds.next() } else { None }
+    };
     let simulate = if args.damage { simulate_damage } else { simulate };
-    while let Some(seed) = next() {
+    while let Some(seed) = next_seed() {
         match simulate(seed, args.trace) {
-            Ok(totals) => progress().totals.add(totals),
+            Ok(totals) => lock().totals.add(totals),
             Err(violation) => {
                 println!("seed {seed} broke {violation}");
-                progress().failed += 1;
+                lock().failed += 1;
             }
         }
     }

@@ -1,4 +1,4 @@
-//! A world, its history and its clients, run together. Every step is checked.
+//! Runs a world, its reference model and its clients together, and checks the promises after every step.
 
 use liana_follower::ClientId;
 use liana_model::cluster::Role;
@@ -12,32 +12,47 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
 use crate::world::{Setup, World};
 
-/// How often a condition that is waited for is looked at.
+/// How often [`Cluster::run_until`] tests its condition.
 const POLL_INTERVAL: Micros = 10 * MS;
-/// For every replica to catch up, and leadership to go home, once nothing is wrong.
+/// Once no fault is left, every replica must catch up and every primary must return home within this time.
 const HEALTHY_WITHIN: Micros = 15 * SECOND;
+/// Longer than the five seconds in which every command must be answered, so that the clients' check fails
+/// first.
+pub(crate) const REPLY_TIMEOUT: Micros = 6 * SECOND;
 
+/// A simulated cluster with its checkers. Virtual time passes only in [`Cluster::run_for`] and its callers.
 pub struct Cluster {
+    /// The nodes, disks and network, into which faults are injected.
     pub world: World,
+    /// The states that the items must have, according to the committed logs.
     pub model: Model,
+    /// Feeds the model, and checks that all replicas apply the same entries.
     pub replica_checker: ReplicaChecker,
+    /// The client connections, which check each reply against the model.
     pub clients: Clients,
 }
 
 impl Cluster {
+    /// Attaches the checkers to a world. No node runs until [`Cluster::boot`] is called.
     pub fn new(world: World) -> Cluster {
         crate::planted_defect::enable_from_environment();
-        let (model, replica_checker) =
-            (Model::new(world.topology().clone()), ReplicaChecker::new(world.topology().shards().len()));
-        Cluster { world, model, replica_checker, clients: Clients::default() }
+        Cluster {
+            model: Model::new(world.topology().clone()),
+            replica_checker: ReplicaChecker::new(world.topology().shards().len()),
+            clients: Clients::default(),
+            world,
+        }
     }
 
-    /// A cluster that has started, and has its link types.
+    /// Creates and [boots](Cluster::boot) a cluster, with the seed 0.
     pub fn ready(setup: Setup) -> Checked<Cluster> {
         let mut cluster = Cluster::new(World::new(setup, 0));
-        cluster.boot().map(|()| cluster)
+        cluster.boot()?;
+        Ok(cluster)
     }
 
+    /// Starts every node, bootstraps the shards, waits until the cluster is healthy, and defines the link
+    /// types.
     pub fn boot(&mut self) -> Checked {
         self.world.heal()?;
         self.world.bootstrap();
@@ -47,30 +62,39 @@ impl Cluster {
             let reply = self.write(follower, definition)?;
             check!(reply.code().is_none(), Promise::WritesResume, "a new cluster answers {reply:?}");
         }
-        // A follower that has not heard of a type needs the catalog's leader to use it.
+        // Let the types reach every follower, which would otherwise have to ask the catalog's primary for
+        // them.
         self.run_for(300 * MS)
     }
 
+    /// Lets virtual time pass, and runs the checks after every iteration of every node.
     pub fn run_for(&mut self, time: Micros) -> Checked {
         let end = self.world.now() + time;
         self.clients.check_deadlines(&self.world)?;
         while let Some(node) = self.world.step(end)? {
-            match self.world.store(node) {
-                Some(stores) => self.world.disk(node).ignoring_damage(|| {
-                    let now = self.world.now();
-                    stores.iter().try_for_each(|store| {
-                        self.replica_checker.check_store(node, store, &mut self.model, now)
-                    })
-                })?,
-                None => self.clients.receive(node, &mut self.world, &mut self.model)?,
-            }
-            let early = self.world.answers_too_soon(node);
-            check!(early.is_none(), Promise::CatchesUpFirst, "{node} would answer for the shard {early:?}");
+            self.check_iteration(node)?;
         }
         self.clients.check_deadlines(&self.world)
     }
 
-    /// Returns whether the condition came true in time.
+    fn check_iteration(&mut self, node: NodeId) -> Checked {
+        if let Some(stores) = self.world.store(node) {
+            let now = self.world.now();
+            // The checker's own reads must not reveal a bad block to the node.
+            self.world.disk(node).ignoring_damage(|| {
+                stores
+                    .iter()
+                    .try_for_each(|store| self.replica_checker.check_store(node, store, &mut self.model, now))
+            })?;
+        } else {
+            self.clients.receive(node, &mut self.world, &mut self.model)?;
+        }
+        let early = self.world.answers_too_soon(node);
+        check!(early.is_none(), Promise::CatchesUpFirst, "{node} would answer for the shard {early:?}");
+        Ok(())
+    }
+
+    /// Runs until the condition holds, or for `within` at most. Returns whether the condition holds.
     pub fn run_until(&mut self, within: Micros, condition: impl Fn(&Cluster) -> bool) -> Checked<bool> {
         let end = self.world.now() + within;
         while !condition(self) && self.world.now() < end {
@@ -79,36 +103,43 @@ impl Cluster {
         Ok(condition(self))
     }
 
+    /// Runs until there is no [`HealthProblem`]. Taking more than 15 seconds violates promise 4.
     pub fn await_healthy(&mut self) -> Checked {
         let is_healthy = self.run_until(HEALTHY_WITHIN, |cluster| cluster.health_problem().is_none())?;
         check!(is_healthy, Promise::Convergence, "long after the last fault, {:?}", self.health_problem());
         Ok(())
     }
 
-    /// Checks all that is on each running leader's disk.
+    /// Reads every item from every replica of every running leader, and compares it with the model.
     pub fn audit(&self) -> Checked {
-        let mut stores =
-            self.world.nodes().into_iter().filter_map(|node| Some((node, self.world.store(node)?)));
-        stores.try_for_each(|(node, stores)| {
-            stores.iter().try_for_each(|store| ReplicaChecker::audit(node, store, &self.model))
-        })
+        for node in self.world.nodes() {
+            let Some(stores) = self.world.store(node) else { continue };
+            for store in stores.iter() {
+                ReplicaChecker::audit(node, store, &self.model)?;
+            }
+        }
+        Ok(())
     }
 
+    /// The health that the node's replica reports, or `None` if the node is not running a replica of the
+    /// shard.
     pub fn health(&self, node: NodeId, shard: ShardId) -> Option<Health> {
         Some(self.world.store(node)?.replica(shard)?.health(self.world.clocks(node)))
     }
 
-    /// A replica's own word is not enough: after a pause, it takes the old news in its sockets for new.
+    /// The replica's own report is not enough. After a pause, a replica takes the old messages in its sockets
+    /// for new ones, so it is also compared with the true history.
     fn is_caught_up(&self, node: NodeId, shard: ShardId) -> bool {
         let replica = self.world.store(node).and_then(|store| store.replica(shard));
-        // The witness does not follow a shard that has forked, and an idle fork may stay shorter than the log that it left.
+        // The checker does not follow a shard that has forked, and an idle fork may stay shorter than the
+        // true log.
         let has_forked = self.model.data_loss.forked.contains_key(&shard);
         let a_second_ago = self.world.now().saturating_sub(SECOND);
         self.health(node, shard) == Some(Health::Current)
             && replica.is_some_and(|it| has_forked || self.replica_checker.has_reached(it, a_second_ago))
     }
 
-    /// Whether every replica takes itself to be current, rightly or not.
+    /// Whether every replica reports that it is current, rightly or not.
     pub fn claims_to_be_caught_up(&self) -> bool {
         let topology = self.world.topology();
         let claims = |shard| {
@@ -117,54 +148,55 @@ impl Cluster {
         topology.shards().all(claims)
     }
 
-    /// The ids that fall on a shard.
+    /// The ids that belong to the shard, in rising order and without end.
     pub fn ids_on(&self, shard: ShardId) -> impl Iterator<Item = Id> + use<> {
         let topology = self.world.topology().clone();
         (1..).filter(move |&id| topology.shard_of(id) == shard)
     }
 
+    /// Opens a client connection to the follower.
     pub fn connect(&mut self, follower: NodeId) -> ClientId {
         self.clients.connect(follower, &self.world)
     }
 
+    /// Sends a read without waiting. Its reply is checked when it arrives.
     pub fn send_read(&mut self, client: ClientId, read: Read) -> CommandId {
         self.clients.read(client, read, &mut self.world, &self.model)
     }
 
-    /// Sends a write that is in the ledger, for the first time or again.
+    /// Sends a registered write without waiting, for the first time or as a retry. With a `user`, the write
+    /// carries that user's session token.
     pub fn send_write(&mut self, client: ClientId, write: WriteId, user: Option<User>) -> CommandId {
         self.clients.write(client, write, user, &mut self.world, &mut self.model)
     }
 
-    /// Keeps the command's reply for [`Cluster::reply`].
+    /// Asks for the command's reply to be kept for [`Cluster::reply`]. Other replies are checked and dropped.
     pub fn keep_reply(&mut self, command_id: CommandId) -> CommandId {
         self.clients.kept_replies.insert(command_id, None);
         command_id
     }
 
-    /// Runs until the command is answered.
+    /// Runs until the command is answered, and returns the reply.
     pub fn reply(&mut self, command_id: CommandId) -> Checked<Reply> {
         self.clients.kept_replies.entry(command_id).or_default();
-        self.run_until(6 * SECOND, |cluster| cluster.clients.kept_replies[&command_id].is_some())?;
-        Ok(self
-            .clients
-            .kept_replies
-            .remove(&command_id)
-            .flatten()
-            .expect("its follower is running, so it has a deadline"))
+        self.run_until(REPLY_TIMEOUT, |cluster| cluster.clients.kept_replies[&command_id].is_some())?;
+        let reply = self.clients.kept_replies.remove(&command_id).flatten();
+        Ok(reply.expect("a running follower answers in time, or the deadline check fails"))
     }
 
-    /// Reads on a connection of its own, and waits for the reply.
+    /// Sends a read on a new connection, and waits for the reply.
     pub fn read(&mut self, follower: NodeId, read: Read) -> Checked<Reply> {
         self.call(follower, |cluster, client| cluster.send_read(client, read))
     }
 
-    /// The same for a write, which must differ from every earlier one.
+    /// Sends a write on a new connection, and waits for the reply. The write must differ from every earlier
+    /// one.
     pub fn write(&mut self, follower: NodeId, operation: Operation) -> Checked<Reply> {
         let write = self.model.registry.register(operation, false).expect("no two writes are alike");
         self.call(follower, |cluster, client| cluster.send_write(client, write, None))
     }
 
+    /// Opens a connection, lets `send` send one command on it, waits for the reply, and disconnects.
     pub fn call(
         &mut self,
         follower: NodeId,
@@ -175,7 +207,7 @@ impl Cluster {
         self.reply(command_id).inspect(|_| self.clients.disconnect(client, &mut self.world))
     }
 
-    /// The first sign that the cluster is not yet as a healthy one should be.
+    /// The first way in which the cluster is not healthy, if there is one.
     pub fn health_problem(&self) -> Option<HealthProblem> {
         let topology = self.world.topology();
         for shard in topology.shards() {
@@ -194,9 +226,13 @@ impl Cluster {
     }
 }
 
+/// A reason why a cluster is not yet healthy.
 #[derive(Debug)]
 pub enum HealthProblem {
+    /// The node's replica of the shard is missing, or is not current.
     ReplicaLags(ShardId, NodeId),
+    /// The shard's primary is not its first voter, which is in its home region.
     PrimaryNotAtHome(ShardId),
+    /// The follower does not yet stream every shard from its nearest replica.
     FollowerUnready(NodeId),
 }

@@ -1,10 +1,46 @@
-//! The simulator: a whole cluster of the production logic, on one thread, in virtual time, from a seed.
+//! A deterministic simulator, in the manner of FoundationDB's and TigerBeetle's. It runs a whole cluster of
+//! the production logic on one thread, in virtual time, injects faults, and checks every promise of
+//! `docs/promises.md` at every step.
 //!
-//! - [`world`]: machines, disks, clocks and the network, and the faults that strike them.
-//! - [`history`]: the one true history, which a naive model works out from the committed logs.
-//! - [`clients`]: connections that speak RESP, and hold every reply against that history.
-//! - [`Cluster`] joins those three, and can be driven by hand, as the stories in `tests/` do.
-//! - `scenario` drives it at random: a shape, a workload, and faults, each followed by a recovery.
+//! The crates in `core/` do no I/O and read no clock, so the simulator can supply the network, the disks and
+//! the time. Every random choice comes from one seed. A run that fails can therefore be replayed exactly,
+//! with `liana-sim --trace --seeds SEED`.
+//!
+//! ```text
+//!   scenario (a seed)  or  story (a test)
+//!       | commands                 | faults
+//!       v                          v
+//!   +---------+     RESP      +-------------------------------+
+//!   | clients | <-----------> | world: followers and leaders, |
+//!   +---------+               | with disks, clocks, a network |
+//!       | check each reply    +-------------------------------+
+//!       v                          | each entry that a replica applies
+//!   +------------------------------v--+
+//!   | history: a reference model with |
+//!   | every state of every item       |
+//!   +---------------------------------+
+//! ```
+//!
+//! - The [`world`] runs the nodes. It takes the next event from a queue, moves the clock to that event, and
+//!   lets one node run one iteration of its event loop.
+//! - After a leader's iteration, the [`history`] module looks at the leader's replicas. The first replica to
+//!   apply a log entry defines the *true history* at that index, and every other replica must agree. A simple
+//!   reference model executes the entry, and keeps every state that each item has had.
+//! - After a follower's iteration, the [`clients`] parse the follower's replies. A read must show exactly one
+//!   of the model's states, and that state must be as recent as the promises demand.
+//!
+//! A [`Cluster`] joins those three parts. The stories in `tests/stories` drive a cluster through fixed
+//! sequences of events. [`simulate`] and [`simulate_damage`] draw a cluster, its traffic and its faults from
+//! a seed instead. Any broken promise ends the run with a [`Violation`].
+//!
+//! A checker that cannot fail proves nothing, so `make planted-defects` turns on each bug of
+//! `planted-defects.txt` in turn, and demands that a story or a seed catches it.
+//!
+//! **The order of random draws is part of a seed's meaning.** Adding or moving one draw gives every seed a
+//! different run, and the seeds that once found bugs then no longer cover them. Give a new feature a forked
+//! generator.
+
+#![warn(missing_docs)]
 
 pub mod clients;
 pub mod history;

@@ -1,7 +1,8 @@
-//! The only source of chance.
+//! The seeded random number generator, which is the simulator's only source of randomness.
 
 use std::ops::RangeBounds;
 
+/// A generator whose whole output follows from its seed.
 #[derive(Clone)]
 pub struct Random(fastrand::Rng);
 
@@ -10,7 +11,7 @@ impl Random {
         Random(fastrand::Rng::with_seed(seed))
     }
 
-    /// Dice for another part of the run, so that its rolls do not disturb this part's.
+    /// Seeds a separate generator, so that the draws of one part of a run do not shift those of another part.
     pub fn fork(&mut self) -> Random {
         Random::new(self.in_range(..))
     }
@@ -19,6 +20,7 @@ impl Random {
         self.0.u64(range)
     }
 
+    /// Returns true with a probability of one in `times`.
     pub fn one_in(&mut self, times: u64) -> bool {
         self.in_range(..times) == 0
     }
@@ -27,7 +29,7 @@ impl Random {
         choices[self.0.usize(..choices.len())]
     }
 
-    /// Up to `most`, and small far more often than large.
+    /// Draws a number up to `most`. Small numbers are far more likely than large ones.
     pub fn skewed(&mut self, most: u64) -> u64 {
         let ceiling = most >> self.in_range(..5);
         self.in_range(..=ceiling)

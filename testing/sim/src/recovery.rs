@@ -1,4 +1,4 @@
-//! What an operator does about a lost shard, with the checks that go with it.
+//! Does what an operator does about a lost shard, and checks the outcome.
 
 use std::sync::Arc;
 
@@ -12,13 +12,13 @@ use crate::cluster::Cluster;
 use crate::violation::{Checked, Promise, check, violated};
 
 impl Cluster {
-    /// The shards that `liana status` names as lost, if it can reach these nodes.
+    /// The shards that `liana status` names as lost when it can reach only these nodes.
     pub fn lost_shards(&self, nodes: &[NodeId]) -> Vec<ShardId> {
         let shards = self.world.status(nodes).shards.into_iter();
         shards.filter(|shard| shard.state == ShardState::Lost).map(|shard| shard.shard).collect()
     }
 
-    /// Every copy of the shard that these nodes report, each after its node.
+    /// Every copy of the shard that these nodes report, paired with its node.
     pub fn list_copies(&self, shard: ShardId, nodes: &[NodeId]) -> Checked<Vec<(NodeId, CopyReport)>> {
         let mut copies = Vec::new();
         for &node in nodes {
@@ -27,41 +27,29 @@ impl Cluster {
         Ok(copies)
     }
 
-    /// Every copy that is safely on the node's disk, as the node would list it if it started now.
+    /// Every copy in the synced part of the node's disk, as the node would list them if it started now.
     pub fn copies_on_disk(&self, node: NodeId) -> Vec<CopyReport> {
-        let (disk, config) = (Arc::new(self.world.back_up(node)), self.world.topology().clone());
-        let store = Store::open(
-            disk,
-            config,
-            (node, liana_store::ShardSet::all()),
-            0,
-            self.world.setup().leader.store,
-        );
+        let disk = Arc::new(self.world.back_up(node));
+        let config = self.world.topology().clone();
+        let settings = self.world.setup().leader.store;
+        let store = Store::open(disk, config, (node, liana_store::ShardSet::all()), 0, settings);
         store.and_then(|store| store.copies()).expect("no damage keeps a store from opening")
     }
 
-    /// Does what `liana recover` does if it can reach the nodes in `reachable`, and checks the new history's first
-    /// state. All clients connect again, and are owed nothing of the old history.
+    /// Does what `liana recover` does when it can reach only the nodes in `reachable`, and checks the first
+    /// state of the new history. Every client is disconnected, and the clients forget what they saw of the
+    /// old history.
     pub fn recover(
         &mut self,
         shard: ShardId,
         (node, copy): (NodeId, CopyNumber),
         reachable: &[NodeId],
     ) -> Checked {
-        let copies: Vec<_> = self.list_copies(shard, reachable)?.into_iter().map(|(_, copy)| copy).collect();
-        let seen = reachable.iter().filter_map(|&node| self.world.seen(node, shard));
-        let positions: Vec<_> = copies.iter().map(|copy| copy.position).chain(seen).collect();
-        let terms = copies.iter().map(|copy| copy.term).chain(positions.iter().map(|it| it.entry.term));
-        let mut order = Recovery {
-            shard,
-            copy,
-            above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
-            above_term: terms.max().unwrap_or(0),
-            above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
-            accepted_damage: 0,
-        };
+        let mut order = self.recovery_order(shard, copy, reachable)?;
         let true_position =
             self.world.disk(node).ignoring_damage(|| self.find_copy(node, shard, copy))?.position;
+        // The recovery may find damage that the report did not list. The operator then accepts the new
+        // report.
         let report = loop {
             let report = self.find_copy(node, shard, copy)?;
             order.accepted_damage = Unreadable::digest(&report.unreadable);
@@ -73,8 +61,9 @@ impl Cluster {
         };
         self.check_counters(node, order)?;
 
-        let (store, now) =
-            (self.world.store(node).and_then(|it| it.of(shard)).expect("it has obeyed"), self.world.now());
+        let store =
+            self.world.store(node).and_then(|it| it.of(shard)).expect("the node has recovered the shard");
+        let now = self.world.now();
         self.world.disk(node).ignoring_damage(|| {
             self.replica_checker.begin_history((&report, true_position), store, &mut self.model, now)
         })?;
@@ -83,6 +72,23 @@ impl Cluster {
         Ok(())
     }
 
+    /// An order to start a history above every history, term and version that the reachable nodes know of.
+    fn recovery_order(&self, shard: ShardId, copy: CopyNumber, reachable: &[NodeId]) -> Checked<Recovery> {
+        let copies: Vec<_> = self.list_copies(shard, reachable)?.into_iter().map(|(_, copy)| copy).collect();
+        let seen = reachable.iter().filter_map(|&node| self.world.seen(node, shard));
+        let positions: Vec<_> = copies.iter().map(|copy| copy.position).chain(seen).collect();
+        let terms = copies.iter().map(|copy| copy.term).chain(positions.iter().map(|it| it.entry.term));
+        Ok(Recovery {
+            shard,
+            copy,
+            above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
+            above_term: terms.max().unwrap_or(0),
+            above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
+            accepted_damage: 0,
+        })
+    }
+
+    /// Tells the node to delete a copy that it is not using. The node must agree.
     pub fn discard(&mut self, node: NodeId, copy: &CopyReport) -> Checked {
         let order = self.world.discard(node, copy.shard, copy.number)?;
         order.or_else(|declined| {
@@ -103,13 +109,13 @@ impl Cluster {
         Ok(copies.into_iter().find(|copy| copy.number == number).expect("the operator chose from the list"))
     }
 
-    /// The new history must be above all that the operator was told of. If the clocks agree, its versions and ids
-    /// must also be above those that nobody remembers.
+    /// The new history must start above everything that the operator was told of. If the clocks agree, its
+    /// versions and ids must also be above the lost ones, which no node remembers.
     fn check_counters(&self, node: NodeId, order: Recovery) -> Checked {
         let replica = self.world.store(node).and_then(|store| store.replica(order.shard));
-        let replica = replica.expect("it has obeyed");
-        let (ShardPosition { history, entry, version, .. }, last_id) =
-            (replica.position(), replica.last_id());
+        let replica = replica.expect("the node has recovered the shard");
+        let ShardPosition { history, entry, version, .. } = replica.position();
+        let last_id = replica.last_id();
         let (old_version, old_id) = self.model.counters(order.shard);
         check!(
             history > order.above_history && entry.term > order.above_term && version > order.above_version,

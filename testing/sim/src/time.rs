@@ -1,7 +1,9 @@
-//! Virtual time.
+//! Units of virtual time.
 
-/// From the start of a run.
+/// A duration in microseconds, or a time in microseconds since the start of the run.
 pub type Micros = u64;
 
+/// One millisecond.
 pub const MS: Micros = 1000;
+/// One second.
 pub const SECOND: Micros = 1000 * MS;

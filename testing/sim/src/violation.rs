@@ -1,40 +1,61 @@
-//! How a run fails.
+//! The error with which a run fails, and the macros that return it.
 
 use std::fmt;
 
-/// The numbered promises of the contract, and the smaller ones that it makes along the way.
+/// What a run can violate: a numbered promise of `docs/promises.md`, or one of the smaller guarantees there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
+    /// Promise 1: an acknowledged write survives, and a refused write never appears.
     Saved,
+    /// Promise 2: a session sees its own acknowledged writes.
     OwnWrites,
+    /// Promise 3: each item has one order of writes, and a read shows exactly the state at its version.
     OneOrder,
+    /// Promise 4: writes soon become visible everywhere, and the cluster becomes healthy after a fault.
     Convergence,
+    /// Promise 5: a list's count and its links are of the same version.
     CountAndRange,
+    /// The first half of promise 6: each term of a shard has only one primary.
     OneLeader,
+    /// The second half of promise 6: writes resume within five seconds of a loss that the cluster can
+    /// survive.
     WritesResume,
+    /// The first half of promise 7: a region that is cut off still answers reads without options.
     ReadsOutliveTheWan,
-    /// The other half of promise 7: a restarted replica answers nothing until it has caught up.
+    /// The second half of promise 7: a restarted replica answers nothing until it has caught up.
     CatchesUpFirst,
+    /// Promise 8: a connection never sees an item's version fall.
     NoGoingBack,
+    /// Promise 9: a shard that has lost acknowledged writes refuses to serve, and `liana status` names it.
     NoSilentLoss,
+    /// A `FRESH` read sees every write that was acknowledged before the read was sent.
     Fresh,
+    /// A `MAXAGE` read sees every write that was acknowledged longer ago than that age.
     MaxAge,
+    /// A write with a `ONCE` key takes effect once, however often it is sent.
     Once,
+    /// A link and its inverse agree.
     Inverses,
+    /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.
     Answers,
+    /// Raft logs are truncated.
     BoundedLogs,
-    /// The server does not panic, or find its own data damaged.
+    /// No node panics, or stops on an error from its store.
     NoCrash,
 }
 
+/// A broken promise, which ends the run.
 #[derive(Debug)]
 pub struct Violation {
+    /// The promise that was broken.
     pub promise: Promise,
+    /// What was expected and what happened instead, for a person to read.
     pub detail: String,
 }
 
+/// The result of any step during which promises are checked.
 pub type Checked<T = ()> = Result<T, Violation>;
 
 impl fmt::Display for Violation {
@@ -43,13 +64,14 @@ impl fmt::Display for Violation {
     }
 }
 
-/// Ends the run with a violation of the promise.
+/// Returns a [`Violation`] of the promise from the enclosing function.
 macro_rules! violated {
     ($promise:expr, $($detail:tt)+) => {
         return Err($crate::violation::Violation { promise: $promise, detail: format!($($detail)+) })
     };
 }
 
+/// Like `assert!`, but returns a [`Violation`] of the promise instead of panicking.
 macro_rules! check {
     ($condition:expr, $promise:expr, $($detail:tt)+) => {
         if !$condition {

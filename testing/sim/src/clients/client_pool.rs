@@ -1,97 +1,116 @@
-//! All of the clients: what they send, and what they expect of each reply.
+//! All of the client connections: how commands are sent, and which of them must succeed.
 
 use std::collections::BTreeMap;
 
 use liana_follower::ClientId;
 use liana_model::{NodeId, ShardId};
+use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
 use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
-use super::resp::{Reply, Words};
 use super::writes::SentWrite;
 use crate::history::{Model, WriteId};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
-/// What the faults of the moment leave no excuse for. By default, any command may fail.
+/// Which commands must succeed, given the present faults. By default, any command may fail.
 #[derive(Clone, Default)]
 pub struct Expectations {
-    /// Reads without options are answered, or else this promise is broken.
+    /// If this is set, reads without options must be answered, and a refusal violates this promise.
     pub reads: Option<Promise>,
-    /// Every read shows what was committed a moment ago.
+    /// Whether every read must show all writes that were committed over a second ago.
     pub converged: bool,
-    /// Writes to these shards are acknowledged, and reads of them answered whatever their options.
+    /// Writes to these shards must be acknowledged, and reads of them must be answered whatever their
+    /// options.
     pub writable: Vec<ShardId>,
-    /// Except through these followers.
+    /// The followers to which `writable` does not apply.
     pub lost: Vec<NodeId>,
 }
 
+/// How much the clients have checked.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
+    /// The items in all reads that got a reply.
     pub items_read: u64,
+    /// The attempts at writes whose replies were checked.
     pub writes: u64,
+    /// The commands that were refused in whole or in part, or whose outcome could not be checked.
     pub failed: u64,
-    /// Those that were answered.
+    /// The tickets that have been answered.
     pub tickets: u64,
 }
 
+/// Every open client connection, and what all clients have been told.
 #[derive(Default)]
 pub struct Clients {
+    /// The versions and tokens that the clients have been given.
     pub observations: Observations,
+    /// Totals for the run's report.
     pub counts: Counts,
-    /// The replies that somebody has asked to have kept.
+    /// The commands whose replies a scenario wants to read, each with its reply once that has arrived.
     pub kept_replies: BTreeMap<CommandId, Option<Reply>>,
     connections: BTreeMap<ClientId, Connection>,
     expectations: Expectations,
-    /// Followers that were cut off so soon after a fault that they may still have been streaming from another region.
+    /// The followers that were cut off so soon after a fault that they may still have been streaming from
+    /// another region. Their clients may have seen versions that their own region's replica lacks.
     pub may_be_ahead: Vec<NodeId>,
+    /// Connections and commands are numbered from this one counter.
     last_id: u64,
 }
 
 impl Clients {
+    /// Opens a connection to the follower.
     pub fn connect(&mut self, follower: NodeId, world: &World) -> ClientId {
         self.last_id += 1;
         self.connections.insert(self.last_id, Connection::new(follower, world));
         self.last_id
     }
 
-    /// From now on, its replies may come in any order.
+    /// Asks for tickets on the connection. From now on, its answers may come in any order.
     pub fn enable_tickets(&mut self, client: ClientId, world: &mut World) {
         for [command, argument] in [["HELLO", "3"], ["CLIENT", "TICKETS"]] {
-            self.send(client, Words::default().data(command).data(argument), Command::Handshake, None, world);
+            self.send(
+                client,
+                CommandBuilder::default().data(command).data(argument),
+                Command::Handshake,
+                None,
+                world,
+            );
         }
     }
 
+    /// Whether the client is still connected. A connection closes when its follower's process ends.
     pub fn is_open(&self, client: ClientId, world: &World) -> bool {
         self.connections.get(&client).is_some_and(|connection| connection.is_open(world))
     }
 
-    /// Whatever was unanswered may still take effect.
+    /// Closes the connection. A write that has not been answered may still take effect.
     pub fn disconnect(&mut self, client: ClientId, world: &mut World) {
-        self.connections.remove(&client).into_iter().for_each(|gone| world.disconnect(gone.follower, client));
+        if let Some(connection) = self.connections.remove(&client) {
+            world.disconnect(connection.follower, client);
+        }
     }
 
+    /// Closes every connection.
     pub fn disconnect_all(&mut self, world: &mut World) {
-        self.connections
-            .keys()
-            .copied()
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|client| self.disconnect(client, world));
+        for (client, connection) in std::mem::take(&mut self.connections) {
+            world.disconnect(connection.follower, client);
+        }
     }
 
+    /// Whether every command on every open connection has been answered.
     pub fn is_idle(&self) -> bool {
         self.connections.values().all(Connection::is_idle)
     }
 
-    /// These hold for the commands sent from now on.
+    /// Sets the expectations for the commands that are sent from now on.
     pub fn expect(&mut self, expectations: Expectations) {
         self.expectations = expectations;
     }
 
-    /// Faults are about to strike, so any command may fail, even one that is already waiting.
+    /// Lets any command fail, even one that is already waiting. Call this before injecting a fault.
     pub fn allow_failures(&mut self) {
         self.expectations = Expectations::default();
         self.may_be_ahead.clear();
@@ -99,28 +118,31 @@ impl Clients {
         waiting.for_each(|sent| sent.must_succeed = None);
     }
 
+    /// Sends a read, and fixes what its reply must satisfy.
     pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> CommandId {
-        let words = read
-            .words(read.options.session.map(|user| self.observations.sessions[user].token().0).as_deref());
-        let shards = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id));
-        let follower = self.connections[&client].follower;
-        let is_cut_off = self.expectations.reads == Some(Promise::ReadsOutliveTheWan);
-        let unproven = shards
-            .clone()
-            .filter(|&shard| is_cut_off && world.has_only_unproven_replicas(follower, shard))
-            .collect();
-        let must_succeed = match read.options == Options::default() {
-            _ if shards.clone().any(|shard| model.data_loss.excused.contains(&shard)) => None,
-            true => self.expectations.reads,
-            false => self.are_writable(client, shards).then_some(Promise::Answers),
+        let token = read.options.session.map(|user| self.observations.sessions[user].token().0);
+        let words = read.words(token.as_deref());
+        let shards: Vec<_> = read.items.iter().map(|(key, _)| world.topology().shard_of(key.id)).collect();
+        let must_succeed = if shards.iter().any(|shard| model.data_loss.excused.contains(shard)) {
+            None
+        } else if read.options == Options::default() {
+            self.expectations.reads
+        } else if self.are_writable(client, shards.iter().copied()) {
+            Some(Promise::Answers)
+        } else {
+            None
         };
+        let connection = &self.connections[&client];
         let send_time = SendTime { now: world.now(), converged: self.expectations.converged };
-        let mut read =
-            SentRead::new(read, &send_time, &self.connections[&client].versions, &self.observations, model);
-        read.unproven = unproven;
+        let mut read = SentRead::new(read, &send_time, &connection.versions, &self.observations, model);
+        if self.expectations.reads == Some(Promise::ReadsOutliveTheWan) {
+            let is_unproven = |&shard: &ShardId| world.has_only_unproven_replicas(connection.follower, shard);
+            read.unproven = shards.into_iter().filter(is_unproven).collect();
+        }
         self.send(client, &words, Command::Read(read), must_succeed, world)
     }
 
+    /// Sends one attempt at a registered write. With a `user`, the write carries that user's token.
     pub fn write(
         &mut self,
         client: ClientId,
@@ -142,23 +164,30 @@ impl Clients {
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
+    /// Sends any other command. Its reply must come in time, but is not checked.
     pub fn admin_command(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> CommandId {
-        let mut command = Words::default();
-        words.iter().for_each(|word| _ = command.data(word));
+        let mut command = CommandBuilder::default();
+        for word in words {
+            command.data(word);
+        }
         self.send(client, &command, Command::Admin, None, world)
     }
 
-    /// To be called after each of a follower's turns.
+    /// Parses and checks the replies that the follower has written. Call this after each of its iterations.
     pub fn receive(&mut self, follower: NodeId, world: &mut World, model: &mut Model) -> Checked {
         for (client, bytes) in world.take_replies(follower) {
             let mut connection =
                 self.connections.remove(&client).expect("a follower answers only its clients");
             connection.input.extend(bytes);
             let input = std::mem::take(&mut connection.input);
-            let (mut rest, mut ahead) = (&input[..], &input[..]);
+            // A failed parse moves `ahead`, so `rest` marks the end of the last whole reply.
+            let mut rest = &input[..];
+            let mut ahead = rest;
             while let Some(reply) = Reply::take(&mut ahead) {
                 world.trace(follower, format_args!("to client {client}: {reply:?}"));
-                self.counts.tickets += u64::from(matches!(reply, Reply::Push(_)));
+                if matches!(reply, Reply::Push(_)) {
+                    self.counts.tickets += 1;
+                }
                 connection.receive(reply)?;
                 while let Some((sent, reply)) = connection.next_to_check() {
                     self.check(sent, reply, &mut connection, world, model)?;
@@ -171,7 +200,8 @@ impl Clients {
         Ok(())
     }
 
-    /// To be called often, and just before a follower stops being hindered.
+    /// Fails if a command has waited for too long. The wait starts again while a follower is paused or slow,
+    /// so this must be called often, and just before such a fault ends.
     pub fn check_deadlines(&mut self, world: &World) -> Checked {
         self.connections.retain(|_, connection| connection.is_open(world));
         for connection in self.connections.values_mut() {
@@ -179,7 +209,9 @@ impl Clients {
                 connection.unanswered().for_each(|sent| sent.since = world.now());
             }
             let follower = connection.follower;
-            connection.unanswered().next().map_or(Ok(()), |sent| sent.check_deadline(follower, world))?;
+            if let Some(oldest) = connection.unanswered().next() {
+                oldest.check_deadline(follower, world)?;
+            }
         }
         Ok(())
     }
@@ -192,14 +224,14 @@ impl Clients {
     fn send(
         &mut self,
         client: ClientId,
-        words: &Words,
+        words: &CommandBuilder,
         command: Command,
         must_succeed: Option<Promise>,
         world: &mut World,
     ) -> CommandId {
         self.last_id += 1;
-        let (command_id, connection) =
-            (self.last_id, self.connections.get_mut(&client).expect("it is connected"));
+        let command_id = self.last_id;
+        let connection = self.connections.get_mut(&client).expect("the client is connected");
         world.trace(connection.follower, format_args!("from client {client}: {words}(command {command_id})"));
         connection.waiting.push_back(Sent { command_id, command, since: world.now(), must_succeed });
         world.send(connection.follower, client, words.encode());
@@ -235,17 +267,21 @@ impl Clients {
                 write.check(&reply, told, &mut self.observations, &mut model.registry, world.now())?
             }
         };
-        self.counts.failed += u64::from(!succeeded);
-        let is_excused = match &sent.command {
-            Command::Read(read) => {
-                (read.check_restarts(&reply, *follower, world)?
-                    || (self.may_be_ahead.contains(follower)
-                        && read.is_refused_only_where_ahead(&reply, *follower, world)))
-                    && sent.must_succeed == Some(Promise::ReadsOutliveTheWan)
-            }
-            _ => false,
-        };
-        if let Some(promise) = sent.must_succeed.filter(|_| !succeeded && !is_excused) {
+        if !succeeded {
+            self.counts.failed += 1;
+        }
+        let mut is_excused = false;
+        if let Command::Read(read) = &sent.command {
+            // Promise 7 has two exceptions: a replica that is unproven, and a reader that is ahead of its region.
+            let is_exception = read.check_restarts(&reply, *follower, world)?
+                || (self.may_be_ahead.contains(follower)
+                    && read.is_refused_only_where_ahead(&reply, *follower, world));
+            is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
+        }
+        if !succeeded
+            && !is_excused
+            && let Some(promise) = sent.must_succeed
+        {
             violated!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.command_id);
         }
         self.kept_replies.entry(sent.command_id).and_modify(|kept_replies| *kept_replies = Some(reply));

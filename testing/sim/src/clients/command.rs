@@ -1,56 +1,64 @@
-//! What clients can ask, and its words.
+//! The commands that clients can send, and their encoding in RESP.
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key, Millis, TypeId};
+use liana_protocol::resp::CommandBuilder;
 
 use super::observations::User;
-use super::resp::Words;
 
-/// The link types, with the numbers that they get from being defined in the order of [`definitions`].
+/// The names of the link types, in order of id. The types get these ids from the order of [`definitions`].
 const NAMES: [&str; 5] = ["likes", "liked_by", "friend", "tag", "pin"];
+/// A link type whose inverse is [`LIKED_BY`].
 pub const LIKES: LinkType = LinkType { id: 1, inverse: Some(2) };
+/// The inverse of [`LIKES`].
 pub const LIKED_BY: LinkType = LinkType { id: 2, inverse: Some(1) };
+/// A link type that is its own inverse.
 pub const FRIEND: LinkType = LinkType { id: 3, inverse: Some(3) };
+/// A link type with no inverse.
 pub const TAG: LinkType = LinkType { id: 4, inverse: None };
+/// A second link type with no inverse, so that a [`TAG`] link can be retyped.
 pub const PIN: LinkType = LinkType { id: 5, inverse: None };
 
+/// What a read asks about one item. The fields are the arguments of the RESP command.
 #[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "docs/protocol.md describes each argument")]
 pub enum ReadQuery {
+    /// `OBJ.GET`
     Object,
+    /// `LINK.COUNT`
     Count,
-    Range {
-        offset: u64,
-        limit: u64,
-    },
-    TimeRange {
-        high: u64,
-        low: u64,
-        limit: u64,
-    },
-    Page {
-        time: u64,
-        id2: Id,
-        limit: u64,
-    },
-    /// Only a read of one item may ask for more than one.
+    /// `LINK.RANGE`
+    Range { offset: u64, limit: u64 },
+    /// `LINK.TIMERANGE`
+    TimeRange { high: u64, low: u64, limit: u64 },
+    /// `LINK.PAGE`
+    Page { time: u64, id2: Id, limit: u64 },
+    /// `LINK.GET`. Inside a `READ` of several items, it may name only one id.
     Links(Vec<Id>),
 }
 
+/// The consistency options of a read. The default is a read without options.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Options {
+    /// The user whose token is sent with `SESSION`.
     pub session: Option<User>,
+    /// The argument of `MAXAGE`.
     pub max_age: Option<Millis>,
+    /// Whether the read is `FRESH`.
     pub fresh: bool,
 }
 
-/// Several items go as one `READ`.
+/// One read command. A single item is sent as its own command, and several items as one `READ`.
 #[derive(Clone, Debug)]
 pub struct Read {
+    /// The items to read, each with its query.
     pub items: Vec<(Key, ReadQuery)>,
+    /// The options, which apply to every item.
     pub options: Options,
 }
 
+/// The writes that define the link types.
 pub fn definitions() -> impl Iterator<Item = Operation> {
     let define = |kind: LinkType| Operation::Define {
         name: name(kind.id).into(),
@@ -64,15 +72,16 @@ fn name(kind: TypeId) -> &'static str {
 }
 
 impl Read {
-    /// Asks for all of an item, with no options.
+    /// Reads a whole object or a whole list, with no options.
     pub fn whole(key: Key) -> Read {
         let query =
             if key.is_object() { ReadQuery::Object } else { ReadQuery::Range { offset: 0, limit: 10_000 } };
         Read { items: vec![(key, query)], options: Options::default() }
     }
 
-    pub(super) fn words(&self, token: Option<&str>) -> Words {
-        let (mut words, alone) = (Words::default(), self.items.len() == 1);
+    pub(super) fn words(&self, token: Option<&str>) -> CommandBuilder {
+        let mut words = CommandBuilder::default();
+        let alone = self.items.len() == 1;
         if !alone {
             words.data("READ");
         }
@@ -91,7 +100,9 @@ impl Read {
             if !key.is_object() {
                 words.data(name(key.kind));
             }
-            numbers.into_iter().for_each(|number| _ = words.word(number));
+            for number in numbers {
+                words.word(number);
+            }
         }
         words.option("SESSION", token).option("MAXAGE", self.options.max_age);
         if self.options.fresh {
@@ -101,12 +112,12 @@ impl Read {
     }
 }
 
-pub(super) fn words_of_write(operation: &Operation) -> Words {
-    let mut words = Words::default();
+pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
+    let mut words = CommandBuilder::default();
     match operation {
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
         Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
-            unreachable!("no simulated client asks for one")
+            unreachable!("the operator sends these as admin commands")
         }
         Operation::Define { name, inverse } => {
             words.data("LINK.DEFINE").data(name).option("INVERSE", inverse.as_ref())

@@ -1,47 +1,52 @@
-//! One connection to a follower, and the commands that wait on it.
+//! One client connection to a follower, which matches replies with the commands that wait for them.
 
 use std::collections::VecDeque;
 
 use liana_model::NodeId;
+use liana_protocol::resp::Value as Reply;
 
 use super::reads::{ConnectionVersions, SentRead};
-use super::resp::Reply;
 use super::tickets::PartialReply;
 use super::writes::{SentWrite, WriteOrder};
 use crate::time::{Micros, SECOND};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
+/// Every command must get a reply within this time, whatever the faults.
 const ANSWER_WITHIN: Micros = 5 * SECOND;
 
-/// Names a command that was sent.
+/// Identifies a command that was sent, so that its reply can be asked for.
 pub type CommandId = u64;
 
 pub enum Command {
     Read(SentRead),
     Write(SentWrite),
-    /// Either command by which a connection comes to take tickets. No fault excuses an error.
+    /// `HELLO 3` or `CLIENT TICKETS`. No fault excuses an error.
     Handshake,
-    /// An operator's. It names no item, so there is nothing to check.
+    /// An operator's command. It names no item, so its reply is not checked.
     Admin,
 }
 
+/// A command that has not been answered in full.
 pub struct Sent {
     pub command_id: CommandId,
     pub command: Command,
-    /// When it was sent, or its follower was last seen to be hindered.
+    /// When its five seconds began: when it was sent, or when its follower was last seen to be paused or
+    /// slow.
     pub since: Micros,
-    /// The promise that a failure would break.
+    /// The promise that a refusal would break, or `None` if the command may fail.
     pub must_succeed: Option<Promise>,
 }
 
 pub struct Connection {
     pub follower: NodeId,
+    /// The follower's incarnation when the connection was opened.
     incarnation: u32,
+    /// The commands that have no reply yet, oldest first.
     pub waiting: VecDeque<Sent>,
-    /// Those that have a reply, but not yet the answers to its tickets.
+    /// The commands that have a reply which has not been checked, usually because it still holds tickets.
     partial: Vec<(Sent, PartialReply)>,
-    /// The start of a reply, whose end is still to come.
+    /// The start of a reply whose end has not arrived.
     pub input: Vec<u8>,
     pub versions: ConnectionVersions,
     pub write_order: WriteOrder,
@@ -49,15 +54,14 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(follower: NodeId, world: &World) -> Connection {
-        let (waiting, partial, input, versions, write_order) = Default::default();
         Connection {
             follower,
             incarnation: world.incarnation(follower),
-            waiting,
-            partial,
-            input,
-            versions,
-            write_order,
+            waiting: VecDeque::new(),
+            partial: Vec::new(),
+            input: Vec::new(),
+            versions: ConnectionVersions::default(),
+            write_order: WriteOrder::default(),
         }
     }
 
@@ -65,12 +69,12 @@ impl Connection {
         self.waiting.is_empty() && self.partial.is_empty()
     }
 
-    /// Oldest first.
+    /// The commands that have not been answered in full, oldest first.
     pub fn unanswered(&mut self) -> impl Iterator<Item = &mut Sent> {
         self.partial.iter_mut().map(|(sent, _)| sent).chain(&mut self.waiting)
     }
 
-    /// Takes a reply or a push.
+    /// Matches a reply with the oldest waiting command, or a push with the ticket that it answers.
     pub fn receive(&mut self, reply: Reply) -> Checked {
         if let Reply::Push(parts) = &reply
             && let [_, ticket, answer] = &parts[..]
@@ -87,7 +91,8 @@ impl Connection {
         Ok(())
     }
 
-    /// A command that has its whole reply. None passes an unanswered write, which may be owed to it.
+    /// Takes a command whose reply is complete. No command is checked before an earlier write, because a read
+    /// may be required to see that write.
     pub fn next_to_check(&mut self) -> Option<(Sent, Reply)> {
         for (place, (sent, reply)) in self.partial.iter_mut().enumerate() {
             if let Command::Read(read) = &mut sent.command {
@@ -110,7 +115,8 @@ impl Connection {
 
 impl Sent {
     pub fn check_deadline(&self, follower: NodeId, world: &World) -> Checked {
-        let (command_id, waited) = (self.command_id, world.now() - self.since);
+        let command_id = self.command_id;
+        let waited = world.now() - self.since;
         check!(
             waited <= ANSWER_WITHIN,
             Promise::Answers,

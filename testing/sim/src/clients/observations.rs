@@ -1,14 +1,16 @@
-//! What clients have been told, and so what later reads owe them.
+//! What the clients as a whole have been told, and therefore what their later reads must show.
 
 use liana_model::{Key, Map, Version};
 
 use crate::time::Micros;
 
-/// Somebody who carries a session token from follower to follower.
+/// A user, who carries one session token from follower to follower. Users are numbered from 0.
 pub type User = usize;
+/// How many users there are.
 pub const USERS: usize = 3;
 
-/// The least version of each item that a reader may be shown. A deleted object's is that of the delete.
+/// The lowest version of each item that a reader may be shown. For a deleted object, that is the version of
+/// the delete.
 #[derive(Default)]
 pub struct MinVersions(Map<Key, Version>);
 
@@ -24,21 +26,24 @@ impl MinVersions {
     }
 }
 
+/// One user's tokens, and the versions of that user's acknowledged writes.
 #[derive(Default)]
 pub struct Session {
-    /// The tokens that no later one is known to cover, each with its number.
+    /// The tokens that no later token is known to cover, each with its serial number.
     tokens: Vec<(u64, String)>,
+    /// How many tokens the session has received.
     received: u64,
     pub min_versions: MinVersions,
 }
 
 impl Session {
-    /// The joined token, and the number of the last one in it.
+    /// The tokens joined into one, and the serial number of the newest.
     pub fn token(&self) -> (String, u64) {
         (self.tokens.iter().map(|(_, token)| token.as_str()).collect::<Vec<_>>().join("."), self.received)
     }
 
-    /// `covers` is the number of the last token that went with the write.
+    /// Adds the token from an acknowledgment. That token replaces the tokens that went with the write, whose
+    /// serial numbers go up to `covers`.
     pub fn receive(&mut self, token: String, covers: u64) {
         self.received += 1;
         self.tokens.retain(|&(number, _)| number > covers);
@@ -46,27 +51,29 @@ impl Session {
     }
 }
 
+/// What has been acknowledged or shown to any client.
 #[derive(Default)]
 pub struct Observations {
     pub sessions: [Session; USERS],
-    /// What has been acknowledged to anyone, or shown by a `FRESH` read.
+    /// The versions that have been acknowledged to any client, or shown by any `FRESH` read.
     pub fresh: MinVersions,
-    /// When each version of an item was acknowledged.
+    /// When each version of each item was acknowledged, for checking `MAXAGE`.
     acknowledged: Map<Key, Vec<(Micros, Version)>>,
-    /// The items of the last write acknowledged.
+    /// The items of the most recently acknowledged write.
     pub latest: Vec<(Key, Version)>,
 }
 
 impl Observations {
     pub fn acknowledge(&mut self, items: &[(Key, Version)], now: Micros) {
         self.fresh.raise(items);
-        items
-            .iter()
-            .for_each(|&(key, version)| self.acknowledged.entry(key).or_default().push((now, version)));
+        for &(key, version) in items {
+            self.acknowledged.entry(key).or_default().push((now, version));
+        }
         self.latest = items.to_vec();
     }
 
-    /// These items were lost, so reads owe them nothing. The sessions keep their tokens, which must still work.
+    /// Forgets the items that a recovery may have lost. The sessions keep their tokens, which must still
+    /// work.
     pub fn forget(&mut self, is_lost: impl Fn(Key) -> bool) {
         for min_versions in
             self.sessions.iter_mut().map(|session| &mut session.min_versions).chain([&mut self.fresh])
@@ -76,6 +83,7 @@ impl Observations {
         self.acknowledged.retain(|&key, _| !is_lost(key));
     }
 
+    /// The item's highest version that was acknowledged before `time`.
     pub fn acknowledged_before(&self, key: Key, time: Micros) -> Version {
         let earlier = self.acknowledged.get(&key).into_iter().flatten().take_while(|(at, _)| *at < time);
         earlier.map(|&(_, version)| version).max().unwrap_or(0)

@@ -1,38 +1,41 @@
-//! Holds the reply to a read against the history.
+//! Checks the reply to a read against the model.
 
 use liana_model::{Key, NodeId, ShardId, Version};
+use liana_protocol::resp::Value as Reply;
 
 use super::command::{Options, Read, ReadQuery};
 use super::observations::{MinVersions, Observations};
-use super::resp::Reply;
 use crate::history::{Items, Link, Model, State, Value};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
-/// The contract allows one write in a hundred to take longer. With no fault, none has cause to.
+/// With no fault, every write must be visible everywhere within this time. That is stricter than promise 4,
+/// which lets one write in a hundred take longer.
 const VISIBLE_WITHIN: Micros = SECOND;
 
+/// A read that is waiting for its reply, with what the reply must satisfy.
 pub struct SentRead {
     pub read: Read,
-    /// For each item, the least version that it may show, and the promise that says so.
+    /// For each item, the lowest version that the reply may show, and the promise that demands it.
     min_versions: Vec<(Version, Promise)>,
+    /// Whether `min_versions` includes the connection's own earlier writes yet.
     knows_own_writes: bool,
     sent_at: Micros,
     /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when it was sent.
     pub unproven: Vec<ShardId>,
 }
 
-/// What a connection has been told.
+/// The versions that one connection has been told of, below which its later reads must not go.
 #[derive(Default)]
 pub struct ConnectionVersions {
-    /// By its writes without `SESSION`.
+    /// From the acknowledgments of its writes without `SESSION` (promise 2).
     pub written: MinVersions,
-    /// By its reads without options.
+    /// From the replies to its reads without options (promise 8).
     pub seen: MinVersions,
 }
 
-/// The moment at which a read is sent.
+/// When a read is sent, and whether the cluster must have converged by then.
 pub struct SendTime {
     pub now: Micros,
     pub converged: bool,
@@ -46,17 +49,23 @@ impl SentRead {
         observations: &Observations,
         model: &Model,
     ) -> SentRead {
-        let Options { session, fresh, .. } = read.options;
         let min_version = |&(key, _): &(Key, ReadQuery)| {
-            let settled = |state: &State| state.committed_at <= send_time.now.saturating_sub(VISIBLE_WITHIN);
-            let min_versions = [
-                session.map(|user| (observations.sessions[user].min_versions.of(key), Promise::OwnWrites)),
-                fresh.then(|| (observations.fresh.of(key), Promise::Fresh)),
-                (read.options == Options::default()).then(|| (versions.seen.of(key), Promise::NoGoingBack)),
-                (send_time.converged && !model.data_loss.excused.contains(&model.shard_of(key)))
-                    .then(|| (model.items.last_where(key, settled).version, Promise::Convergence)),
-            ];
-            min_versions.into_iter().flatten().max().unwrap_or((0, Promise::OneOrder))
+            let mut bounds = Vec::new();
+            if let Some(user) = read.options.session {
+                bounds.push((observations.sessions[user].min_versions.of(key), Promise::OwnWrites));
+            }
+            if read.options.fresh {
+                bounds.push((observations.fresh.of(key), Promise::Fresh));
+            }
+            if read.options == Options::default() {
+                bounds.push((versions.seen.of(key), Promise::NoGoingBack));
+            }
+            if send_time.converged && !model.data_loss.excused.contains(&model.shard_of(key)) {
+                let is_visible =
+                    |state: &State| state.committed_at <= send_time.now.saturating_sub(VISIBLE_WITHIN);
+                bounds.push((model.items.last_where(key, is_visible).version, Promise::Convergence));
+            }
+            bounds.into_iter().max().unwrap_or((0, Promise::OneOrder))
         };
         SentRead {
             min_versions: read.items.iter().map(min_version).collect(),
@@ -67,17 +76,26 @@ impl SentRead {
         }
     }
 
-    /// The first call counts. It must come when the writes pipelined before it have had their replies, and no later one has.
+    /// Raises the minimum versions to the connection's own writes. Only the first call has an effect. That
+    /// call must come after the writes pipelined before this read have been checked, and before any later
+    /// write has.
     pub fn note_own_writes(&mut self, versions: &ConnectionVersions) {
-        if !std::mem::replace(&mut self.knows_own_writes, true) && self.read.options.session.is_none() {
+        if self.knows_own_writes {
+            return;
+        }
+        self.knows_own_writes = true;
+        if self.read.options.session.is_none() {
             for ((key, _), min_version) in self.read.items.iter().zip(&mut self.min_versions) {
                 *min_version = (versions.written.of(*key), Promise::OwnWrites).max(*min_version);
             }
         }
     }
 
-    /// Returns whether every item was answered. `skew` is the most that clocks have disagreed by now, since one
-    /// may have jumped while the read was on its way.
+    /// Checks each answer in the reply, and records the versions that it shows. Returns whether every item
+    /// was answered.
+    ///
+    /// `skew` is the most that the clocks have disagreed by now, and not by the time of sending, because a
+    /// clock may have jumped while the read was on its way.
     pub fn check(
         &self,
         reply: &Reply,
@@ -87,9 +105,9 @@ impl SentRead {
         model: &Model,
     ) -> Checked<bool> {
         let Read { items, options } = &self.read;
-        let whole = items.len() == 1 || reply.code().is_some();
-        let replies = if whole { std::slice::from_ref(reply) } else { reply.parts() };
-        check!(whole || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
+        let is_single = self.is_single(reply);
+        let replies = if is_single { std::slice::from_ref(reply) } else { reply.parts() };
+        check!(is_single || replies.len() == items.len(), Promise::Answers, "{items:?} got {reply:?}");
         let mut shown: Vec<(Key, Version)> = Vec::new();
         for (((key, query), &min_version), reply) in items.iter().zip(&self.min_versions).zip(replies) {
             if let Some(code) = reply.code() {
@@ -122,17 +140,17 @@ impl SentRead {
         Ok(shown.len() == items.len())
     }
 
-    /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a version which
-    /// no replica in the region has reached. Promises 2 and 8 forbid an answer from those.
+    /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a
+    /// version which no replica in the region has reached. Promises 2 and 8 forbid an answer from select
+    /// replicas.
     pub fn is_refused_only_where_ahead(&self, reply: &Reply, follower: NodeId, world: &World) -> bool {
-        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
         let region = world.region(world.topology().region_of(follower));
         self.read.items.iter().zip(&self.min_versions).enumerate().all(
             |(place, ((key, _), &(min_version, _)))| {
                 let shard = world.topology().shard_of(key.id);
                 let replicas = region.iter().filter_map(|&node| world.store(node)?.replica(shard));
                 let newest = replicas.map(|replica| replica.watermark().version).max();
-                let code = if is_whole { reply.code() } else { reply.parts()[place].code() };
+                let code = self.error_code(reply, place);
                 code.is_none_or(|code| {
                     code == "UNAVAILABLE" && newest.is_some_and(|newest| newest < min_version)
                 })
@@ -140,14 +158,13 @@ impl SentRead {
         )
     }
 
-    /// Demands a refusal of each item that only a restarted replica could have answered. Returns whether there are no
-    /// other refusals than those for which the region has had to wait for such a replica.
+    /// Demands that each item was refused if only an unproven replica could have answered it. Returns whether
+    /// every refusal is excused, because the region had only unproven replicas of the item's shard.
     pub fn check_restarts(&self, reply: &Reply, follower: NodeId, world: &World) -> Checked<bool> {
-        let is_whole = self.read.items.len() == 1 || reply.code().is_some();
         let mut is_excused = true;
         for (place, (key, _)) in self.read.items.iter().enumerate() {
             let shard = world.topology().shard_of(key.id);
-            match if is_whole { reply.code() } else { reply.parts()[place].code() } {
+            match self.error_code(reply, place) {
                 None => check!(
                     world.has_heard_from_caught_up_replica(follower, shard),
                     Promise::CatchesUpFirst,
@@ -162,9 +179,19 @@ impl SentRead {
         }
         Ok(is_excused)
     }
+
+    /// Whether the reply is one answer or one error, and not an array with an element for each item.
+    fn is_single(&self, reply: &Reply) -> bool {
+        self.read.items.len() == 1 || reply.code().is_some()
+    }
+
+    fn error_code<'a>(&self, reply: &'a Reply, item: usize) -> Option<&'a str> {
+        if self.is_single(reply) { reply.code() } else { reply.parts()[item].code() }
+    }
 }
 
-/// Returns `None` for a reply that is not of the shard's present history, while a loss allows that.
+/// Like [`identify`], but returns `None` for an answer from a fork or a former history, while
+/// [`DataLoss`](crate::history::DataLoss) allows such answers.
 fn identify_despite_loss(
     key: Key,
     query: &ReadQuery,
@@ -172,7 +199,8 @@ fn identify_despite_loss(
     min_version: (Version, Promise),
     model: &Model,
 ) -> Checked<Option<Version>> {
-    let (shard, data_loss) = (model.shard_of(key), &model.data_loss);
+    let shard = model.shard_of(key);
+    let data_loss = &model.data_loss;
     check!(!data_loss.refusing.contains(&shard), Promise::NoSilentLoss, "{key:?} is lost, but got {reply:?}");
     let shows = |items| identify(key, query, reply, (0, Promise::OneOrder), items, model).is_ok();
     let is_former = || model.former.iter().any(|((of, _), items)| *of == shard && shows(items));
@@ -183,7 +211,8 @@ fn identify_despite_loss(
     }
 }
 
-/// Finds the state that the reply shows. Nil could be any absence, so it is taken for the first one allowed.
+/// Finds the state that the reply shows, checks the reply against that state, and returns its version. Nil
+/// carries no version, so it is taken for the earliest absence that the minimum version allows.
 fn identify(
     key: Key,
     query: &ReadQuery,
@@ -213,10 +242,12 @@ fn identify(
     Ok(state.version)
 }
 
+/// The reply that the query must get when the item is in this state.
 fn answer(query: &ReadQuery, state: &State, model: &Model) -> Reply {
-    let (version, links) = (Reply::Integer(state.version), state.links());
+    let version = Reply::Integer(state.version);
+    let links = state.links();
     let count = Reply::Integer(links.len() as u64);
-    let those = |wanted: &dyn Fn(&Link) -> bool, offset: u64, limit: u64| {
+    let select = |wanted: &dyn Fn(&Link) -> bool, offset: u64, limit: u64| {
         let show = |link: &Link| {
             let data = Reply::Bulk(model.registry.link_data(link.data).to_vec());
             Reply::Array(vec![Reply::Integer(link.id2), Reply::Integer(link.time), data])
@@ -230,14 +261,14 @@ fn answer(query: &ReadQuery, state: &State, model: &Model) -> Reply {
         }
         (ReadQuery::Object, _) => return Reply::Nil,
         (ReadQuery::Count, _) => return Reply::Array(vec![version, count]),
-        (&ReadQuery::Range { offset, limit }, _) => those(&|_| true, offset, limit),
+        (&ReadQuery::Range { offset, limit }, _) => select(&|_| true, offset, limit),
         (&ReadQuery::TimeRange { high, low, limit }, _) => {
-            those(&|link| (low..=high).contains(&link.time), 0, limit)
+            select(&|link| (low..=high).contains(&link.time), 0, limit)
         }
         (&ReadQuery::Page { time, id2, limit }, _) => {
-            those(&|link| (link.time, link.id2) < (time, id2), 0, limit)
+            select(&|link| (link.time, link.id2) < (time, id2), 0, limit)
         }
-        (ReadQuery::Links(ids), _) => those(&|link| ids.contains(&link.id2), 0, u64::MAX),
+        (ReadQuery::Links(ids), _) => select(&|link| ids.contains(&link.id2), 0, u64::MAX),
     };
     Reply::Array(vec![version, count, links])
 }

@@ -1,16 +1,19 @@
-//! Replies in which some items are tickets, until the pushes that answer those have come.
+//! Assembles a reply that was sent with tickets.
+//!
+//! A follower may send a ticket, which is an integer, in place of an item's answer. The answer follows later
+//! in a push that names the ticket.
 
-use super::resp::Reply;
+use liana_protocol::resp::Value as Reply;
 
-/// A reply, as the answers to its items.
+/// A reply, split into the answers to its items. Some of the answers may still be tickets.
 pub struct PartialReply {
     items: Vec<Reply>,
-    /// A lone item's answer is not in an array.
+    /// Whether the reply is one value, and not an array of answers.
     is_lone: bool,
 }
 
 impl PartialReply {
-    /// `items` is how many the command named.
+    /// `items` is the number of items that the command named.
     pub fn new(reply: Reply, items: usize) -> PartialReply {
         match reply {
             Reply::Array(answers) if items > 1 => PartialReply { items: answers, is_lone: false },
@@ -18,9 +21,11 @@ impl PartialReply {
         }
     }
 
-    /// Returns whether it held the ticket.
+    /// Replaces the ticket with its answer. Returns false if this reply does not hold the ticket.
     pub fn fill_in(&mut self, ticket: &Reply, answer: &Reply) -> bool {
-        self.items.iter_mut().find(|held| *held == ticket).map(|held| *held = answer.clone()).is_some()
+        let Some(item) = self.items.iter_mut().find(|item| *item == ticket) else { return false };
+        *item = answer.clone();
+        true
     }
 
     pub fn is_whole(&self) -> bool {

@@ -1,29 +1,36 @@
-//! Holds the reply to a write against the history.
+//! Checks the reply to a write against the model.
 
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::{Id, Key, Map};
+use liana_protocol::resp::Value as Reply;
 
 use super::observations::{MinVersions, Observations, User};
-use super::resp::Reply;
 use crate::history::{Effect, Model, WriteId, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, check, violated};
 
+/// The protocol promises that no token in a reply is longer.
+const MAX_TOKEN_BYTES: usize = 1024;
+
+/// One attempt at a write, which is waiting for its reply.
 pub struct SentWrite {
     pub id: WriteId,
-    /// Whose token went with it, and the number of the last one joined in that.
+    /// The user whose token went with the write, and the serial number of the newest token that was joined
+    /// into it.
     pub session: Option<(User, u64)>,
 }
 
-/// For each object or link, where in the order a connection's last acknowledged write to it took effect.
+/// For each object or link, the [`Effect::order`] of one connection's last acknowledged write to it.
 #[derive(Default)]
 pub struct WriteOrder(Map<(Key, Id), u64>);
 
 impl SentWrite {
-    /// Whether the write may have reached a shard that has forked. Fails if a lost shard has decided the write.
+    /// Whether the write may have reached a shard that has forked, so that the model does not know its
+    /// effect. Fails if a shard that must refuse has decided the write.
     pub fn is_uncheckable(&self, reply: &Reply, topology: &Topology, model: &Model) -> Checked<bool> {
-        let (id, data_loss) = (self.id, &model.data_loss);
+        let id = self.id;
+        let data_loss = &model.data_loss;
         let Some((near, far)) = topology.shards_for(&model.registry.writes[id].operation) else {
             return Ok(!data_loss.forked.is_empty());
         };
@@ -37,7 +44,8 @@ impl SentWrite {
         Ok(shards().any(|shard| data_loss.forked.contains_key(&shard)))
     }
 
-    /// Returns whether the write got a verdict: an acknowledgment, or a conflict.
+    /// Checks the reply, and records what it acknowledges. Returns whether the write was decided, by an
+    /// acknowledgment or a conflict.
     pub fn check(
         &self,
         reply: &Reply,
@@ -46,7 +54,8 @@ impl SentWrite {
         registry: &mut WriteRegistry,
         now: Micros,
     ) -> Checked<bool> {
-        let (id, write) = (self.id, &registry.writes[self.id]);
+        let id = self.id;
+        let write = &registry.writes[id];
         match reply.code() {
             None => {}
             Some("UNKNOWN") => return Ok(false),
@@ -68,13 +77,15 @@ impl SentWrite {
         let promise = if write.sent > 1 { Promise::Once } else { Promise::OneOrder };
         let token = match reply.parts() {
             [Reply::Integer(result), Reply::Integer(version), Reply::Bulk(token)]
-                if (*result, *version) == (effect.result, effect.version) && token.len() <= 1024 =>
+                if (*result, *version) == (effect.result, effect.version)
+                    && token.len() <= MAX_TOKEN_BYTES =>
             {
                 String::from_utf8_lossy(token).into_owned()
             }
             _ => violated!(promise, "write {id} had {effect:?}, but got {reply:?}"),
         };
-        // A retry on another connection may have overtaken this attempt.
+        // The order of a retried write proves nothing, because an attempt on another connection may have
+        // taken effect.
         if write.sent == 1 {
             write_order.check(id, &write.operation, effect)?;
         }

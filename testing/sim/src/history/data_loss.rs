@@ -1,29 +1,32 @@
-//! How the checks change for a shard that has suffered more than promise 1 covers.
+//! How the checks change for a shard that has lost more data than promise 1 covers.
 //!
-//! Every check stays in force through a loss of which the voters know, with one exception for each of two periods.
+//! If the voters know of the loss, every check stays in force. There are two exceptions.
 //!
-//! - Voters that go back to old disks cannot know it. Until a learner or a follower tells them, they may commit
-//!   other entries than the true ones. The shard has then *forked*, and no answer of it can be judged. A scenario
-//!   must allow that beforehand, and must later demand that the shard refuses.
-//! - After a recovery, a follower may show the former history until it hears of the new one.
+//! - Voters that go back to old disks cannot know it. Until a learner or a follower tells them, they may
+//!   commit other entries than the true ones. The shard has then *forked*, and none of its answers can be
+//!   checked. A scenario must allow the fork beforehand, and must later demand that the shard refuses to
+//!   serve.
+//! - After a recovery, a follower may show the former history until it learns of the new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::ShardId;
 
+/// The shards for which a check is relaxed or added. All of the sets are empty in a cluster that has lost
+/// nothing.
 #[derive(Default)]
 pub struct DataLoss {
     /// Reads of these shards may be refused or stale, even while the other shards must serve.
     pub excused: BTreeSet<ShardId>,
     /// Every command on these shards must be refused.
     pub refusing: BTreeSet<ShardId>,
-    /// So many of these shards' voters have old disks that the shards may fork.
+    /// These shards are allowed to fork, because too many of their voters have old disks.
     pub may_fork: BTreeSet<ShardId>,
     /// The shards that have forked, each with the index of an entry that it has lost.
     pub forked: BTreeMap<ShardId, u64>,
-    /// Reads of these shards may still show a former history.
+    /// These shards have just been recovered, so their reads may still show a former history.
     pub recovering: BTreeSet<ShardId>,
-    /// Those of them whose former histories include a fork.
+    /// The shards in `recovering` that had forked before their recovery.
     pub recovering_from_fork: BTreeSet<ShardId>,
 }
 

@@ -8,79 +8,100 @@ use liana_model::{Id, Key, Version};
 
 use crate::time::Micros;
 
+/// The index of a write in the [`WriteRegistry`](super::WriteRegistry).
 pub type WriteId = usize;
 
+/// One link in a list of the model.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link {
+    /// The link's time, by which its list is ordered.
     pub time: u64,
+    /// The id to which the link points.
     pub id2: Id,
-    /// The write that gave it its data.
+    /// The write that holds the link's data. An id keeps the many copies of each list small.
     pub data: WriteId,
 }
 
+/// The contents of an item at one version.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     /// An absent object, or a list that was never written.
     Nothing,
+    /// An object that exists.
     Object {
+        /// The object's type.
         kind: String,
+        /// The object's bytes.
         data: Bytes,
     },
+    /// A list's links, newest first. The list is empty if they have all been deleted.
     List(Vec<Link>),
 }
 
+/// One state that an item has had.
 #[derive(Clone, Debug)]
 pub struct State {
+    /// The version of the write that made this state, or 0 before the first write.
     pub version: Version,
+    /// When the first replica applied that write.
     pub committed_at: Micros,
+    /// What a read at this version must show.
     pub value: Value,
 }
 
+/// The states of an item that has never been written.
 static UNWRITTEN: [State; 1] = [State { version: 0, committed_at: 0, value: Value::Nothing }];
 
+/// Every state of every item that has been written.
 #[derive(Default)]
 pub struct Items(BTreeMap<Key, Vec<State>>);
 
 impl State {
+    /// The links of a list, or none if the item is an object or has never been written.
     pub fn links(&self) -> &[Link] {
         if let Value::List(links) = &self.value { links } else { &[] }
     }
 }
 
 impl Items {
+    /// The keys of the items that have been written, in order.
     pub fn keys(&self) -> impl Iterator<Item = Key> + '_ {
         self.0.keys().copied()
     }
 
-    /// Oldest first. There is always one.
+    /// The item's states, oldest first. The first is always the unwritten state, at version 0.
     pub fn states(&self, key: Key) -> &[State] {
         self.0.get(&key).map_or(&UNWRITTEN, Vec::as_slice)
     }
 
+    /// The item's state after the last committed write.
     pub fn latest(&self, key: Key) -> &State {
         self.last_where(key, |_| true)
     }
 
-    /// `reached` must hold for the first state, and for no state after one for which it fails.
+    /// Finds the newest state for which `reached` holds, by binary search. `reached` must hold for the first
+    /// state, and once it fails it must fail for every later state.
     pub fn last_where(&self, key: Key, reached: impl Fn(&State) -> bool) -> &State {
         let states = self.states(key);
         &states[states.partition_point(reached) - 1]
     }
 
-    /// Takes out the items for which `is_wanted` is true.
-    pub fn split_off(&mut self, is_wanted: impl Fn(Key) -> bool) -> Items {
+    /// Removes and returns the items for which `is_wanted` is true.
+    pub(super) fn split_off(&mut self, is_wanted: impl Fn(Key) -> bool) -> Items {
         let (taken, kept) = std::mem::take(&mut self.0).into_iter().partition(|(key, _)| is_wanted(*key));
         self.0 = kept;
         Items(taken)
     }
 
-    pub fn set(&mut self, key: Key, version: Version, value: Value, now: Micros) {
+    /// Appends a state to the item.
+    pub(super) fn set(&mut self, key: Key, version: Version, value: Value, now: Micros) {
         let state = State { version, committed_at: now, value };
         self.0.entry(key).or_insert_with(|| UNWRITTEN.to_vec()).push(state);
     }
 
-    /// Puts the link to `id2` in the list, or takes it out.
-    pub fn set_link(&mut self, list: Key, id2: Id, link: Option<Link>, version: Version, now: Micros) {
+    /// Appends a state in which the list's link to `id2` is replaced by `link`, or is removed if that is
+    /// `None`.
+    pub(super) fn set_link(&mut self, list: Key, id2: Id, link: Option<Link>, version: Version, now: Micros) {
         let mut links = self.latest(list).links().to_vec();
         links.retain(|link| link.id2 != id2);
         links.extend(link);

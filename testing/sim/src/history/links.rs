@@ -1,4 +1,8 @@
-//! The model's links. It keeps its own inverse writes, and takes from the log only when they are done.
+//! How the model executes writes to links.
+//!
+//! A link with an inverse is in two lists, which may be on different shards. The *near* shard orders the
+//! write and edits its own lists. The *far* shard is sent an inverse write. The model works out that inverse
+//! write for itself, and takes from the far shard's log only the moment at which it is applied.
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit};
@@ -12,11 +16,13 @@ use super::registry::Effect;
 use crate::violation::{Checked, Promise, check};
 
 impl Model {
-    /// Whether every link with an inverse is in both of its lists, or in neither.
+    /// Whether every inverse write has been applied, so that every link agrees with its inverse.
     pub fn outboxes_are_empty(&self) -> bool {
         self.outbox.values().all(|outbox| outbox.done.max(outbox.excused) >= outbox.last)
     }
 
+    /// Executes a write on the near shard, and puts its inverse in the outbox for the `far` shard, if it has
+    /// one.
     pub(super) fn edit_link(
         &mut self,
         write: WriteId,
@@ -25,11 +31,12 @@ impl Model {
         (id1, kind, id2): (Id, LinkType, Id),
         edit: LinkEdit,
     ) -> Effect {
-        // The shard that orders the write decides by its own lists. Only a loss can make two lists disagree.
+        // The near shard decides by its own lists. A list and its inverse disagree only after data was lost.
         let is_near = |edit: &ListEdit| self.topology.shard_of(edit.list.id) == shard;
         let present: Vec<_> =
             list_edits((id1, kind, id2), None).filter(is_near).map(|edit| self.find_link(&edit)).collect();
-        let (old, found) = (present[0], present.iter().any(Option::is_some));
+        let old = present[0];
+        let found = present.iter().any(Option::is_some);
         let (result, values) = match edit {
             LinkEdit::Add { time, .. } => {
                 let time = time.unwrap_or(self.shards[usize::from(shard)].wall_us / 1000);
@@ -38,31 +45,28 @@ impl Model {
             LinkEdit::Retype(new) if old.is_some() => (true, vec![(kind, None), (new, old)]),
             LinkEdit::Delete | LinkEdit::Retype(_) => (found, vec![(kind, None)]),
         };
-        let list_edits = values.into_iter().flat_map(|(kind, link)| list_edits((id1, kind, id2), link));
-        let (near, mut far_edits): (Vec<_>, Vec<_>) = list_edits.partition(is_near);
+        let edits = values.into_iter().flat_map(|(kind, link)| list_edits((id1, kind, id2), link));
+        let (near_edits, mut far_edits): (Vec<_>, Vec<_>) = edits.partition(is_near);
         for edit in &mut far_edits {
             edit.applies = edit.link.is_some() || found;
         }
-        let (named, version) = (Key::list(id1, kind.id), self.next_version(shard));
+        let named = Key::list(id1, kind.id);
+        let version = self.next_version(shard);
         let mut effect = Effect { result: result.into(), pending: far.is_some(), ..Effect::default() };
-        self.apply_edits(&near, named, version, &mut effect);
+        self.apply_edits(&near_edits, named, version, &mut effect);
         if let Some(far) = far {
             self.enqueue_inverse(shard, far, Some((write, named, far_edits)));
         }
         effect
     }
 
-    pub(super) fn enqueue_empty_inverse(&mut self, from: ShardId, to: ShardId) {
-        self.enqueue_inverse(from, to, None);
-    }
-
-    fn enqueue_inverse(&mut self, from: ShardId, to: ShardId, pending: Pending) {
+    pub(super) fn enqueue_inverse(&mut self, from: ShardId, to: ShardId, pending: Pending) {
         let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
         self.outbox.entry((from, to)).or_default().issue(pending, last_sequence);
     }
 
-    /// The shard `to` has committed the inverse writes `sent`, numbered from `first`. Their sender believes that
-    /// all up to `confirmed` are done.
+    /// Executes a batch of inverse writes that the shard `to` has committed. They are numbered from `first`,
+    /// and their source believes that all of those up to `confirmed` have been applied.
     pub(super) fn apply_inverse_writes(
         &mut self,
         (from, to): (ShardId, ShardId),
@@ -70,14 +74,14 @@ impl Model {
         sent: Vec<InverseWrite>,
     ) -> Checked {
         let outbox = self.outbox.entry((from, to)).or_default();
+        let base = outbox.base;
         check!(
-            (first..)
-                .take(sent.len())
-                .all(|number| number <= outbox.base || outbox.issued.contains_key(&number)),
+            (first..).take(sent.len()).all(|number| number <= base || outbox.issued.contains_key(&number)),
             Promise::Inverses,
             "shard {to} was sent an inverse write that shard {from} never committed"
         );
-        let (done, base) = (outbox.done.max(confirmed.min(outbox.skippable())), outbox.base);
+        let done = outbox.done.max(confirmed.min(outbox.skippable()));
+        // An earlier batch is missing, so the destination must ignore this one.
         if first > done + 1 {
             return Ok(());
         }
@@ -93,17 +97,17 @@ impl Model {
             let version = self.next_version(to);
             if number <= base {
                 self.apply_logged(logged, version)?;
-            } else if let Some((write, named, list_edits)) = self.outbox[&(from, to)].issued[&number].clone()
-            {
-                let mut effect =
-                    self.registry.writes[write].effect.take().expect("it issued the inverse write");
-                self.apply_edits(&list_edits, named, version, &mut effect);
+            } else if let Some((write, named, edits)) = self.outbox[&(from, to)].issued[&number].clone() {
+                let effect = self.registry.writes[write].effect.take();
+                let mut effect = effect.expect("a write with an inverse has taken effect");
+                self.apply_edits(&edits, named, version, &mut effect);
                 self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
             }
         }
         Ok(())
     }
 
+    /// Executes an inverse write as the log gives it, because the model never saw it issued.
     fn apply_logged(&mut self, logged: InverseWrite, version: Version) -> Checked {
         for LinkAssignment { list, id2, value } in logged.assignments {
             let link = value.map(|(time, data)| self.registry.link(time, id2, &data)).transpose()?;
@@ -121,6 +125,8 @@ impl Model {
         self.items.latest(edit.list).links().iter().find(|link| link.id2 == edit.id2).copied()
     }
 
+    /// Edits the lists, and records their versions in `effect`. `named` is the list that the client's command
+    /// named.
     fn apply_edits(&mut self, list_edits: &[ListEdit], named: Key, version: Version, effect: &mut Effect) {
         for edit @ &ListEdit { list, id2, link, applies } in list_edits {
             if applies && link.or(self.find_link(edit)).is_some() {
@@ -135,10 +141,11 @@ impl Model {
     }
 }
 
-/// Sets the link in its own list and, if that is another one, in the inverse list.
+/// The edits that set the link in its own list, and in its inverse list if that is a different list.
 fn list_edits((id1, kind, id2): (Id, LinkType, Id), link: Option<Link>) -> impl Iterator<Item = ListEdit> {
-    let back = kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&back| back != (id1, kind.id, id2));
-    [(id1, kind.id, id2)].into_iter().chain(back).map(move |(id1, kind, id2)| ListEdit {
+    let forward = (id1, kind.id, id2);
+    let inverse = kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&inverse| inverse != forward);
+    [forward].into_iter().chain(inverse).map(move |(id1, kind, id2)| ListEdit {
         list: Key::list(id1, kind),
         id2,
         link: link.map(|link| Link { id2, ..link }),

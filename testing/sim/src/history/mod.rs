@@ -1,8 +1,14 @@
-//! The one true history.
+//! The true history of each shard, and the reference model that executes it.
 //!
-//! The first replica to apply a log entry decides what is committed there, and every other must agree,
-//! for ever. A naive model runs those entries, and keeps every state that each item has had. It shares no
-//! code with the store's state machine, but must number the writes as that does.
+//! The first replica to apply a log entry decides what is committed at that index, and every other replica
+//! must agree with it for ever. The [`ReplicaChecker`] enforces that, and passes each new entry to the
+//! [`Model`].
+//!
+//! The model is a naive in-memory graph that keeps every state that each item has had. It shares no code with
+//! the store's state machine, so a bug in either shows as a disagreement. It must give each write the same
+//! version as the store does, because a reply is matched with a state by its version.
+//!
+//! Only an operator's recovery starts a new true history. [`DataLoss`] says how the checks change around one.
 
 mod data_loss;
 mod items;

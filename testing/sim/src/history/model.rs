@@ -1,4 +1,4 @@
-//! What each committed entry must do.
+//! The reference model, which works out what each committed entry must do. Links are in [`super::links`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,45 +17,69 @@ use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
 
+/// `OBJ.ADD` hands out ids above this one.
 const FIRST_ID: Id = 1 << 50;
 
+/// What the model keeps for a shard besides its items.
 #[derive(Clone, Default)]
 pub(super) struct ShardCounters {
     pub version: Version,
+    /// The primary's wall clock in the last entry, which gives a link its default time.
     pub wall_us: u64,
+    /// The steady time that has passed in the shard's log. A write that has expired by this clock is ignored.
     pub age: Millis,
+    /// The last id that `OBJ.ADD` handed out.
     pub last_id: Id,
-    /// The highest number that an inverse write has had.
+    /// The highest number that the shard has given to an inverse write.
     pub last_sequence: u64,
 }
 
+/// A naive implementation of the whole graph, which executes the committed entries of every shard.
 pub struct Model {
+    /// Every state of every item, in the present history of its shard.
     pub items: Items,
+    /// The writes that clients have sent.
     pub registry: WriteRegistry,
+    /// The shards for which the checks have changed, because they have lost data.
     pub data_loss: DataLoss,
     /// The items of each history that a recovery has replaced.
     pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<ShardCounters>,
-    /// By the shard that owes them, and the shard that is owed.
+    /// By source shard and destination shard.
     pub(super) outbox: BTreeMap<(ShardId, ShardId), Outbox>,
+    /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
+    /// The names of the link types that have been defined.
     types: BTreeSet<String>,
+    /// How many writes have been executed.
     effects: u64,
 }
 
 impl Model {
+    /// Creates the model of a cluster that holds nothing.
     pub fn new(topology: Arc<Topology>) -> Model {
-        let (items, registry, data_loss, former, outbox, types) = Default::default();
-        let shards = vec![ShardCounters::default(); topology.shards().len()];
-        Model { items, registry, data_loss, former, topology, shards, outbox, now: 0, types, effects: 0 }
+        Model {
+            items: Items::default(),
+            registry: WriteRegistry::default(),
+            data_loss: DataLoss::default(),
+            former: BTreeMap::new(),
+            shards: vec![ShardCounters::default(); topology.shards().len()],
+            topology,
+            outbox: BTreeMap::new(),
+            now: 0,
+            types: BTreeSet::new(),
+            effects: 0,
+        }
     }
 
+    /// Executes the shard's next committed entry.
     pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
         self.now = now;
         let state = &mut self.shards[usize::from(shard)];
         state.version = entry.wall_us.max(state.version + 1);
-        (state.wall_us, state.age) = (entry.wall_us, state.age + entry.elapsed);
+        state.wall_us = entry.wall_us;
+        state.age += entry.elapsed;
         let age = state.age;
         for command in entry.commands {
             match command {
@@ -78,16 +102,19 @@ impl Model {
         Ok(())
     }
 
+    /// The shard that holds the item.
     pub fn shard_of(&self, key: Key) -> ShardId {
         self.topology.shard_of(key.id)
     }
 
     /// The shard's version, and the last id that it handed out.
     pub fn counters(&self, shard: ShardId) -> (Version, Id) {
-        (self.shards[usize::from(shard)].version, self.shards[usize::from(shard)].last_id)
+        let counters = &self.shards[usize::from(shard)];
+        (counters.version, counters.last_id)
     }
 
-    /// The model stops following the shard's log, so it takes the shard's inverse writes as they come.
+    /// Records that the shard has left its true history at `index`. The model stops following the shard's
+    /// log, so it must accept whatever inverse writes the shard sends from now on.
     pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
         self.data_loss.forked.insert(shard, index);
         for to in self.topology.shards() {
@@ -100,12 +127,15 @@ impl Model {
         self.shards[usize::from(shard)].version
     }
 
-    /// The model never forgets a `ONCE` key, so a store that forgets too soon parts ways with it.
+    /// Executes a client's write, unless an earlier attempt took effect. The model never forgets a `ONCE`
+    /// key, so a store that forgets one too soon disagrees with the model.
     fn write(&mut self, shard: ShardId, operation: Operation) -> Checked {
         let id = self.registry.logged(&operation)?;
         let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
         if self.registry.writes[id].effect.is_some() {
-            far.into_iter().for_each(|far| self.enqueue_empty_inverse(shard, far));
+            if let Some(far) = far {
+                self.enqueue_inverse(shard, far, None);
+            }
             return Ok(());
         }
         let effect = match operation {
@@ -128,6 +158,7 @@ impl Model {
         Ok(())
     }
 
+    /// An effect of `None` means a conflict.
     fn record(&mut self, id: WriteId, effect: Option<Effect>) {
         self.effects += 1;
         let write = &mut self.registry.writes[id];
@@ -143,7 +174,7 @@ impl Model {
         self.set_object(shard, id, id, value)
     }
 
-    /// Returns `None` for a conflict.
+    /// Returns `None` if the object is not at `if_version`.
     fn edit_object(
         &mut self,
         shard: ShardId,
@@ -153,13 +184,14 @@ impl Model {
     ) -> Option<Effect> {
         let old = self.items.latest(Key::object(id)).clone();
         let exists = matches!(old.value, Value::Object { .. });
-        if if_version.is_some_and(|version| version != if exists { old.version } else { 0 }) {
+        let visible_version = if exists { old.version } else { 0 };
+        if if_version.is_some_and(|version| version != visible_version) {
             return None;
         }
         let (result, value) = match (edit, old.value) {
             (ObjectEdit::Put { kind, data, .. }, _) => (!exists, Value::Object { kind, data }),
             (ObjectEdit::Update(data), Value::Object { kind, .. }) => (true, Value::Object { kind, data }),
-            // Each patch that the workload sends adds one new member.
+            // Each patch that the workload sends adds one new member, so a merge is a concatenation.
             (ObjectEdit::Merge(patch), Value::Object { kind, data }) => (
                 true,
                 Value::Object { kind, data: [&data[..data.len() - 1], b",", &patch[1..]].concat().into() },
@@ -171,7 +203,8 @@ impl Model {
     }
 
     fn set_object(&mut self, shard: ShardId, id: Id, result: u64, value: Value) -> Effect {
-        let (key, version) = (Key::object(id), self.next_version(shard));
+        let key = Key::object(id);
+        let version = self.next_version(shard);
         self.items.set(key, version, value, self.now);
         Effect { result, version, items: vec![(key, version)], ..Effect::default() }
     }

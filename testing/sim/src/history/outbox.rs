@@ -1,4 +1,8 @@
-//! What one shard owes another, in the model.
+//! The model's outbox: the inverse writes that one shard (the source) owes to another (the destination).
+//!
+//! The source numbers its inverse writes, and the destination applies each number once, in order. The numbers
+//! have gaps, because all of a source's outboxes share one counter. The model must number them as the store
+//! does.
 
 use std::collections::BTreeMap;
 
@@ -7,42 +11,50 @@ use liana_model::{Id, Key};
 use super::items::Link;
 use super::items::WriteId;
 
-/// What a write does to one list.
+/// What a write does to one list: it sets the link to `id2`, or removes that link if `link` is `None`.
 #[derive(Clone, Copy)]
 pub struct ListEdit {
     pub list: Key,
     pub id2: Id,
     pub link: Option<Link>,
-    /// False if the shard that ordered the write found nothing to delete.
+    /// False if the shard that ordered the write found nothing to delete, so the inverse list must not
+    /// change.
     pub applies: bool,
 }
 
-/// A write, the list that it named, and its halves on the other shard. A retry has none of these.
+/// An inverse write: the client's write, the list that it named, and its edits on the destination. The retry
+/// of a write that has already taken effect uses up a number too, and is `None`.
 pub type Pending = Option<(WriteId, Key, Vec<ListEdit>)>;
 
+/// The state of the inverse writes from one source to one destination.
 #[derive(Default)]
 pub struct Outbox {
-    /// By number.
+    /// The inverse writes that the source has committed, by number.
     pub issued: BTreeMap<u64, Pending>,
-    /// The number of the last one that was issued, and of the last that the source has settled.
+    /// The number of the last inverse write that the source has issued.
     pub last: u64,
+    /// The source has removed the inverse writes up to this number from its outbox.
     trimmed: u64,
-    /// The model does not know the ones up to this number, which come from a recovered copy or a fork, and so it
-    /// takes them from the log.
+    /// The inverse writes up to this number come from a recovered copy or a fork. The model never saw them
+    /// issued, so it takes their contents from the destination's log.
     pub base: u64,
-    /// The number of the last one that was done.
+    /// The number of the last inverse write that the destination has applied.
     pub done: u64,
-    /// What `done` was before the numbers last jumped. A recovery renumbers some that may have been done by then.
+    /// What `done` was before it last jumped over a gap. A recovery renumbers inverse writes, and the
+    /// destination must not apply again those whose old numbers it had already reached.
     pub done_before_jump: u64,
-    /// A loss may have taken the ones up to this number, so they may be skipped.
+    /// The inverse writes up to this number may have been lost with their shard, so the destination may skip
+    /// them.
     pub excused: u64,
 }
 
 impl Outbox {
-    /// When none is unsettled, the numbers go on from the highest that the source has given to any destination.
+    /// Adds an inverse write. An empty outbox continues from `last_sequence`, which is the highest number
+    /// that the source has used for any destination.
     pub fn issue(&mut self, pending: Pending, last_sequence: &mut u64) {
         if self.trimmed == self.last {
-            (self.trimmed, self.last) = (*last_sequence, *last_sequence);
+            self.trimmed = *last_sequence;
+            self.last = *last_sequence;
         }
         self.last += 1;
         *last_sequence = self.last.max(*last_sequence);
@@ -53,13 +65,17 @@ impl Outbox {
         self.trimmed = through.min(self.last).max(self.trimmed);
     }
 
-    /// The source now has the unknown ones `trimmed + 1..=last`, and no others.
+    /// After a recovery or a fork, the source holds only the numbers `trimmed + 1..=last`, with unknown
+    /// contents.
     pub fn restart(&mut self, trimmed: u64, last: u64) {
-        (self.excused, self.trimmed, self.base, self.last) = (trimmed, trimmed, last, last);
+        self.excused = trimmed;
+        self.trimmed = trimmed;
+        self.base = last;
+        self.last = last;
         self.issued.clear();
     }
 
-    /// How far the destination may jump without passing over one that it is owed.
+    /// The highest number to which the destination may jump without missing an inverse write that it is owed.
     pub fn skippable(&self) -> u64 {
         let behind = self.done.max(self.excused);
         if behind < self.base || behind >= self.last {

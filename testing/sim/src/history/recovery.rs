@@ -1,4 +1,4 @@
-//! Checks the state with which a recovery starts a new history, and makes the model go on from that state.
+//! Checks the state with which a recovery starts a new history, and continues the model from that state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,19 +16,20 @@ use super::replica_checker::{CommittedEntry, ReplicaChecker};
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, check, violated};
 
-/// What a chosen copy must hold, going by the true history.
+/// What the copy that an operator chose must hold, according to the true history.
 struct ExpectedCopy<'a> {
     report: &'a CopyReport,
     items: &'a Items,
-    /// The shard's version after the last entry that the copy has applied, and the last that it is known to have.
+    /// The shard's version after the last entry that the copy had applied.
     applied: Version,
+    /// The shard's version after the last committed entry that the copy's log is known to hold.
     version: Version,
-    /// Its log goes on with entries that may never have been committed.
+    /// Whether the copy's log continues with entries that may never have been committed.
     has_unknown_entries: bool,
 }
 
 impl ReplicaChecker {
-    /// Whether a copy at this position holds a part of a true history, and not of a fork.
+    /// Whether the position is on one of the shard's true histories, and not on a fork.
     pub fn is_on_true_history(&self, shard: ShardId, position: &ShardPosition) -> bool {
         let log = match position.history == self.histories[usize::from(shard)] {
             true => Some(&self.logs[usize::from(shard)]),
@@ -38,8 +39,9 @@ impl ReplicaChecker {
         truth.is_some_and(|truth| truth.is_at(position))
     }
 
-    /// To be called as soon as `store` has obeyed the order to recover from the copy in `report`. `position` is how
-    /// far that copy had really come, which the report cannot say if the row that records it is unreadable.
+    /// Starts a new true history. Call this as soon as `store` has recovered from the copy in `report`.
+    /// `position` is how far that copy had really come, which the report cannot say if the copy's progress
+    /// row is unreadable.
     pub fn begin_history(
         &mut self,
         (report, position): (&CopyReport, ShardPosition),
@@ -47,9 +49,10 @@ impl ReplicaChecker {
         model: &mut Model,
         now: Micros,
     ) -> Checked {
-        let (shard, topology) = (report.shard, model.topology.clone());
-        let replica = store.replica(shard).expect("a node that has obeyed has a replica");
-        let is_on_true_history = self.is_on_true_history(shard, &position);
+        let shard = report.shard;
+        let topology = model.topology.clone();
+        let replica = store.replica(shard).expect("the node has recovered the shard");
+        let is_checkable = self.is_on_true_history(shard, &position);
 
         let ShardPosition { entry, version, nonce, .. } = replica.position();
         let mut log = vec![CommittedEntry { at: now, ..CommittedEntry::default() }; entry.index as usize];
@@ -59,8 +62,8 @@ impl ReplicaChecker {
         model.former.insert(ended, model.items.split_off(|key| topology.shard_of(key.id) == shard));
 
         let recovered = read_shard(&store.reader(), replica, model)?;
-        if is_on_true_history {
-            self.expect(report, position, model).check(&recovered)?;
+        if is_checkable {
+            self.expected_copy(report, position, model).check(&recovered)?;
         }
         for (key, State { version, value, .. }) in recovered {
             model.items.set(key, version, value, now);
@@ -69,15 +72,17 @@ impl ReplicaChecker {
         Ok(())
     }
 
-    fn expect<'a>(
+    fn expected_copy<'a>(
         &self,
         report: &'a CopyReport,
         position: ShardPosition,
         model: &'a Model,
     ) -> ExpectedCopy<'a> {
-        let (history, applied) = ((report.shard, position.history), position.entry);
+        let history = (report.shard, position.history);
+        let applied = position.entry;
         let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
-        // If the copy has heard of no later term, the end of its log is from the primary of its last applied entry.
+        // If the copy knows of no later term, the end of its log came from the primary of its last applied
+        // entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);
         let known = tail.take_while(|entry| report.term == applied.term && entry.term == applied.term);
         ExpectedCopy {
@@ -106,6 +111,7 @@ impl ExpectedCopy<'_> {
         Ok(())
     }
 
+    /// Whether the recovered shard may hold `found` for an item whose true state is `truth`.
     fn allows(&self, key: Key, truth: &State, found: Option<&State>) -> bool {
         let may_be_partial = self.report.unreadable.iter().any(|part| match *part {
             Unreadable::Items { first, last } => (first..=last).contains(&key.id),
@@ -113,7 +119,7 @@ impl ExpectedCopy<'_> {
             Unreadable::Unverified => true,
             Unreadable::Bookkeeping | Unreadable::Log => false,
         });
-        // Entries may have another effect on a damaged copy than they had on a whole one.
+        // Unapplied entries may have a different effect on a damaged copy than they had on an intact one.
         let is_uncertain =
             self.has_unknown_entries || (self.report.unapplied > 0 && !self.report.unreadable.is_empty());
         match found {
@@ -129,19 +135,28 @@ impl ExpectedCopy<'_> {
 }
 
 impl Model {
+    /// Takes the shard's counters and outboxes from its recovered replica.
     fn continue_from(&mut self, replica: &Replica, reader: &Reader) {
-        let (shard, watermark) = (replica.shard(), replica.watermark());
-        let (version, wall_us, age) = (watermark.version, watermark.wall_us, watermark.age);
-        let (last_id, last_sequence) = (replica.last_id(), replica.last_sequence());
-        self.shards[usize::from(shard)] = ShardCounters { version, wall_us, age, last_id, last_sequence };
+        let shard = replica.shard();
+        let watermark = replica.watermark();
+        self.shards[usize::from(shard)] = ShardCounters {
+            version: watermark.version,
+            wall_us: watermark.wall_us,
+            age: watermark.age,
+            last_id: replica.last_id(),
+            last_sequence: replica.last_sequence(),
+        };
         let had_forked = self.data_loss.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
             let OutboxBacklog { settled, issued } = replica.outbox_backlog(other);
             self.outbox.entry((shard, other)).or_default().restart(settled, issued);
             let cursor = replica.outbox_cursor(reader, other).expect("a recovered shard is readable");
             let incoming = self.outbox.entry((other, shard)).or_default();
-            incoming.excused = incoming.excused.max(if had_forked { incoming.last } else { incoming.done });
-            (incoming.done, incoming.done_before_jump) = (cursor.received, cursor.received_before_jump);
+            // The lost history may have applied these, in which case their source no longer has them.
+            let may_be_lost = if had_forked { incoming.last } else { incoming.done };
+            incoming.excused = incoming.excused.max(may_be_lost);
+            incoming.done = cursor.received;
+            incoming.done_before_jump = cursor.received_before_jump;
         }
         self.data_loss.begin_history(shard);
     }
@@ -154,8 +169,13 @@ fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTre
         violated!(Promise::NoSilentLoss, "shard {} is unreadable after its recovery", replica.shard())
     };
     for (key, rows) in counts.into_iter().filter(|(key, _)| *key != Key::CATALOG) {
-        let item = || reader.items(std::iter::once((replica.prefix(), key))).expect("it was read").remove(0);
-        let head = item().fill(0).expect("it was read");
+        let item = || {
+            reader
+                .items(std::iter::once((replica.prefix(), key)))
+                .expect("its rows have just been counted")
+                .remove(0)
+        };
+        let head = item().fill(0).expect("its rows have just been counted");
         let (version, value) = if key.is_object() {
             let object = Object::decode(&head).expect("an object has only its head");
             let kind = String::from_utf8_lossy(object.kind).into();
@@ -163,8 +183,10 @@ fn read_shard(reader: &Reader, replica: &Replica, model: &Model) -> Checked<BTre
         } else {
             let all = item()
                 .answer(&[Query::Range { offset: 0, limit: MAX_LIMIT }], usize::MAX)
-                .expect("it was read");
-            let (head, list) = (List::decode(&head), List::decode(&all[0]));
+                .expect("its rows have just been counted");
+            let head = List::decode(&head);
+            let list = List::decode(&all[0]);
+            // A list that does not fit in its head row has two more rows for each link.
             let long = if head.is_whole() { 0 } else { head.count };
             check!(
                 rows == [1, long, long] && list.held == head.count && list.links.0.starts_with(head.links.0),

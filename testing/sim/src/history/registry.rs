@@ -1,5 +1,8 @@
-//! Every write that a client has sent, and what came of it. No two have the same operation, which is how
-//! one is recognised in a log.
+//! Every write that a client has sent, and what came of it.
+//!
+//! No two writes have the same operation, so the model can tell which client's write a log entry holds.
+
+use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use liana_model::command::{LinkEdit, Operation};
@@ -8,48 +11,62 @@ use liana_model::{Id, Key, Map, Version};
 use super::items::{Link, WriteId};
 use crate::violation::{Checked, Promise, check, violated};
 
+/// One write, with all of its attempts.
 pub struct RegisteredWrite {
     pub operation: Operation,
+    /// Whether the write has a `ONCE` key, and so may be sent again.
     pub once: bool,
-    /// How often it was sent, how often refused, and how often it is in a log.
+    /// How many attempts were sent, how many were refused, and how many were committed to a log.
     pub sent: u32,
     refused: u32,
     logged: u32,
+    /// Whether a committed attempt failed its `IFVERSION` condition.
     pub conflicted: bool,
+    /// What the write did, once an attempt has taken effect.
     pub effect: Option<Effect>,
 }
 
+/// What a write did in the model, and so what its acknowledgment must say.
 #[derive(Clone, Debug, Default)]
 pub struct Effect {
-    /// Its place in the log of the shard that ordered it.
+    /// The write's place among all writes, in the order in which they took effect.
     pub order: u64,
+    /// The first number of the reply: a new object's id, or 1 or 0 for whether the write changed anything.
     pub result: u64,
+    /// The second number of the reply: the version of the item that the write named.
     pub version: Version,
-    /// The state in which it left each item that it named, by version.
+    /// Each item that the write concerned, with the version at which the write left it.
     pub items: Vec<(Key, Version)>,
-    /// Its half on another shard is still to be done.
+    /// Whether the write's inverse has yet to be committed on another shard.
     pub pending: bool,
 }
 
+/// The writes that clients have sent or are about to send.
 #[derive(Default)]
 pub struct WriteRegistry {
-    pub writes: Vec<RegisteredWrite>,
+    pub(crate) writes: Vec<RegisteredWrite>,
     by_operation: Map<Vec<u8>, WriteId>,
 }
 
 impl WriteRegistry {
-    /// Returns `None` if there has been such a write already.
+    /// Records a write before its first attempt. Returns `None` if the same operation is already registered.
     pub fn register(&mut self, operation: Operation, once: bool) -> Option<WriteId> {
-        let id = self.writes.len();
-        if *self.by_operation.entry(encode(&operation)).or_insert(id) != id {
-            return None;
-        }
-        let (sent, refused, logged, conflicted, effect) = Default::default();
-        self.writes.push(RegisteredWrite { operation, once, sent, refused, logged, conflicted, effect });
+        let Entry::Vacant(entry) = self.by_operation.entry(encode(&operation)) else { return None };
+        let id = *entry.insert(self.writes.len());
+        self.writes.push(RegisteredWrite {
+            operation,
+            once,
+            sent: 0,
+            refused: 0,
+            logged: 0,
+            conflicted: false,
+            effect: None,
+        });
         Some(id)
     }
 
-    pub fn logged(&mut self, operation: &Operation) -> Checked<WriteId> {
+    /// Counts an attempt that a log has committed, and returns the write to which it belongs.
+    pub(crate) fn logged(&mut self, operation: &Operation) -> Checked<WriteId> {
         let Some(&id) = self.by_operation.get(&encode(operation)) else {
             violated!(Promise::OneOrder, "a log holds a write that nobody sent: {operation:?}");
         };
@@ -57,27 +74,34 @@ impl WriteRegistry {
         self.check_attempts(id).map(|()| id)
     }
 
-    pub fn refused(&mut self, id: WriteId) -> Checked {
+    /// Counts an attempt that was refused, and so must never appear in a log.
+    pub(crate) fn refused(&mut self, id: WriteId) -> Checked {
         self.writes[id].refused += 1;
         self.check_attempts(id)
     }
 
-    pub fn link_data(&self, id: WriteId) -> &Bytes {
+    /// The data of the link that this write added.
+    pub(crate) fn link_data(&self, id: WriteId) -> &Bytes {
         match &self.writes[id].operation {
             Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data,
             other => unreachable!("{other:?} adds no link"),
         }
     }
 
-    /// Describes a link that was read from a disk or a log.
-    pub fn link(&self, time: u64, id2: Id, data: &[u8]) -> Checked<Link> {
-        let adds = |write: &RegisteredWrite| matches!(&write.operation, Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } if sent == data);
-        match self.writes.iter().position(adds) {
-            Some(data) => Ok(Link { time, id2, data }),
+    /// Converts a link that was read from a disk or a log to the model's form, by finding the write with its
+    /// data.
+    pub(crate) fn link(&self, time: u64, id2: Id, data: &[u8]) -> Checked<Link> {
+        let adds_data = |write: &RegisteredWrite| match &write.operation {
+            Operation::Link { edit: LinkEdit::Add { data: sent, .. }, .. } => sent == data,
+            _ => false,
+        };
+        match self.writes.iter().position(adds_data) {
+            Some(write) => Ok(Link { time, id2, data: write }),
             None => violated!(Promise::OneOrder, "the link to {id2} has data that nobody sent: {data:?}"),
         }
     }
 
+    /// An attempt may be committed or refused, but not both, and may be committed only once.
     fn check_attempts(&self, id: WriteId) -> Checked {
         let RegisteredWrite { sent, refused, logged, .. } = self.writes[id];
         check!(

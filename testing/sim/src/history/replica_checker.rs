@@ -1,4 +1,5 @@
-//! Watches the replicas: feeds the model each entry as it is first applied, and holds every replica to it.
+//! Watches the replicas. It passes each entry to the model when the first replica applies that entry, and
+//! checks that every other replica agrees.
 
 use liana_model::cluster::LogPosition;
 use liana_model::history::{HistoryId, ShardPosition};
@@ -15,7 +16,8 @@ use super::model::Model;
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, check, violated};
 
-/// An entry of a true history, and the shard's version and nonce after it.
+/// An entry of a true history: its term, the shard's version and nonce after it, and when it was first
+/// applied.
 #[derive(Clone, Copy, Default)]
 pub(super) struct CommittedEntry {
     pub term: u64,
@@ -30,40 +32,47 @@ impl CommittedEntry {
     }
 }
 
-/// By index.
+/// The entries of one true history, by Raft index.
 pub(super) type Log = Vec<CommittedEntry>;
 
+/// The true log of every shard, against which all replicas are checked.
 pub struct ReplicaChecker {
-    /// For each shard, its present history and that history's log.
+    /// The id of each shard's present history.
     pub(super) histories: Vec<HistoryId>,
+    /// The log of each shard's present history.
     pub(super) logs: Vec<Log>,
     /// The logs of the histories that a recovery has replaced.
     pub(super) former: Map<(ShardId, HistoryId), Log>,
-    /// By shard, history and term.
+    /// The primary of each shard, history and term.
     primaries: Map<(ShardId, HistoryId, u64), NodeId>,
 }
 
 impl ReplicaChecker {
-    pub fn new(shards: usize) -> ReplicaChecker {
-        let (histories, logs) =
-            (vec![HistoryId::NONE; shards], vec![vec![CommittedEntry::default()]; shards]);
-        ReplicaChecker { histories, logs, former: Map::default(), primaries: Map::default() }
+    pub(crate) fn new(shards: usize) -> ReplicaChecker {
+        ReplicaChecker {
+            histories: vec![HistoryId::NONE; shards],
+            logs: vec![vec![CommittedEntry::default()]; shards],
+            former: Map::default(),
+            primaries: Map::default(),
+        }
     }
 
+    /// How many terms have had a primary, over all shards.
     pub fn elections(&self) -> usize {
         self.primaries.len()
     }
 
-    /// Whether the replica has applied all that was committed before that time.
+    /// Whether the replica has applied every entry that was committed before `time`.
     pub fn has_reached(&self, replica: &Replica, time: Micros) -> bool {
         let next = self.logs[usize::from(replica.shard())].get(replica.applied().index as usize + 1);
         next.is_none_or(|next| next.at >= time)
     }
 
-    /// To be called after each of a leader's turns.
+    /// Checks each replica in one worker's store. Call this after every iteration of a leader.
     pub fn check_store(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {
-            let (shard, history) = (replica.shard(), replica.history());
+            let shard = replica.shard();
+            let history = replica.history();
             let present = self.histories[usize::from(shard)];
             self.check_history(node, replica)?;
             if history < present || self.has_forked(replica, model) {
@@ -71,22 +80,27 @@ impl ReplicaChecker {
             }
             self.histories[usize::from(shard)] = history;
             self.check_log(node, replica, model, now)?;
-            if let Some(Primary { term, .. }) = replica.primary().filter(|_| replica.is_primary()) {
-                // If old disks let a term be won again, its new winner is from then on the only one that may lead it.
+            if replica.is_primary()
+                && let Some(Primary { term, .. }) = replica.primary()
+            {
+                // Old disks can let a term be won twice. The second winner is then the term's only rightful
+                // primary.
                 let first = self.primaries.insert((shard, history, term), node).unwrap_or(node);
                 check!(
                     first == node || model.data_loss.may_fork.contains(&shard),
                     Promise::OneLeader,
-                    "{first} and {node} both lead term {term} of shard {shard}"
+                    "{first} and {node} are both the primary in term {term} of shard {shard}"
                 );
             }
         }
         Ok(())
     }
 
-    /// A replica of another history is not held to the log, so each such history must be one that an operator began.
+    /// A replica of another history is not checked against the log, so that history must be one that an
+    /// operator began.
     fn check_history(&self, node: NodeId, replica: &Replica) -> Checked {
-        let (shard, history) = (replica.shard(), replica.history());
+        let shard = replica.shard();
+        let history = replica.history();
         let present = self.histories[usize::from(shard)];
         let is_accounted_for = if history == HistoryId::NONE {
             replica.watermark().version == 0 && !replica.is_primary()
@@ -101,22 +115,28 @@ impl ReplicaChecker {
         Ok(())
     }
 
-    /// Whether the replica has left the true history, in a shard that was allowed to. The shard's answers can still be
-    /// judged if the replica has noticed in the same turn, or has so far applied only the empty entry of a new term.
+    /// Whether the replica has left the true history, in a shard that is allowed to fork.
+    ///
+    /// The whole shard is then marked as forked, which ends the checks of its answers. That is avoided if the
+    /// replica noticed the divergence in the same iteration, or has so far applied only the empty entry of a
+    /// new term.
     fn has_forked(&self, replica: &Replica, model: &mut Model) -> bool {
-        let (shard, position) = (replica.shard(), replica.position());
-        if !model.data_loss.may_fork.contains(&shard) || model.data_loss.forked.contains_key(&shard) {
-            return model.data_loss.forked.contains_key(&shard);
+        let shard = replica.shard();
+        if model.data_loss.forked.contains_key(&shard) {
+            return true;
         }
+        if !model.data_loss.may_fork.contains(&shard) {
+            return false;
+        }
+        let position = replica.position();
         let log = &self.logs[usize::from(shard)];
         let index = position.entry.index.min(log.len() as u64 - 1);
         let truth = log[index as usize];
-        let has_left = match index == position.entry.index {
-            true => !truth.is_at(&position),
-            false => {
-                replica.term_at(index).is_some_and(|term| term != truth.term)
-                    || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
-            }
+        let has_left = if index == position.entry.index {
+            !truth.is_at(&position)
+        } else {
+            replica.term_at(index).is_some_and(|term| term != truth.term)
+                || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
         };
         let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
         let has_true_state =
@@ -127,8 +147,10 @@ impl ReplicaChecker {
         has_left
     }
 
+    /// Extends the true log with any entries that this replica is the first to apply, and compares the two.
     fn check_log(&mut self, node: NodeId, replica: &Replica, model: &mut Model, now: Micros) -> Checked {
-        let (shard, LogPosition { term, index: applied }) = (replica.shard(), replica.applied());
+        let shard = replica.shard();
+        let LogPosition { term, index: applied } = replica.applied();
         let log = &mut self.logs[usize::from(shard)];
         for index in log.len() as u64..=applied {
             let Some((term, entry)) = replica.applied_entry(index) else {
@@ -138,7 +160,9 @@ impl ReplicaChecker {
                 );
             };
             let nonce = entry.as_ref().map_or(log[log.len() - 1].nonce, |entry| entry.nonce);
-            entry.map_or(Ok(()), |entry| model.apply(shard, entry, now))?;
+            if let Some(entry) = entry {
+                model.apply(shard, entry, now)?;
+            }
             log.push(CommittedEntry {
                 term,
                 version: model.shards[usize::from(shard)].version,
@@ -146,7 +170,8 @@ impl ReplicaChecker {
                 at: now,
             });
         }
-        let (truth, version) = (log[applied as usize], replica.watermark().version);
+        let truth = log[applied as usize];
+        let version = replica.watermark().version;
         check!(
             term == truth.term,
             Promise::Saved,
@@ -162,13 +187,14 @@ impl ReplicaChecker {
         Ok(())
     }
 
-    /// Reads every item from each of the node's replicas. Each must be as it was at the replica's watermark.
+    /// Reads every item from the store. Each item must be in the state that it had at its replica's
+    /// watermark.
     pub fn audit(node: NodeId, store: &Store, model: &Model) -> Checked {
         let reader = store.reader();
         for key in model.items.keys() {
             let Some(replica) = store.replica(model.topology.shard_of(key.id)) else { continue };
             check!(
-                is_on_true_history(&reader, replica, key, model) == Some(true),
+                matches_model(&reader, replica, key, model) == Some(true),
                 Promise::OneOrder,
                 "the store of {node} is wrong about {key:?}"
             );
@@ -188,7 +214,8 @@ fn nonce_after(replica: &Replica, index: u64) -> Option<u32> {
     Some(replica.position().nonce)
 }
 
-fn is_on_true_history(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
+/// Returns `None` if the item cannot be read.
+fn matches_model(reader: &Reader, replica: &Replica, key: Key, model: &Model) -> Option<bool> {
     let truth = model.items.last_where(key, |state| state.version <= replica.watermark().version);
     let item = reader.items(std::iter::once((replica.prefix(), key))).ok()?.pop()?;
     if key.is_object() {

@@ -1,4 +1,5 @@
-//! Draws commands. They crowd onto a few items, so that they race, and onto one list that is long.
+//! Draws random commands. They concentrate on a few items, so that they race with each other, and on one long
+//! list.
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
@@ -10,22 +11,28 @@ use crate::history::{Link, Model};
 use crate::random::Random;
 
 const KINDS: [LinkType; 5] = [LIKES, LIKED_BY, FRIEND, TAG, PIN];
-/// Times collide often, so that the order among equal times matters.
+/// Link times are drawn below this. They collide often, so that the order of links with equal times matters.
 const TIMES: u64 = 40;
 
+/// Draws commands for one run.
 pub struct CommandGenerator {
     pub random: Random,
+    /// Most commands name ids from 1 to this one.
     max_id: Id,
+    /// The id and the type of the long list.
     long_list: (Id, LinkType),
-    /// How long that list starts out.
+    /// How many links the long list starts with.
     pub length: u64,
-    /// The most bytes of data in a write.
+    /// The most bytes of padding in a write's data.
     padding: u64,
+    /// How many pieces of data have been drawn, which makes each one unique.
     data_count: u64,
 }
 
 impl CommandGenerator {
-    /// A list leaves its head at 64 links or 4 KiB, is no longer fetched whole at 128, and outgrows a cache at 1,280.
+    /// The long list's length is drawn near the thresholds at which a list is handled differently. A list
+    /// outgrows its head row at 64 links or 4 KiB, is no longer fetched whole at 128 links, and outgrows a
+    /// cache entry at 1,280.
     pub fn new(mut random: Random) -> CommandGenerator {
         let length = if random.one_in(60) { 1300 } else { random.pick(&[0, 8, 8, 62, 66, 135]) };
         let padding = if length > 8 { 8 } else { random.pick(&[8, 100, 2000]) };
@@ -68,7 +75,7 @@ impl CommandGenerator {
         }
     }
 
-    /// Another write to the same object or link.
+    /// Draws another write to the same object or link as `operation`.
     pub fn write_like(&mut self, operation: &Operation, model: &Model) -> Operation {
         match *operation {
             Operation::Object { id, .. } => self.edit_object(id, model),
@@ -77,9 +84,11 @@ impl CommandGenerator {
         }
     }
 
-    /// `recent` are items that were just written, which a read is most likely to get wrong.
+    /// Draws a read. It favours the items in `recent`, which were just written and so are the most likely to
+    /// be wrong.
     pub fn read(&mut self, recent: &[Key], model: &Model) -> Read {
-        let (count, mut items) = (self.random.pick(&[1, 1, 2, 4]), Vec::<(Key, ReadQuery)>::new());
+        let count = self.random.pick(&[1, 1, 2, 4]);
+        let mut items = Vec::<(Key, ReadQuery)>::new();
         for _ in 0..count {
             let key = match (self.random.in_range(..8), items.last()) {
                 (0..=1, Some(last)) => last.0,
@@ -104,8 +113,8 @@ impl CommandGenerator {
         if key.is_object() {
             return ReadQuery::Object;
         }
-        let (Link { time, id2, .. }, length) =
-            (self.link_in(key, model), model.items.latest(key).links().len() as u64);
+        let Link { time, id2, .. } = self.link_in(key, model);
+        let length = model.items.latest(key).links().len() as u64;
         let limit = if self.random.one_in(16) { 10_000 } else { self.random.skewed(40) };
         match self.random.in_range(..7) {
             0 => ReadQuery::Count,
@@ -132,12 +141,12 @@ impl CommandGenerator {
 
     fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id) -> Operation {
         let new = self.random.pick(&KINDS);
-        let may_move = new != kind
+        let may_retype = new != kind
             && new.inverse.is_some() == kind.inverse.is_some()
             && (id1 != id2 || kind.inverse != Some(new.id));
         let edit = match self.random.in_range(..8) {
             0..=1 => LinkEdit::Delete,
-            2..=3 if may_move => LinkEdit::Retype(new),
+            2..=3 if may_retype => LinkEdit::Retype(new),
             _ => self.add_link(),
         };
         Operation::Link { id1, kind, id2, edit }
@@ -158,7 +167,7 @@ impl CommandGenerator {
         if self.random.one_in(3) { self.long_list } else { (self.id(), self.random.pick(&KINDS)) }
     }
 
-    /// One that is there, or one that may not be.
+    /// Draws either a link that is in the list, or a random link that may not be.
     fn link_in(&mut self, list: Key, model: &Model) -> Link {
         match model.items.latest(list).links() {
             links @ [_, ..] if self.random.one_in(2) => self.random.pick(links),
@@ -170,7 +179,7 @@ impl CommandGenerator {
         }
     }
 
-    /// JSON with one member, whose name is new.
+    /// Draws a JSON object with one member, whose name has never been used before.
     fn data(&mut self) -> Bytes {
         self.data_count += 1;
         format!(r#"{{"{}":"{}"}}"#, self.data_count, "x".repeat(self.random.skewed(self.padding) as usize))

@@ -1,5 +1,7 @@
-//! Old and empty disks. The promises hold while only a minority of each shard's voters has forgotten
-//! anything, and a node counts among those until it has caught up.
+//! Gives nodes old or empty disks, as far as promise 1 allows.
+//!
+//! The promises hold while only a minority of each shard's voters has lost data. A node counts towards that
+//! minority until it has caught up.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +13,9 @@ use liana_store::engine::MemoryEngine;
 use crate::cluster::Cluster;
 
 pub struct DiskRollbacks {
+    /// The old disk that each leader would go back to.
     backups: BTreeMap<NodeId, MemoryEngine>,
+    /// The nodes that have lost data, and have not been seen to catch up since.
     rolled_back: BTreeSet<NodeId>,
 }
 
@@ -23,7 +27,8 @@ impl DiskRollbacks {
         DiskRollbacks { backups, rolled_back: BTreeSet::new() }
     }
 
-    /// The node loses power, and also its disk if that is allowed. Returns whether it was.
+    /// Cuts the node's power, and also gives it an old or an `empty` disk if that is safe. Returns whether it
+    /// was safe.
     pub fn roll_back(&mut self, node: NodeId, empty: bool, cluster: &mut Cluster) -> bool {
         if !self.may_roll_back(node, cluster) {
             cluster.world.cut_power(node);
@@ -36,9 +41,10 @@ impl DiskRollbacks {
     }
 
     fn may_roll_back(&mut self, node: NodeId, cluster: &Cluster) -> bool {
-        let (world, topology) = (&cluster.world, cluster.world.topology());
+        let world = &cluster.world;
+        let topology = cluster.world.topology();
         let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
-        // A former voter has caught up once it knows that it is one, and has deleted its replica.
+        // A former voter has caught up once it knows that it no longer votes, and has deleted its replica.
         let has_not_caught_up = |node, shard| match cluster.health(node, shard) {
             Some(health) => health <= Health::Recovering,
             // A node with an empty disk that is also full runs without any replica.

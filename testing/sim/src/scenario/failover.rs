@@ -1,4 +1,5 @@
-//! The loss of one node or one region from a healthy cluster, which the rest must get over in time.
+//! A trial in which a healthy cluster loses one leader or one region. Writes must resume within five seconds
+//! (promise 6), and reads must go on (promise 7).
 
 use liana_model::cluster::{Role, Survive};
 use liana_model::{NodeId, RegionId, ShardId};
@@ -10,11 +11,11 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
 
 const RESUME_WITHIN: Micros = 5 * SECOND;
-/// Clients that keep trying are stood in for by writes sent at these times after the loss.
+/// Writes are sent at these times after the loss, in place of clients that retry constantly.
 const ATTEMPTS: [Micros; 3] = [3000 * MS, 3800 * MS, 4400 * MS];
 
-/// The second loss comes as soon as the replicas say that the first is made good, while
-/// leadership is on its way home.
+/// Runs the trial twice. The second loss comes as soon as the replicas report that they have caught up after
+/// the first, while the primaries are still returning home.
 pub fn run_twice(scenario: &mut Scenario) -> Checked {
     run(scenario)?;
     scenario.cluster.world.heal()?;
@@ -22,7 +23,8 @@ pub fn run_twice(scenario: &mut Scenario) -> Checked {
         scenario.run_for(100 * MS)?;
         if scenario.cluster.claims_to_be_caught_up() {
             let delay = scenario.random.in_range(..1500 * MS);
-            return scenario.run_for(delay).and_then(|()| fail_over(true, scenario));
+            scenario.run_for(delay)?;
+            return fail_over(true, scenario);
         }
     }
     Ok(())
@@ -33,24 +35,29 @@ pub fn run(scenario: &mut Scenario) -> Checked {
 }
 
 fn fail_over(is_second: bool, scenario: &mut Scenario) -> Checked {
-    let (world, random) = (&scenario.cluster.world, &mut scenario.random);
-    let (topology, region) = (world.topology().clone(), random.one_in(2));
-    let mut lost = match region {
-        true => world.region(random.in_range(..topology.regions().len() as u64) as RegionId),
-        false => vec![random.pick(&world.tier(Role::Leader))],
+    let world = &scenario.cluster.world;
+    let random = &mut scenario.random;
+    let topology = world.topology().clone();
+    let is_region = random.one_in(2);
+    let mut lost = if is_region {
+        world.region(random.in_range(..topology.regions().len() as u64) as RegionId)
+    } else {
+        vec![random.pick(&world.tier(Role::Leader))]
     };
     let has_majority = |&shard: &ShardId| {
         let voters = &topology.group(shard).voters;
         2 * voters.iter().filter(|voter| lost.contains(voter)).count() < voters.len()
     };
     let writable: Vec<_> = topology.shards().filter(has_majority).collect();
-    let reads = (topology.spec().survive != Survive::Nothing).then_some(Promise::ReadsOutliveTheWan);
 
     scenario.cluster.clients.allow_failures();
-    if is_second && region {
+    if is_second && is_region {
         scenario.cluster.clients.may_be_ahead = lost.clone();
     }
-    let reads = if take_down(&lost, scenario) == Fault::Pause && region { None } else { reads };
+    let fault = take_down(&lost, scenario);
+    // The followers of a paused region cannot answer.
+    let reads_may_fail = topology.spec().survive == Survive::Nothing || (is_region && fault == Fault::Pause);
+    let reads = if reads_may_fail { None } else { Some(Promise::ReadsOutliveTheWan) };
     scenario.cluster.clients.expect(Expectations { reads, ..Expectations::default() });
     await_writes(&lost, &writable, scenario)?;
     // A follower that had only just started cannot learn the link types once their last copy is gone.
@@ -64,6 +71,7 @@ fn fail_over(is_second: bool, scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
+/// Takes the nodes out of service with a random fault, and returns that fault.
 fn take_down(lost: &[NodeId], scenario: &mut Scenario) -> Fault {
     let fault = scenario.random.pick(&[
         Fault::Kill,
@@ -86,10 +94,10 @@ fn take_down(lost: &[NodeId], scenario: &mut Scenario) -> Fault {
     fault
 }
 
-/// Every follower that is left must have a write to every shard that is left acknowledged in time.
+/// Demands that each remaining follower gets a write to each `writable` shard acknowledged in time.
 fn await_writes(lost: &[NodeId], writable: &[ShardId], scenario: &mut Scenario) -> Checked {
-    let (lost_at, catalog) =
-        (scenario.cluster.world.now(), scenario.cluster.world.topology().catalog_shard());
+    let lost_at = scenario.cluster.world.now();
+    let catalog = scenario.cluster.world.topology().catalog_shard();
     let mut wanted = Vec::new();
     for follower in
         scenario.cluster.world.tier(Role::Follower).into_iter().filter(|node| !lost.contains(node))

@@ -1,4 +1,4 @@
-//! The faults, and their undoing.
+//! The kinds of fault, and how each is injected and undone.
 
 use liana_model::{NodeId, ShardId};
 
@@ -8,11 +8,12 @@ use crate::time::{MS, SECOND};
 use crate::violation::Checked;
 use crate::world::{Latencies, NetworkConditions};
 
+/// A kind of fault. [`World`](crate::world::World) describes the simple ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Kill,
     PowerCut,
-    /// Of every machine at once.
+    /// Every machine loses power at once.
     TotalPowerCut,
     OldDisk,
     EmptyDisk,
@@ -20,7 +21,7 @@ pub enum Fault {
     SlowDisk,
     SlowNode,
     Pause,
-    /// Every machine pauses for minutes, which ages `ONCE` keys at no cost.
+    /// Every machine pauses for minutes, which ages the `ONCE` keys at little cost in real time.
     PauseAll,
     Partition,
     OneWayPartition,
@@ -28,56 +29,67 @@ pub enum Fault {
     Congestion,
     PacketLoss,
     ClockJump,
-    /// A deposed leader wakes among voters that have forgotten its successor.
+    /// A primary is paused and replaced. It then resumes among voters whose disks have gone back to before
+    /// its successor's election, so that they know of no later term.
     StalePrimary,
 }
 
+/// One fault, with the nodes that it affects.
 pub struct Injection {
     pub fault: Fault,
     pub victims: Vec<NodeId>,
-    /// The far side of a cut.
+    /// The nodes on the other side, if the fault is a network partition.
     pub others: Vec<NodeId>,
 }
 
 impl Injection {
+    /// Injects the fault. If no victim may lose its disk's contents, the fault becomes a power cut.
     pub fn inject(&mut self, rollbacks: &mut DiskRollbacks, scenario: &mut Scenario) -> Checked {
-        let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
-        let (usual, each) = (world.setup().latencies, self.victims.iter().copied());
+        let world = &mut scenario.cluster.world;
+        let random = &mut scenario.random;
+        let usual = world.setup().latencies;
+        let victims = self.victims.iter().copied();
         match self.fault {
-            Fault::Kill => each.for_each(|node| world.kill(node)),
-            Fault::PowerCut | Fault::TotalPowerCut => each.for_each(|node| world.cut_power(node)),
+            Fault::Kill => victims.for_each(|node| world.kill(node)),
+            Fault::PowerCut | Fault::TotalPowerCut => victims.for_each(|node| world.cut_power(node)),
             Fault::OldDisk | Fault::EmptyDisk => {
                 let empty = self.fault == Fault::EmptyDisk;
-                if each.filter(|&node| rollbacks.roll_back(node, empty, &mut scenario.cluster)).count() == 0 {
+                let mut has_rolled_back = false;
+                for node in victims {
+                    has_rolled_back |= rollbacks.roll_back(node, empty, &mut scenario.cluster);
+                }
+                if !has_rolled_back {
                     self.fault = Fault::PowerCut;
                 }
             }
-            Fault::FullDisk => each.for_each(|node| world.fill_disk(node)),
-            Fault::SlowDisk => each.for_each(|node| {
-                world.set_latencies(
-                    node,
-                    Latencies { sync: random.skewed(2 * SECOND), read: random.skewed(2 * SECOND), ..usual },
-                )
+            Fault::FullDisk => victims.for_each(|node| world.fill_disk(node)),
+            Fault::SlowDisk => victims.for_each(|node| {
+                let sync = random.skewed(2 * SECOND);
+                let read = random.skewed(2 * SECOND);
+                world.set_latencies(node, Latencies { sync, read, ..usual })
             }),
-            Fault::SlowNode => each.for_each(|node| {
+            Fault::SlowNode => victims.for_each(|node| {
                 world.set_latencies(node, Latencies { iteration: 10 * MS + random.skewed(400 * MS), ..usual })
             }),
-            Fault::Pause => each.for_each(|node| world.pause(node)),
+            Fault::Pause => victims.for_each(|node| world.pause(node)),
             Fault::PauseAll => pause_all(scenario)?,
             Fault::OneWayPartition => world.block_packets(&self.victims, &self.others),
             Fault::Partition => {
                 world.block_packets(&self.victims, &self.others);
                 world.block_packets(&self.others, &self.victims);
             }
-            Fault::BrokenConnections => each.for_each(|node| world.break_some_connections(node)),
-            Fault::Congestion => each.for_each(|node| world.congest(node, Some(random.skewed(400) as usize))),
+            Fault::BrokenConnections => victims.for_each(|node| world.break_some_connections(node)),
+            Fault::Congestion => {
+                victims.for_each(|node| world.congest(node, Some(random.skewed(400) as usize)))
+            }
             Fault::PacketLoss => world.set_network_conditions(NetworkConditions {
                 jitter: random.skewed(300 * MS),
                 loss_percent: random.skewed(30),
             }),
             Fault::ClockJump => {
                 let most = random.pick(&[SECOND, 600 * SECOND]);
-                each.for_each(|node| world.set_clock(node, random.in_range(..2 * most) as i64 - most as i64));
+                victims
+                    .for_each(|node| world.set_clock(node, random.in_range(..2 * most) as i64 - most as i64));
             }
             Fault::StalePrimary => {
                 self.victims = isolate_stale_primary(rollbacks, scenario)?;
@@ -88,34 +100,40 @@ impl Injection {
         Ok(())
     }
 
+    /// Ends the fault. A clock that has jumped is corrected only half the time.
     pub fn undo(self, scenario: &mut Scenario) -> Checked {
-        let (world, mut each) = (&mut scenario.cluster.world, self.victims.iter().copied());
+        let world = &mut scenario.cluster.world;
+        let mut victims = self.victims.iter().copied();
         match self.fault {
             Fault::Kill | Fault::PowerCut | Fault::TotalPowerCut | Fault::OldDisk | Fault::EmptyDisk => {
-                each.try_for_each(|node| world.start(node))?
+                victims.try_for_each(|node| world.start(node))?
             }
-            Fault::FullDisk => each.try_for_each(|node| world.free_disk(node))?,
+            Fault::FullDisk => victims.try_for_each(|node| world.free_disk(node))?,
             Fault::SlowDisk | Fault::SlowNode => {
-                each.for_each(|node| world.set_latencies(node, world.setup().latencies))
+                victims.for_each(|node| world.set_latencies(node, world.setup().latencies))
             }
-            Fault::Pause => each.for_each(|node| world.resume(node)),
+            Fault::Pause => victims.for_each(|node| world.resume(node)),
             Fault::OneWayPartition => world.reconnect(&self.victims, &self.others),
             Fault::Partition | Fault::StalePrimary => {
                 world.reconnect(&self.victims, &self.others);
                 world.reconnect(&self.others, &self.victims);
             }
-            Fault::Congestion => each.for_each(|node| world.congest(node, None)),
+            Fault::Congestion => victims.for_each(|node| world.congest(node, None)),
             Fault::PacketLoss => world.set_network_conditions(NetworkConditions::default()),
-            Fault::ClockJump if scenario.random.one_in(2) => each.for_each(|node| world.set_clock(node, 0)),
+            Fault::ClockJump if scenario.random.one_in(2) => {
+                victims.for_each(|node| world.set_clock(node, 0))
+            }
             Fault::ClockJump | Fault::BrokenConnections | Fault::PauseAll => {}
         }
         Ok(())
     }
 }
 
-/// Clients give up meanwhile, so that no retry lies in a socket for longer than its key is promised to last.
+/// The clients disconnect first, so that no retry waits in a socket for longer than its `ONCE` key is
+/// promised to last.
 fn pause_all(scenario: &mut Scenario) -> Checked {
-    let (cluster, time) = (&mut scenario.cluster, scenario.random.in_range(60 * SECOND..290 * SECOND));
+    let cluster = &mut scenario.cluster;
+    let time = scenario.random.in_range(60 * SECOND..290 * SECOND);
     cluster.clients.disconnect_all(&mut cluster.world);
     cluster.world.nodes().into_iter().for_each(|node| cluster.world.pause(node));
     cluster.run_for(time)?;
@@ -124,7 +142,9 @@ fn pause_all(scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
-/// Returns the zombie, a bare majority of voters with it, and its region, which are cut off together.
+/// Injects [`Fault::StalePrimary`]. Returns the nodes that are left partitioned from the rest: the stale
+/// primary, enough voters to make a bare majority with it, and the other nodes of its region that do not
+/// vote.
 fn isolate_stale_primary(rollbacks: &mut DiskRollbacks, scenario: &mut Scenario) -> Checked<Vec<NodeId>> {
     let topology = scenario.cluster.world.topology().clone();
     let shard = scenario.random.in_range(..u64::from(topology.spec().shards)) as ShardId;
@@ -134,7 +154,8 @@ fn isolate_stale_primary(rollbacks: &mut DiskRollbacks, scenario: &mut Scenario)
     let sleep = scenario.random.in_range(SECOND..4 * SECOND);
     scenario.run_for(sleep)?;
 
-    let (mut voters, cluster) = (topology.group(shard).voters.clone(), &mut scenario.cluster);
+    let cluster = &mut scenario.cluster;
+    let mut voters = topology.group(shard).voters.clone();
     let mut side: Vec<_> = cluster.world.region(topology.region_of(stale_primary));
     side.retain(|node| *node == stale_primary || !voters.contains(node));
     voters.retain(|&voter| voter != stale_primary);

@@ -1,4 +1,18 @@
-//! What a seed stands for: a cluster's shape, its traffic, and the trials that it is put through.
+//! Turns a seed into a whole run: a cluster, its traffic, and the trials that the cluster is put through.
+//!
+//! A run alternates between periods with faults, in which a command may fail but no answer may be wrong or
+//! late, and periods without faults, in which every command must succeed. After each period of faults, the
+//! cluster must converge within five seconds. `run` has the order of the trials.
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `setup` | Draws the cluster, with tiny caches and logs |
+//! | `traffic`, `commands` | Draw the clients' commands, which continue through every trial |
+//! | `random_faults` | A trial of overlapping faults, from `faults` and `disk_rollbacks` |
+//! | `failover` | A trial in which one node or region is lost, and writes must resume |
+//! | `partition_after_faults` | A trial in which a region is cut off before it has caught up |
+//! | `reconfiguration` | A trial in which the `operator` changes the cluster config |
+//! | `damage` | The trials of `liana-sim --damage` |
 
 mod commands;
 mod damage;

@@ -1,5 +1,11 @@
-//! Does what `liana reconfigure` does, through any follower, and starts again whenever anything fails. It may be
-//! careless where the command is careful: it edits while shards are moving, and lets old replicas go at once.
+//! A simulated operator, who does what `liana reconfigure` does.
+//!
+//! The operator works in rounds, each through a random follower. It asks which of the moving shards have
+//! arrived on their new voters, and then offers the next cluster config. It never waits to see whether an
+//! offer was accepted, because the next round will show that.
+//!
+//! The operator is deliberately less careful than the real command: it makes edits while shards are moving,
+//! and it removes old replicas as soon as their shard has arrived.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,19 +20,22 @@ use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
+/// Changes the cluster config step by step, whenever [`Operator::act`] is called.
 pub struct Operator {
-    /// Edits to make first, and how many more to draw at random.
+    /// The edits that must be made.
     pub edits: Vec<Edit>,
+    /// How many further edits are to be drawn at random.
     pub random_edits: u64,
     random: Random,
     max_concurrent_moves: usize,
     next_check_at: Micros,
+    /// The round that is waiting for replies.
     arrival_check: Option<ArrivalCheck>,
-    /// The nodes from this one on have not been started yet.
+    /// The nodes from this id on are new, and have not been started yet.
     next_to_start: NodeId,
 }
 
-/// Which of a shape's moving shards have arrived.
+/// The `SHARD.ARRIVED` commands that were sent for the moving shards of one config.
 struct ArrivalCheck {
     client: ClientId,
     config: Arc<Topology>,
@@ -34,21 +43,21 @@ struct ArrivalCheck {
 }
 
 impl Operator {
+    /// Creates an operator with nothing to do.
     pub fn new(seed: u64, cluster: &Cluster) -> Operator {
         let mut random = Random::new(seed);
-        let (max_concurrent_moves, next_to_start) =
-            (random.pick(&[1, 2, 99]), cluster.world.topology().nodes().len() as NodeId);
         Operator {
             edits: Vec::new(),
             random_edits: 0,
+            max_concurrent_moves: random.pick(&[1, 2, 99]),
             random,
-            max_concurrent_moves,
             next_check_at: 0,
             arrival_check: None,
-            next_to_start,
+            next_to_start: cluster.world.topology().nodes().len() as NodeId,
         }
     }
 
+    /// Whether the config has every edit, and no shard is moving or has yet to move.
     pub fn is_done(&self, config: &Topology) -> bool {
         let has_made_edits = config.edited(&self.edits).is_ok_and(|next| next.is_none());
         has_made_edits
@@ -57,6 +66,7 @@ impl Operator {
             && config.next_step(&BTreeMap::new(), 1).is_none()
     }
 
+    /// Starts any new nodes, and takes the next step if one is due. This lets no time pass.
     pub fn act(&mut self, cluster: &mut Cluster) -> Checked {
         while usize::from(self.next_to_start) < cluster.world.topology().nodes().len() {
             cluster.world.start(self.next_to_start)?;
@@ -75,7 +85,8 @@ impl Operator {
         self.next_check_at = cluster.world.now() + 100 * MS + self.random.skewed(SECOND);
         let follower = self.random.pick(&cluster.world.tier(Role::Follower));
         let Some(config) = cluster.world.config_at(follower).cloned() else { return };
-        let (client, epoch) = (cluster.connect(follower), config.epoch().to_string());
+        let client = cluster.connect(follower);
+        let epoch = config.epoch().to_string();
         let ask = |shard: ShardId| {
             let number = shard.to_string();
             let words = [b"SHARD.ARRIVED", number.as_bytes(), epoch.as_bytes()];
@@ -86,21 +97,31 @@ impl Operator {
         self.arrival_check = Some(ArrivalCheck { client, config, command_ids });
     }
 
+    /// Offers the next config, once every reply has come.
     fn finish_arrival_check(&mut self, arrival_check: ArrivalCheck, cluster: &mut Cluster) {
         let mut arrivals = BTreeMap::new();
         for (shard, command_id) in &arrival_check.command_ids {
             match cluster.clients.kept_replies[command_id].as_ref().map(Reply::parts) {
-                None => return self.arrival_check = Some(arrival_check),
+                None => {
+                    self.arrival_check = Some(arrival_check);
+                    return;
+                }
                 Some(&[Reply::Integer(index @ 1..), Reply::Integer(term), _]) => {
-                    _ = arrivals.insert(*shard, LogPosition { term, index })
+                    arrivals.insert(*shard, LogPosition { term, index });
                 }
                 Some(_) => {}
             }
         }
         let config = &arrival_check.config;
-        let random_edit = (self.random_edits > 0 && self.random.one_in(3)).then(|| self.random_edit(config));
+        let random_edit = if self.random_edits > 0 && self.random.one_in(3) {
+            Some(self.random_edit(config))
+        } else {
+            None
+        };
         let edited = config.edited(random_edit.as_ref().unwrap_or(&self.edits)).ok().flatten();
-        self.random_edits -= u64::from(random_edit.is_some() && edited.is_some());
+        if random_edit.is_some() && edited.is_some() {
+            self.random_edits -= 1;
+        }
         if let Some(next) = edited.or_else(|| config.next_step(&arrivals, self.max_concurrent_moves)) {
             cluster.clients.admin_command(
                 arrival_check.client,
@@ -110,10 +131,11 @@ impl Operator {
         }
     }
 
-    /// It need not be one that the shape allows.
+    /// Draws an edit, which the config may well refuse.
     fn random_edit(&mut self, config: &Topology) -> Vec<Edit> {
         let node = self.random.in_range(..config.nodes().len() as u64) as NodeId;
-        let (region, is_leader) = (config.region_of(node), config.node(node).role == Role::Leader);
+        let region = config.region_of(node);
+        let is_leader = config.node(node).role == Role::Leader;
         let shard = self.random.in_range(..config.shards().len() as u64) as ShardId;
         match self.random.in_range(..8) {
             0 => vec![add_node(config, region, config.node(node).role)],
@@ -127,8 +149,10 @@ impl Operator {
     }
 }
 
+/// An edit that adds a node to the region, under a name that is not yet in use.
 pub fn add_node(config: &Topology, region: RegionId, role: Role) -> Edit {
     let name = format!("new-{}", config.nodes().len());
-    let (service, http) = (format!("{name}:1"), format!("{name}:2"));
+    let service = format!("{name}:1");
+    let http = format!("{name}:2");
     Edit::Add(NodeSpec::new(name, role, &config.regions()[usize::from(region)], service, http))
 }

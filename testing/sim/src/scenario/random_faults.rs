@@ -1,4 +1,4 @@
-//! Faults upon faults. Nothing need succeed in a storm, but no answer may be wrong or late.
+//! A trial of random faults that overlap. No command needs to succeed, but no answer may be wrong or late.
 
 use liana_model::cluster::Role;
 use liana_model::{NodeId, RegionId, ShardId};
@@ -13,38 +13,42 @@ use crate::cluster::Cluster;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
-/// The faults that take nothing from a disk, which may therefore be mixed freely with damage.
+/// The faults that take no synced data from a disk, and so may be mixed freely with damage.
 #[rustfmt::skip]
 pub const NON_DESTRUCTIVE_FAULTS: &[Fault] = &[
     Kill, PowerCut, PowerCut, TotalPowerCut, FullDisk, SlowDisk, SlowNode, Pause, Partition, Partition, OneWayPartition,
     BrokenConnections, Congestion, PacketLoss, ClockJump,
 ];
 
+/// A fault that is listed twice is drawn twice as often.
 #[rustfmt::skip]
 const FAULTS: &[Fault] = &[
     Kill, PowerCut, TotalPowerCut, OldDisk, OldDisk, EmptyDisk, FullDisk, SlowDisk, SlowNode, Pause, PauseAll,
     Partition, Partition, Partition, OneWayPartition, BrokenConnections, Congestion, PacketLoss, ClockJump, StalePrimary,
 ];
-/// How long an ambush waits for something to happen, and how often it looks.
+/// How long [`FaultSchedule::await_transition`] waits.
 const TRANSITION_WAIT: Micros = 2 * SECOND;
 const POLL_INTERVAL: Micros = 10 * MS;
 
+/// The faults that are in force.
 struct FaultSchedule {
     rollbacks: DiskRollbacks,
-    /// What to undo, and when; the last is the soonest.
+    /// Each fault with the time at which it ends. The fault that ends soonest is last.
     active: Vec<(Micros, Injection)>,
 }
 
+/// Runs the trial with every kind of fault.
 pub fn run(scenario: &mut Scenario) -> Checked {
     run_with(FAULTS, scenario)
 }
 
-/// Each storm has only some of the faults, so that each mix of a few gets a good trial.
+/// Runs the trial with a random handful of these faults, so that each small combination is tested often
+/// (swarm testing). Some faults may still be in force when it returns.
 pub fn run_with(faults: &[Fault], scenario: &mut Scenario) -> Checked {
     let faults: Vec<_> = (0..scenario.random.in_range(2..=8)).map(|_| scenario.random.pick(faults)).collect();
     let mut schedule = FaultSchedule { rollbacks: DiskRollbacks::new(&scenario.cluster), active: Vec::new() };
-    let (gap, length) =
-        (scenario.random.pick(&[1, 3, 6]) * SECOND, scenario.random.pick(&[2, 12, 12]) * SECOND);
+    let longest_gap = scenario.random.pick(&[1, 3, 6]) * SECOND;
+    let longest_fault = scenario.random.pick(&[2, 12, 12]) * SECOND;
     scenario.cluster.clients.allow_failures();
     for _ in 0..scenario.random.in_range(3..=14) {
         let fault = scenario.random.pick(&faults);
@@ -53,15 +57,18 @@ pub fn run_with(faults: &[Fault], scenario: &mut Scenario) -> Checked {
         let mut injection = choose_victims(fault, transitioned, scenario);
         scenario.traffic.surge(&scenario.cluster);
         injection.inject(&mut schedule.rollbacks, scenario)?;
-        schedule.active.push((scenario.cluster.world.now() + scenario.random.skewed(length), injection));
+        schedule
+            .active
+            .push((scenario.cluster.world.now() + scenario.random.skewed(longest_fault), injection));
         schedule.active.sort_by_key(|entry| std::cmp::Reverse(entry.0));
-        let quiet_time = scenario.random.skewed(gap);
+        let quiet_time = scenario.random.skewed(longest_gap);
         schedule.wait(quiet_time, scenario)?;
     }
     Ok(())
 }
 
 impl FaultSchedule {
+    /// Lets time pass, and undoes each fault when its time is up.
     fn wait(&mut self, time: Micros, scenario: &mut Scenario) -> Checked {
         let end = scenario.cluster.world.now() + time;
         while let Some((at, injection)) = self.active.pop_if(|entry| entry.0 <= end) {
@@ -71,8 +78,9 @@ impl FaultSchedule {
         scenario.run_for(end - scenario.cluster.world.now())
     }
 
-    /// Waits for a node to win or lose a shard, finish recovering or install a snapshot, and returns it.
-    /// Such moments are the most delicate, and too brief to be hit by chance.
+    /// Waits for one of a node's replicas to become or cease to be a primary, to finish recovering, or to
+    /// install a snapshot, and returns that node. Faults are most dangerous at such moments, which are too
+    /// brief to be hit by chance.
     fn await_transition(&mut self, scenario: &mut Scenario) -> Checked<Option<NodeId>> {
         let leaders = scenario.cluster.world.tier(Role::Leader);
         let before: Vec<_> = leaders.iter().map(|&node| replica_states(node, &scenario.cluster)).collect();
@@ -90,18 +98,21 @@ impl FaultSchedule {
     }
 }
 
+/// For each of the node's replicas: whether it is a primary, whether it is recovering, and which copy it
+/// uses.
 fn replica_states(node: NodeId, cluster: &Cluster) -> Vec<(bool, bool, CopyPrefix)> {
-    let (replicas, now) = (
-        cluster.world.store(node).into_iter().flat_map(|store| store.replicas()),
-        cluster.world.clocks(node),
-    );
+    let replicas = cluster.world.store(node).into_iter().flat_map(|store| store.replicas());
+    let now = cluster.world.clocks(node);
     replicas
         .map(|replica| (replica.is_primary(), replica.health(now) == Health::Recovering, replica.prefix()))
         .collect()
 }
 
+/// Chooses a follower, a leader, a shard's primary, a region or a random set of nodes. A node that has just
+/// `transitioned` is chosen three times in four.
 fn choose_victims(fault: Fault, transitioned: Option<NodeId>, scenario: &mut Scenario) -> Injection {
-    let (world, random) = (&scenario.cluster.world, &mut scenario.random);
+    let world = &scenario.cluster.world;
+    let random = &mut scenario.random;
     let victims = match (random.in_range(..8), transitioned) {
         _ if matches!(fault, TotalPowerCut | PauseAll) => world.nodes(),
         (2.., Some(node)) => vec![node],
@@ -118,8 +129,9 @@ fn choose_victims(fault: Fault, transitioned: Option<NodeId>, scenario: &mut Sce
     if random.one_in(4) {
         others.retain(|_| random.one_in(2));
     }
-    match fault == OneWayPartition && random.one_in(2) {
-        true => Injection { fault, victims: others, others: victims },
-        false => Injection { fault, victims, others },
+    if fault == OneWayPartition && random.one_in(2) {
+        Injection { fault, victims: others, others: victims }
+    } else {
+        Injection { fault, victims, others }
     }
 }

@@ -1,4 +1,7 @@
-//! Changes of shape: in a calm, when nothing may fail; in a storm; and to replace a leader that is gone for good.
+//! A trial in which an operator changes the cluster config.
+//!
+//! There are three variants: with no fault, when no command may fail; among random faults; and to replace a
+//! leader that is gone for good.
 
 use liana_model::cluster::{Edit, Role, Survive};
 
@@ -9,14 +12,16 @@ use crate::clients::Expectations;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
 
+/// The operator must finish within this time after the faults end.
 const DONE_WITHIN: Micros = 180 * SECOND;
-/// By then, a shape that the operator has offered is committed, or never will be.
+/// After this time, a config that the operator has offered has been committed, or never will be.
 const QUIET: Micros = 6 * SECOND;
 
 pub fn run(scenario: &mut Scenario) -> Checked {
     let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
-    let (config, trial) = (scenario.cluster.world.topology().clone(), scenario.random.in_range(..6));
-    if trial == 0 && config.spec().survive != Survive::Nothing {
+    let config = scenario.cluster.world.topology().clone();
+    let variant = scenario.random.in_range(..6);
+    if variant == 0 && config.spec().survive != Survive::Nothing {
         let lost = scenario.random.pick(&scenario.cluster.world.tier(Role::Leader));
         scenario.cluster.clients.allow_failures();
         scenario.cluster.world.destroy(lost);
@@ -29,7 +34,7 @@ pub fn run(scenario: &mut Scenario) -> Checked {
         operator.random_edits = scenario.random.in_range(1..=6);
     }
     scenario.operator = Some(operator);
-    if trial > 1 {
+    if variant > 1 {
         let head_start = scenario.random.in_range(..3 * SECOND);
         scenario.run_for(head_start)?;
         random_faults::run(scenario)?;
@@ -40,8 +45,10 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     check_members(scenario)
 }
 
+/// Runs until the operator has had nothing to do for a while, and then removes the operator.
 pub(super) fn finish(scenario: &mut Scenario) -> Checked {
-    let (end, mut quiet_since) = (scenario.cluster.world.now() + DONE_WITHIN, scenario.cluster.world.now());
+    let end = scenario.cluster.world.now() + DONE_WITHIN;
+    let mut quiet_since = scenario.cluster.world.now();
     while scenario.cluster.world.now() < quiet_since + QUIET {
         if scenario
             .operator
@@ -51,7 +58,11 @@ pub(super) fn finish(scenario: &mut Scenario) -> Checked {
             quiet_since = scenario.cluster.world.now();
         }
         let changes = scenario.cluster.world.topology().changes();
-        check!(scenario.cluster.world.now() < end, Promise::Convergence, "the shape is stuck at {changes:?}");
+        check!(
+            scenario.cluster.world.now() < end,
+            Promise::Convergence,
+            "the cluster config is stuck at {changes:?}"
+        );
         scenario.run_for(200 * MS)?;
     }
     scenario.operator = None;
@@ -59,19 +70,22 @@ pub(super) fn finish(scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
-/// Every group is its target, and no node keeps a replica besides.
+/// Demands that each shard's Raft members are those in the cluster config, and that no other node keeps a
+/// replica.
 pub(super) fn check_members(scenario: &Scenario) -> Checked {
-    let (world, config) = (&scenario.cluster.world, scenario.cluster.world.topology());
+    let world = &scenario.cluster.world;
+    let config = scenario.cluster.world.topology();
     for node in world.tier(Role::Leader) {
         for replica in world.store(node).into_iter().flat_map(|store| store.replicas()) {
-            let (target, members) = (config.group(replica.shard()), replica.members());
-            let right = target.has(node)
+            let target = config.group(replica.shard());
+            let members = replica.members();
+            let is_right = target.has(node)
                 && members.all().count() == target.replicas().count()
                 && target.replicas().all(|member| {
                     members.has(member) && members.is_voter(member) == target.rank(member).is_some()
                 });
             check!(
-                right,
+                is_right,
                 Promise::Convergence,
                 "{node} is left with {members:?}, and the target is {target:?}"
             );

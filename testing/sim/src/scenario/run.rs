@@ -1,4 +1,4 @@
-//! One seed's run: a few trials, each followed by a full recovery.
+//! One seed's run: a few trials, after each of which the cluster must become healthy again.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -9,25 +9,24 @@ use super::totals::Totals;
 use super::traffic::Traffic;
 use super::{failover, partition_after_faults, random_faults, reconfiguration, setup};
 use crate::clients::{Expectations, Read};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, REPLY_TIMEOUT};
 use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, Violation, check, violated};
 use crate::world::World;
 
+/// Promise 4: this long after the last fault ends, every follower is current.
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
-/// The same seed always gives the same run. With `trace`, all that happens in it is printed.
+/// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
+/// command and fault is printed.
 pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     run_scenario(seed, trace, Scenario::run_trials)
 }
 
-/// Draws a cluster and its traffic from the seed, and gives them to `run_trials`.
-pub(super) fn run_scenario(
-    seed: u64,
-    trace: bool,
-    run_trials: fn(&mut Scenario) -> Checked,
-) -> Checked<Totals> {
+/// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a
+/// violation.
+pub(super) fn run_scenario(seed: u64, trace: bool, trials: fn(&mut Scenario) -> Checked) -> Checked<Totals> {
     let mut random = Random::new(seed);
     let mut world = World::new(setup::draw(&mut random), random.in_range(..));
     if trace {
@@ -43,14 +42,15 @@ pub(super) fn run_scenario(
         operator: None,
         minority_damage: None,
     };
-    let outcome = catch_unwind(AssertUnwindSafe(|| run_trials(&mut scenario))).unwrap_or_else(|panic| {
+    let outcome = catch_unwind(AssertUnwindSafe(|| trials(&mut scenario))).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         violated!(Promise::NoCrash, "panic: {}", message.unwrap_or_default())
     });
     let seconds = scenario.cluster.world.now() as f64 / SECOND as f64;
-    outcome.map(|()| scenario.totals.of(&scenario.cluster)).map_err(|Violation { promise, detail }| {
-        Violation { promise, detail: format!("at {seconds} s, {detail}") }
-    })
+    match outcome {
+        Ok(()) => Ok(scenario.totals.of(&scenario.cluster)),
+        Err(Violation { promise, detail }) => violated!(promise, "at {seconds} s, {detail}"),
+    }
 }
 
 impl Scenario {
@@ -79,20 +79,27 @@ impl Scenario {
         self.check_final_state()
     }
 
-    /// With nothing wrong, nothing may fail.
+    /// Runs for up to a second, in which every command must succeed.
     pub(super) fn run_without_faults(&mut self) -> Checked {
-        let (reads, writable) = (Some(Promise::Answers), self.cluster.world.topology().shards().collect());
-        self.cluster.clients.expect(Expectations { reads, converged: true, writable, lost: Vec::new() });
+        self.cluster.clients.expect(Expectations {
+            reads: Some(Promise::Answers),
+            converged: true,
+            writable: self.cluster.world.topology().shards().collect(),
+            lost: Vec::new(),
+        });
         let time = self.random.in_range(300 * MS..SECOND);
         self.run_for(time)
     }
 
+    /// Ends every fault, and demands convergence after the five seconds that promise 4 allows.
     pub(super) fn heal_and_check(&mut self) -> Checked {
         self.cluster.world.heal()?;
         self.run_for(CONVERGE_WITHIN)?;
         self.check_convergence()
     }
 
+    /// Demands that every follower shows the latest state of every item, and that the cluster becomes
+    /// healthy.
     pub(super) fn check_convergence(&mut self) -> Checked {
         let reads = Some(Promise::Convergence);
         self.cluster.clients.expect(Expectations { reads, converged: true, ..Expectations::default() });
@@ -100,7 +107,7 @@ impl Scenario {
         self.cluster.await_healthy()
     }
 
-    /// At every follower.
+    /// Reads every item at every follower, and then disconnects every client.
     pub(super) fn read_everything(&mut self) -> Checked {
         let cluster = &mut self.cluster;
         let items: Vec<_> = cluster.model.items.keys().flat_map(|key| Read::whole(key).items).collect();
@@ -110,18 +117,21 @@ impl Scenario {
                 cluster.send_read(client, Read { items: items.to_vec(), options: Default::default() });
             }
         }
-        cluster.run_until(6 * SECOND, |cluster| cluster.clients.is_idle())?;
+        cluster.run_until(REPLY_TIMEOUT, |cluster| cluster.clients.is_idle())?;
         cluster.clients.disconnect_all(&mut cluster.world);
         Ok(())
     }
 
+    /// With the traffic stopped, demands that inverses agree, that logs are short, and that every disk
+    /// matches the model.
     pub(super) fn check_final_state(&mut self) -> Checked {
         let cluster = &mut self.cluster;
         let agreed = cluster.run_until(5 * SECOND, |cluster| {
             cluster.clients.is_idle() && cluster.model.outboxes_are_empty()
         })?;
         check!(agreed, Promise::Inverses, "some link never reached its inverse list");
-        // A log may run to ten times its length for a peer that is catching up, and is cut only at a beat.
+        // A log may grow to ten times its limit for a replica that is catching up, and is truncated only
+        // periodically.
         let longest = 10 * cluster.world.setup().leader.store.log_entries + 100;
         for store in cluster.world.nodes().into_iter().filter_map(|node| cluster.world.store(node)) {
             let length = store.replicas().map(|replica| replica.log_span().count()).max().unwrap_or(0);

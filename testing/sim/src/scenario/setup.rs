@@ -1,4 +1,5 @@
-//! Draws a cluster. Limits are tiny, so that a few seconds reach what takes a real node hours.
+//! Draws a cluster for a seed. Its caches, logs and buffers are often tiny, so that a few seconds of traffic
+//! cause the evictions, truncations and snapshots that would take a real node hours.
 
 use liana_follower::{Interest, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
@@ -24,6 +25,7 @@ pub fn draw(random: &mut Random) -> Setup {
         read: random.pick(&[100, 5 * MS, 60 * MS]),
     };
     setup.leader.hot_threshold = random.pick(&[1, 1, 2, 64]);
+    // These settings come from clones of the generator, so that adding them did not shift any seed's other draws.
     setup.workers = random.clone().fork().fork().pick(&[1, 2, 2, 3, 4]);
     let log_random = &mut random.clone().fork().fork().fork();
     setup.leader.store.log_tail_bytes = log_random.pick(&[0, 256, 4 << 10, 128 << 10]);
@@ -32,7 +34,7 @@ pub fn draw(random: &mut Random) -> Setup {
     if random.one_in(3) {
         setup.interest = Interest::OnDemand { linger: 5000 };
     }
-    // With dice of their own, so that the rest of each seed's run is drawn as it was without them.
+    // The remaining settings come from a clone too.
     let random = &mut random.clone().fork();
     if setup.interest == Interest::Everything && random.one_in(4) {
         setup.interest = Interest::Sparing;
@@ -44,7 +46,8 @@ pub fn draw(random: &mut Random) -> Setup {
 }
 
 fn unsubscribe_policy(random: &mut Random) -> UnsubscribePolicy {
-    let (items_per_slot, grace) = (random.pick(&[0, 1, 2, 32]), random.pick(&[0, 0, 300]));
+    let items_per_slot = random.pick(&[0, 1, 2, 32]);
+    let grace = random.pick(&[0, 0, 300]);
     UnsubscribePolicy { items_per_slot, grace, few_followers: random.pick(&[0, 4]) }
 }
 
@@ -55,13 +58,16 @@ fn spec(random: &mut Random) -> ClusterSpec {
         _ => (Survive::Region, random.pick(&[3, 3, 3, 3, 4, 5, 5])),
     };
     let copies = if random.one_in(if regions > 3 { 12 } else { 5 }) { 2 } else { 1 };
-    let leaders = survive.leaders_needed(copies) + usize::from(random.one_in(6));
+    let spare_leaders = if random.one_in(6) { 1 } else { 0 };
+    let leaders = survive.leaders_needed(copies) + spare_leaders;
     let followers = if regions == 1 || random.one_in(5) { 2 } else { 1 };
     let mut spec = ClusterSpec::uniform(regions, leaders, followers, survive);
     let longest = random.pick(&[20, 100, 280]);
     for (one, other) in (0..regions).flat_map(|one| (0..one).map(move |other| (one, other))) {
         let trip = random.in_range(longest / 5..=longest) as f64;
-        (spec.rtt_ms[one][other], spec.rtt_ms[other][one]) = (trip, trip);
+        spec.rtt_ms[one][other] = trip;
+        spec.rtt_ms[other][one] = trip;
     }
-    ClusterSpec { copies, shards: regions.max(2) as u16 + u16::from(random.one_in(4)), ..spec }
+    let extra_shards = if random.one_in(4) { 1 } else { 0 };
+    ClusterSpec { copies, shards: regions.max(2) as u16 + extra_shards, ..spec }
 }

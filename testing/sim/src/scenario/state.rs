@@ -1,4 +1,4 @@
-//! What every trial works with.
+//! The state that every trial of a run shares.
 
 use super::damage::minority_damage::MinorityDamage;
 use super::operator::Operator;
@@ -9,20 +9,23 @@ use crate::random::Random;
 use crate::time::{MS, Micros};
 use crate::violation::Checked;
 
-/// How often the operator acts, and damage may strike.
+/// How often the operator and the background damage get a chance to act.
 const POLL_INTERVAL: Micros = 9 * MS;
 
+/// A cluster, with the traffic and the other background activity that go on while time passes.
 pub struct Scenario {
     pub cluster: Cluster,
     pub traffic: Traffic,
     pub random: Random,
     pub totals: Totals,
+    /// Present while the cluster config is being changed.
     pub operator: Option<Operator>,
+    /// Present while disks are being damaged at random times.
     pub minority_damage: Option<MinorityDamage>,
 }
 
 impl Scenario {
-    /// With traffic.
+    /// Lets time pass, with traffic and any other background activity.
     pub fn run_for(&mut self, time: Micros) -> Checked {
         let end = self.cluster.world.now() + time;
         while (self.operator.is_some() || self.minority_damage.is_some())

@@ -1,4 +1,4 @@
-//! What runs came to.
+//! The totals that `liana-sim` prints, which show how much a batch of seeds has exercised.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -6,29 +6,42 @@ use std::fmt;
 use crate::cluster::Cluster;
 use crate::time::{Micros, SECOND};
 
+/// What happened in one run, or the sum over several runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
+    /// The seeds that passed.
     pub runs: u64,
-    /// Virtual time, and the part of it in which every machine was paused.
+    /// The virtual time that passed.
     pub time: Micros,
+    /// The part of `time` in which every machine was paused.
     pub paused_time: Micros,
+    /// The iterations of all nodes' event loops.
     pub iterations: u64,
+    /// The items in all reads that got a reply.
     pub items_read: u64,
+    /// The attempts at writes whose replies were checked.
     pub writes: u64,
+    /// The commands that were refused in whole or in part.
     pub failed: u64,
+    /// The tickets that were answered.
     pub tickets: u64,
+    /// The terms that had a primary, over all shards.
     pub elections: u64,
+    /// The sum of the cluster config's epoch after each reconfiguration.
     pub config_changes: u64,
+    /// How often each kind of fault was injected.
     pub faults: BTreeMap<String, u64>,
-    /// How the shards fared that were damaged beyond promise 1.
+    /// What became of the shards that were damaged beyond promise 1.
     pub outcomes: BTreeMap<&'static str, u64>,
+    /// The XOR of each run's [`World::fingerprint`](crate::world::World::fingerprint).
     pub fingerprint: u64,
 }
 
 impl Totals {
-    /// Fills in what the cluster has counted.
+    /// Completes one run's totals with what its cluster has counted.
     pub(super) fn of(self, cluster: &Cluster) -> Totals {
-        let (world, counts) = (&cluster.world, cluster.clients.counts);
+        let world = &cluster.world;
+        let counts = cluster.clients.counts;
         Totals {
             runs: 1,
             time: world.now(),
@@ -51,6 +64,7 @@ impl Totals {
         *self.outcomes.entry(outcome).or_default() += 1;
     }
 
+    /// Adds the totals of further runs. The order in which runs are added makes no difference.
     pub fn add(&mut self, other: Totals) {
         self.runs += other.runs;
         self.time += other.time;
@@ -82,11 +96,12 @@ impl fmt::Display for Totals {
             ..
         } = self;
         let hours = |time: Micros| time as f64 / (3600 * SECOND) as f64;
-        let (running, paused_time) = (hours(self.time - self.paused_time), hours(self.paused_time));
+        let running = hours(self.time - self.paused_time);
+        let paused = hours(self.paused_time);
         let faults: Vec<_> = self.faults.iter().map(|(fault, count)| format!("{fault} {count}")).collect();
         writeln!(
             out,
-            "simulated    {running:.1} hours in {iterations} turns, and {paused_time:.1} hours frozen"
+            "simulated    {running:.1} hours in {iterations} iterations, and {paused:.1} hours paused"
         )?;
         writeln!(
             out,
@@ -95,7 +110,7 @@ impl fmt::Display for Totals {
         writeln!(out, "faults       {}: {}", self.faults.values().sum::<u64>(), faults.join(", "))?;
         writeln!(out, "tickets      {tickets}")?;
         writeln!(out, "elections    {elections}")?;
-        writeln!(out, "new shapes   {config_changes}")?;
+        writeln!(out, "new configs  {config_changes}")?;
         for (outcome, count) in &self.outcomes {
             writeln!(out, "{count:<12} {outcome}")?;
         }

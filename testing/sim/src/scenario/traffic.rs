@@ -1,4 +1,4 @@
-//! Keeps commands coming, at every follower, whatever becomes of them.
+//! The clients' workload: bursts of pipelined commands at every follower, whatever the replies are.
 
 use liana_follower::ClientId;
 use liana_model::cluster::Role;
@@ -14,23 +14,27 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 
 const CONNECTIONS_PER_FOLLOWER: usize = 3;
+/// Replaces [`Traffic::gap`] during a surge.
 const SURGE_GAP: Micros = 10 * MS;
 /// How long after its first attempt a write may be sent again with its `ONCE` key.
 const RETRY_WITHIN: Micros = 300 * SECOND;
 
+/// Decides when, and on which connection, the next commands are sent.
 pub struct Traffic {
     pub commands: CommandGenerator,
     random: Random,
-    /// The longest gap between bursts.
+    /// Scales the time between bursts, which is at most four times this.
     gap: Micros,
     next_burst: Micros,
-    /// Until then, bursts come thick and fast on one connection, at this place.
-    surge: (Micros, usize),
-    /// Each with its follower. One that has broken is replaced when it is next wanted.
+    /// Until this time, bursts come in quick succession, and mostly on the connection with the index
+    /// `surge_connection`.
+    surge_until: Micros,
+    surge_connection: usize,
+    /// Each connection with its follower. A connection that has closed is replaced when it is next chosen.
     connections: Vec<(NodeId, ClientId)>,
-    /// The writes with a `ONCE` key: when, and in which region, each was first sent.
+    /// The writes that have a `ONCE` key, with the time and the region of each one's first attempt.
     retryable: Vec<(WriteId, Micros, RegionId)>,
-    /// While this is set, no write is sent again, now or later. A lost shard may have lost its `ONCE` keys too.
+    /// While this is set, no write is retried, then or later. A lost shard may have lost its `ONCE` keys too.
     pub retries_disabled: bool,
 }
 
@@ -38,21 +42,22 @@ impl Traffic {
     pub fn new(mut random: Random, cluster: &Cluster) -> Traffic {
         let followers = cluster.world.tier(Role::Follower).repeat(CONNECTIONS_PER_FOLLOWER);
         let connections = followers.into_iter().map(|follower| (follower, 0)).collect();
-        let (commands, gap) =
-            (CommandGenerator::new(random.fork()), random.pick(&[60 * MS, 200 * MS, 200 * MS]));
+        let commands = CommandGenerator::new(random.fork());
+        let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
             commands,
             random,
             gap,
             next_burst: 0,
-            surge: (0, 0),
+            surge_until: 0,
+            surge_connection: 0,
             connections,
             retryable: Vec::new(),
             retries_disabled: false,
         }
     }
 
-    /// Writes the long list.
+    /// Sends the writes that create the long list.
     pub fn load(&mut self, cluster: &mut Cluster) {
         let client = cluster.connect(self.connections[0].0);
         for id2 in 1..=self.commands.length {
@@ -61,6 +66,7 @@ impl Traffic {
         }
     }
 
+    /// Lets time pass, and sends each burst when it is due.
     pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
         let end = cluster.world.now() + time;
         if self.retries_disabled {
@@ -69,32 +75,33 @@ impl Traffic {
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
-            let gap = if cluster.world.now() < self.surge.0 { SURGE_GAP } else { self.gap };
+            let gap = if cluster.world.now() < self.surge_until { SURGE_GAP } else { self.gap };
             self.next_burst = cluster.world.now() + self.random.skewed(4 * gap);
         }
         cluster.run_for(end - cluster.world.now())
     }
 
-    /// Now and then, keeps many writes in flight for a moment.
+    /// Sometimes starts a surge, so that many writes are in flight when the next fault is injected.
     pub fn surge(&mut self, cluster: &Cluster) {
         if self.random.one_in(8) {
             self.next_burst = cluster.world.now();
-            self.surge = (self.next_burst + self.random.skewed(2 * SECOND), self.connection_index());
+            self.surge_until = self.next_burst + self.random.skewed(2 * SECOND);
+            self.surge_connection = self.draw_connection();
         }
     }
 
-    fn connection_index(&mut self) -> usize {
+    fn draw_connection(&mut self) -> usize {
         self.random.in_range(..self.connections.len() as u64) as usize
     }
 
     /// Pipelines a few commands on one connection.
     fn burst(&mut self, cluster: &mut Cluster) {
-        let connection_index = if cluster.world.now() < self.surge.0 && !self.random.one_in(4) {
-            self.surge.1
+        let index = if cluster.world.now() < self.surge_until && !self.random.one_in(4) {
+            self.surge_connection
         } else {
-            self.connection_index()
+            self.draw_connection()
         };
-        let (follower, client) = &mut self.connections[connection_index];
+        let (follower, client) = &mut self.connections[index];
         if !cluster.world.is_running(*follower) {
             return;
         }
@@ -105,14 +112,15 @@ impl Traffic {
                 cluster.clients.enable_tickets(*client, &mut cluster.world);
             }
         }
-        let (client, region) = (*client, cluster.world.topology().region_of(*follower));
+        let client = *client;
+        let region = cluster.world.topology().region_of(*follower);
         // Reads wait behind their connection's writes, so a third of the connections only read.
-        let writes = connection_index >= self.connections.len() / CONNECTIONS_PER_FOLLOWER;
+        let may_write = index >= self.connections.len() / CONNECTIONS_PER_FOLLOWER;
         let mut last = None;
         for _ in 0..self.random.pick(&[1, 1, 2, 3, 6]) {
             match self.random.in_range(..16) {
-                0 if writes => self.retry(client, region, cluster),
-                1..=7 if writes => last = self.write(client, region, last, cluster),
+                0 if may_write => self.retry(client, region, cluster),
+                1..=7 if may_write => last = self.write(client, region, last, cluster),
                 _ => self.read(client, last.as_ref(), cluster),
             }
         }
@@ -128,6 +136,8 @@ impl Traffic {
         cluster.send_read(client, read);
     }
 
+    /// Sends a new write. Half the time it names the same object or link as `last`, the burst's previous
+    /// write.
     fn write(
         &mut self,
         client: ClientId,
@@ -135,17 +145,15 @@ impl Traffic {
         last: Option<Operation>,
         cluster: &mut Cluster,
     ) -> Option<Operation> {
-        let operation = match last.filter(|_| self.random.one_in(2)) {
-            Some(last) => self.commands.write_like(&last, &cluster.model),
-            None => self.commands.write(&cluster.model),
+        let operation = match last {
+            Some(last) if self.random.one_in(2) => self.commands.write_like(&last, &cluster.model),
+            _ => self.commands.write(&cluster.model),
         };
         let once = self.random.one_in(3);
         let write = cluster.model.registry.register(operation.clone(), once)?;
-        self.retryable.extend((once && !self.retries_disabled).then_some((
-            write,
-            cluster.world.now(),
-            region,
-        )));
+        if once && !self.retries_disabled {
+            self.retryable.push((write, cluster.world.now(), region));
+        }
         cluster.send_write(client, write, self.user());
         Some(operation)
     }
@@ -153,7 +161,8 @@ impl Traffic {
     /// Sends a write again, whether its first attempt was acknowledged, failed, or is still on its way.
     fn retry(&mut self, client: ClientId, region: RegionId, cluster: &mut Cluster) {
         self.retryable.retain(|&(_, first, _)| cluster.world.now() - first < RETRY_WITHIN);
-        let here: Vec<_> = self.retryable.iter().rev().filter(|retryable| retryable.2 == region).collect();
+        let here: Vec<_> =
+            self.retryable.iter().rev().filter(|(.., first_region)| *first_region == region).collect();
         if let Some(&&(write, ..)) = here.get(self.random.skewed(here.len() as u64) as usize) {
             cluster.send_write(client, write, self.user());
         }

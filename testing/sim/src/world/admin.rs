@@ -1,4 +1,4 @@
-//! What `liana status` and `liana recover` ask of the running nodes.
+//! The requests that `liana status` and `liana recover` make of the running nodes.
 
 use liana_health::{Member, Report, Status};
 use liana_leader::{Leader, operator};
@@ -12,7 +12,7 @@ use super::state::World;
 use crate::violation::{Checked, Promise, violated};
 
 impl World {
-    /// The status as an operator who can reach these nodes would see it.
+    /// What `liana status` shows to an operator who can reach only these nodes.
     pub fn status(&self, nodes: &[NodeId]) -> Status {
         let answers: Vec<_> = nodes.iter().map(|&node| (self.member(node), self.report(node))).collect();
         Status::new(&answers)
@@ -26,13 +26,14 @@ impl World {
         }
     }
 
-    /// The furthest position that a running follower has been shown.
+    /// The furthest position of the shard that a running follower has been shown.
     pub fn seen(&self, node: NodeId, shard: ShardId) -> Option<ShardPosition> {
         let Some(Process::Follower(process)) = &self.machine(node).process else { return None };
         let seen = process.status(self.clocks(node)).seen;
         seen.into_iter().find(|seen| seen.shard == shard).map(|it| it.position)
     }
 
+    /// Tells a running leader to start a new history from one of its copies. The leader may decline.
     pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
         let now = self.clocks(node);
         self.run_operator_command(node, &format!("is given {order:?}"), |workers| {
@@ -40,6 +41,7 @@ impl World {
         })
     }
 
+    /// Tells a running leader to delete one of its copies. The leader may decline.
     pub fn discard(
         &mut self,
         node: NodeId,
@@ -59,7 +61,7 @@ impl World {
         let (machine, environment) = self.log_fault(node, what);
         machine.wake(environment);
         let Some(Process::Leader(process)) = &mut machine.process else {
-            panic!("only a running leader takes orders")
+            panic!("only a running leader takes an operator's commands")
         };
         order(&mut process.leaders_mut())
             .or_else(|error| violated!(Promise::NoCrash, "node {node} {what}: {error}"))
@@ -71,7 +73,8 @@ impl World {
     }
 
     fn report(&self, node: NodeId) -> Result<Report, String> {
-        let (now, shards) = (self.clocks(node), self.topology().shards().len());
+        let now = self.clocks(node);
+        let shards = self.topology().shards().len();
         let report = Report { shards, has_history: true, ..Report::default() };
         match self.machine(node).process.as_ref().ok_or("does not answer")? {
             Process::Leader(process) => Ok(Report {

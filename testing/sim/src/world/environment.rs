@@ -1,5 +1,7 @@
-//! All that lies outside a machine: time, chance, and a network that behaves as TCP does. A connection
-//! keeps its order, so loss shows as a retransmission's delay, and a cut holds packets until it is fixed.
+//! Everything outside the machines: the clock, the random number generator, and the network.
+//!
+//! The network behaves as TCP does. A connection keeps its packets in order, so a lost packet shows only as
+//! the delay of its retransmission. A network partition holds packets until it heals, and does not drop them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,9 +17,17 @@ use super::reported_watermarks::ReportedWatermarks;
 use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 
+/// TCP's first retransmission timeout, without the round trip. It doubles with each loss, up to
+/// `LONGEST_BACKOFF`.
 const RETRANSMISSION: Micros = 200 * MS;
 const LONGEST_BACKOFF: Micros = 3 * SECOND;
 
+/// The one-way delay between two nodes of one region.
+const LOCAL_LATENCY: Micros = 200;
+/// The ends of a broken connection are told of it within this time.
+const RESET_WITHIN: Micros = 4 * SECOND;
+
+/// Ids rise in the order in which the connections were dialled.
 pub type ConnectionId = usize;
 
 pub struct Packet {
@@ -28,13 +38,15 @@ pub struct Packet {
 }
 
 pub enum Payload {
+    /// The dialer's half of the handshake.
     Hello,
+    /// The acceptor's half of the handshake.
     Welcome,
     Data(Vec<u8>),
     Close,
 }
 
-/// Those that name a `incarnation` are void once that run of the node's process has ended.
+/// An event with an `incarnation` is dropped if that run of the node's process has ended.
 pub enum Event {
     Packet(Packet),
     Iteration(NodeId),
@@ -42,8 +54,10 @@ pub enum Event {
     Disk { node: NodeId, incarnation: u32, work: Box<DiskWork> },
 }
 
+/// A disk operation that takes virtual time.
 pub enum DiskWork {
-    /// `numbers` has each worker that asked for the sync, with its number for it.
+    /// Makes the oldest `batches` unsynced writes durable. `numbers` lists each worker that asked for the
+    /// sync, with that worker's number for it.
     Sync {
         numbers: Vec<(usize, u64)>,
         batches: usize,
@@ -54,16 +68,18 @@ pub enum DiskWork {
     },
 }
 
-/// How badly packets fare.
+/// The delay and the loss that every packet suffers. The default has neither.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NetworkConditions {
+    /// The most extra delay for one packet.
     pub jitter: Micros,
+    /// The chance that a packet, or a retransmission of it, is lost.
     pub loss_percent: u64,
 }
 
 #[derive(Default)]
 struct TcpConnection {
-    /// When the last packet arrives, in each direction.
+    /// When the last packet that has been sent will arrive, in each direction.
     last_arrival: [Micros; 2],
     broken: bool,
 }
@@ -75,34 +91,34 @@ pub struct Environment {
     pub conditions: NetworkConditions,
     pub tracing: bool,
     pub duplicates_proposals: bool,
-    /// If set, it collects each message that a node hears, after its sender and that node.
+    /// If this is set, it collects each delivered message, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
-    /// The nodes that hear of no shape for now, and the shapes that wait for each, after their senders.
+    /// The nodes from which cluster configs are being withheld, each with the waiting configs and their
+    /// senders.
     pub withheld_configs: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
     pub reports: ReportedWatermarks,
     connections: Vec<TcpConnection>,
+    /// The senders and receivers between which a network partition holds packets.
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
-    /// By sender and receiver: the packets that a cut holds, and when each was sent.
+    /// By sender and receiver: the packets that a network partition holds, and when each was sent.
     held: BTreeMap<(NodeId, NodeId), Vec<(Micros, Packet)>>,
 }
 
 impl Environment {
     pub fn new(topology: Arc<Topology>, random: Random) -> Environment {
-        let (conditions, connections, blocked_paths, held) = Default::default();
-        let queue = EventQueue::new();
         Environment {
             topology,
-            queue,
+            queue: EventQueue::new(),
             random,
-            conditions,
+            conditions: NetworkConditions::default(),
             tracing: false,
             duplicates_proposals: false,
             captured: None,
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),
-            connections,
-            blocked_paths,
-            held,
+            connections: Vec::new(),
+            blocked_paths: BTreeSet::new(),
+            held: BTreeMap::new(),
         }
     }
 
@@ -116,7 +132,8 @@ impl Environment {
         }
     }
 
-    /// Hands a message that has come whole to its receiver's `events`.
+    /// Adds a message that has arrived whole to its receiver's `events`, unless the message is being
+    /// withheld.
     pub fn deliver_message(
         &mut self,
         from: NodeId,
@@ -127,24 +144,34 @@ impl Environment {
         if self.tracing {
             self.trace(to, format_args!("from {from}: {:.400}", format!("{message:?}")));
         }
-        match (self.withheld_configs.get_mut(&to), &message) {
-            (Some(shapes), Message::ClusterConfig(_)) => {
-                return shapes.push((from, ConnectionEvent::Message(message)));
+        if let Some(withheld) = self.withheld_configs.get_mut(&to) {
+            match &message {
+                Message::ClusterConfig(_) => {
+                    withheld.push((from, ConnectionEvent::Message(message)));
+                    return;
+                }
+                // The catalog's log holds the configs too.
+                Message::Group { shard, .. } if *shard == self.topology.catalog_shard() => return,
+                _ => {}
             }
-            (Some(_), Message::Group { shard, .. }) if *shard == self.topology.catalog_shard() => return,
-            _ => {}
         }
         self.reports.record_message(from, to, &message);
-        let copy =
-            (self.duplicates_proposals && matches!(message, Message::Propose(_))).then(|| message.clone());
-        for message in copy.into_iter().chain([message]) {
-            self.captured.iter_mut().for_each(|captured| captured.push((from, to, message.clone())));
+        let mut deliver = |message: Message| {
+            if let Some(captured) = &mut self.captured {
+                captured.push((from, to, message.clone()));
+            }
             events.push((from, ConnectionEvent::Message(message)));
+        };
+        if self.duplicates_proposals && matches!(message, Message::Propose(_)) {
+            deliver(message.clone());
         }
+        deliver(message);
     }
 
+    /// Opens a connection. No packet arrives on it until TCP's handshake has taken a round trip.
     pub fn dial(&mut self, from: NodeId, to: NodeId) -> ConnectionId {
-        let (connection, handshake_ends) = (self.connections.len(), self.now() + 2 * self.latency(from, to));
+        let connection = self.connections.len();
+        let handshake_ends = self.now() + 2 * self.latency(from, to);
         self.connections.push(TcpConnection { last_arrival: [handshake_ends; 2], broken: false });
         if !self.blocked_paths.contains(&(from, to)) {
             self.send(Packet { connection, from, to, payload: Payload::Hello });
@@ -154,9 +181,10 @@ impl Environment {
 
     pub fn send(&mut self, packet: Packet) {
         let path = (packet.from, packet.to);
-        match self.blocked_paths.contains(&path) {
-            true => self.held.entry(path).or_default().push((self.queue.now(), packet)),
-            false => self.transmit(packet, 0),
+        if self.blocked_paths.contains(&path) {
+            self.held.entry(path).or_default().push((self.queue.now(), packet));
+        } else {
+            self.transmit(packet, 0);
         }
     }
 
@@ -164,7 +192,7 @@ impl Environment {
         self.blocked_paths.insert((from, to));
     }
 
-    /// The longer a packet was held, the longer its sender may have backed off.
+    /// Unblocks a path. The longer a packet was held, the longer its sender may have backed off.
     pub fn reconnect(&mut self, from: NodeId, to: NodeId) {
         self.blocked_paths.remove(&(from, to));
         for (sent_at, packet) in self.held.remove(&(from, to)).unwrap_or_default() {
@@ -173,19 +201,20 @@ impl Environment {
         }
     }
 
-    /// Ends each cut, from a sender to a receiver, for which `is_wanted` is true.
+    /// Unblocks each path, from a sender to a receiver, for which `is_wanted` is true.
     pub fn reconnect_where(&mut self, is_wanted: impl Fn(NodeId, NodeId) -> bool) {
         let blocked_paths: Vec<_> =
             self.blocked_paths.iter().copied().filter(|&(from, to)| is_wanted(from, to)).collect();
         blocked_paths.into_iter().for_each(|(from, to)| self.reconnect(from, to));
     }
 
-    /// Drops all that is on the connection. Each end is told at its own time, or left to notice the silence.
+    /// Drops every packet on the connection. Each end is told at a random time, and may notice the silence
+    /// first.
     pub fn break_connection(&mut self, connection: ConnectionId, one: NodeId, other: NodeId) {
         self.connections[connection].broken = true;
         for (from, to) in [(one, other), (other, one)] {
             let packet = Packet { connection, from, to, payload: Payload::Close };
-            self.queue.after(self.random.skewed(4 * SECOND), Event::Packet(packet));
+            self.queue.after(self.random.skewed(RESET_WITHIN), Event::Packet(packet));
         }
     }
 
@@ -198,15 +227,16 @@ impl Environment {
         let mut delay = backoff + latency + self.random.in_range(..=latency / 16 + self.conditions.jitter);
         let mut timeout = RETRANSMISSION + 2 * latency;
         while self.conditions.loss_percent > 0 && self.random.in_range(..100) < self.conditions.loss_percent {
-            (delay, timeout) = (delay + timeout, (2 * timeout).min(LONGEST_BACKOFF));
+            delay += timeout;
+            timeout = (2 * timeout).min(LONGEST_BACKOFF);
         }
-        let last_arrival =
-            &mut self.connections[packet.connection].last_arrival[usize::from(packet.from < packet.to)];
+        let direction = if packet.from < packet.to { 1 } else { 0 };
+        let last_arrival = &mut self.connections[packet.connection].last_arrival[direction];
         *last_arrival = (self.queue.now() + delay).max(*last_arrival);
         self.queue.at(*last_arrival, Event::Packet(packet));
     }
 
     fn latency(&self, from: NodeId, to: NodeId) -> Micros {
-        200 + self.topology.distance(from, to) * MS / 2
+        LOCAL_LATENCY + self.topology.distance(from, to) * MS / 2
     }
 }

@@ -1,10 +1,12 @@
-//! Virtual time: what will happen, and when.
+//! The queue of future events, which also keeps the virtual clock.
 
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
 use crate::time::Micros;
 
+/// Yields events in order of time. Events that are due together come in the order in which they were
+/// scheduled.
 pub struct EventQueue<T> {
     now: Micros,
     heap: BinaryHeap<Scheduled<T>>,
@@ -12,7 +14,7 @@ pub struct EventQueue<T> {
 }
 
 struct Scheduled<T> {
-    /// The time, and then the order in which they were made.
+    /// The time, and then a serial number that breaks ties.
     due: (Micros, u64),
     event: T,
 }
@@ -35,14 +37,20 @@ impl<T> EventQueue<T> {
         self.at(self.now + delay, event);
     }
 
-    /// Moves on to the next event, or to `limit` if that comes first.
+    /// Advances the clock to the next event and returns that event. If none is due by `limit`, the clock
+    /// advances to `limit` instead.
     pub fn next(&mut self, limit: Micros) -> Option<T> {
-        let due = self.heap.peek().map(|next| next.due.0).filter(|&due| due <= limit);
-        self.now = self.now.max(due.unwrap_or(limit));
-        due.and_then(|_| self.heap.pop()).map(|next| next.event)
+        if self.heap.peek().is_none_or(|next| next.due.0 > limit) {
+            self.now = self.now.max(limit);
+            return None;
+        }
+        let Scheduled { due: (time, _), event } = self.heap.pop()?;
+        self.now = self.now.max(time);
+        Some(event)
     }
 }
 
+/// The order is reversed, because a `BinaryHeap` yields its greatest element first.
 impl<T> Ord for Scheduled<T> {
     fn cmp(&self, other: &Self) -> Ordering {
         other.due.cmp(&self.due)

@@ -1,4 +1,4 @@
-//! What can be done to the world, and undone.
+//! The faults that can be injected into machines and the network, and the ways to end them.
 
 use std::sync::Arc;
 
@@ -14,21 +14,18 @@ use super::state::World;
 use crate::violation::Checked;
 
 impl World {
+    /// The history that [`World::bootstrap`] starts in every shard.
     pub const FIRST_HISTORY: HistoryId = HistoryId(2);
 
-    /// Does nothing to a node that is running.
+    /// Starts the node's process, unless it is already running or its machine has been destroyed.
     pub fn start(&mut self, node: NodeId) -> Checked {
-        match self.is_running(node) || self.machine(node).is_destroyed {
-            true => Ok(()),
-            false => self.machines[usize::from(node)].start(
-                StartMode::Recovering,
-                &self.setup,
-                &mut self.environment,
-            ),
+        if self.is_running(node) || self.machine(node).is_destroyed {
+            return Ok(());
         }
+        self.machines[usize::from(node)].start(StartMode::Recovering, &self.setup, &mut self.environment)
     }
 
-    /// What `liana bootstrap` does to a new cluster's running leaders.
+    /// Does what `liana bootstrap` does to a new cluster's running leaders.
     pub fn bootstrap(&mut self) {
         for machine in &mut self.machines {
             if let Some(Process::Leader(process)) = &mut machine.process {
@@ -39,40 +36,46 @@ impl World {
         }
     }
 
+    /// Kills the process, as SIGKILL does. Its peers see their connections close, and its disk loses nothing.
     pub fn kill(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "is killed");
         machine.kill(environment);
     }
 
+    /// Stops the machine without a word to its peers. Its disk may lose any write that was not synced.
     pub fn cut_power(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "loses power");
         machine.cut_power(environment);
     }
 
+    /// Takes the machine and its disk away for good.
     pub fn destroy(&mut self, node: NodeId) {
         self.swap_disk(node, MemoryEngine::default());
         self.log_fault(node, "is gone for good").0.is_destroyed = true;
     }
 
-    /// What SIGTERM does first.
+    /// Tells a leader to hand its shards over, as SIGTERM does. The process runs on until it is killed.
     pub fn begin_shutdown(&mut self, node: NodeId) {
         if let Some(Process::Leader(process)) = &mut self.log_fault(node, "is about to stop").0.process {
             process.leaders_mut().into_iter().for_each(|leader| leader.begin_stopping());
         }
     }
 
+    /// Stops the process from running, as SIGSTOP does. Packets wait in its sockets.
     pub fn pause(&mut self, node: NodeId) {
         self.log_fault(node, "is paused").0.paused = true;
     }
 
+    /// Ends a pause.
     pub fn resume(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "resumes");
         machine.paused = false;
         machine.wake(environment);
     }
 
+    /// Makes the node's event loop or disk slower or faster.
     pub fn set_latencies(&mut self, node: NodeId, latencies: Latencies) {
-        self.trace(node, format_args!("goes at {latencies:?}"));
+        self.trace(node, format_args!("has {latencies:?}"));
         self.machines[usize::from(node)].latencies = latencies;
     }
 
@@ -83,22 +86,24 @@ impl World {
         self.skew_range = (self.skew_range.0.min(skew), self.skew_range.1.max(skew));
     }
 
-    /// A copy of what is safely on the node's disk.
+    /// Copies the synced contents of the node's disk, as a volume snapshot would.
     pub fn back_up(&self, node: NodeId) -> MemoryEngine {
         self.machine(node).disk.after_power_cut()
     }
 
-    /// The node loses power, and will start with this disk.
+    /// Cuts the node's power and replaces its disk. The node is not started again.
     pub fn swap_disk(&mut self, node: NodeId, disk: MemoryEngine) {
         self.cut_power(node);
         self.log_fault(node, "is given another disk").0.disk = Arc::new(disk);
     }
 
+    /// Makes every write to the node's disk fail.
     pub fn fill_disk(&mut self, node: NodeId) {
         self.log_fault(node, "has a full disk").0.disk.set_full(true);
     }
 
-    /// A node that had turned read-only starts afresh, as the real one does when it finds room.
+    /// Lets writes succeed again. A leader that had become read-only restarts, as the real one does when it
+    /// finds room.
     pub fn free_disk(&mut self, node: NodeId) -> Checked {
         let machine = &mut self.machines[usize::from(node)];
         machine.disk.set_full(false);
@@ -109,7 +114,7 @@ impl World {
         Ok(())
     }
 
-    /// Holds whatever the senders send to the receivers.
+    /// Holds every packet from the senders to the receivers. The other direction is not affected.
     pub fn block_packets(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
         for &from in senders {
             self.trace(from, format_args!("cannot reach {receivers:?}"));
@@ -117,6 +122,7 @@ impl World {
         }
     }
 
+    /// Undoes [`World::block_packets`], and delivers the packets that were held.
     pub fn reconnect(&mut self, senders: &[NodeId], receivers: &[NodeId]) {
         for &from in senders {
             self.trace(from, format_args!("can reach {receivers:?}"));
@@ -124,32 +130,36 @@ impl World {
         }
     }
 
+    /// Ends every network partition.
     pub fn reconnect_all(&mut self) {
         self.environment.reconnect_where(|_, _| true);
     }
 
-    /// From now on every proposal is heard twice, though no real link would do that.
+    /// Delivers every proposal twice from now on, although no real connection would do that.
     pub fn duplicate_proposals(&mut self) {
         self.environment.duplicates_proposals = true;
     }
 
-    /// The node hears its shards' logs, but neither shapes nor the catalog's log. On real links a shape lags by a round
-    /// trip or so, and this stretches that moment.
+    /// Keeps cluster configs and the catalog's log from the node, which still receives its other shards'
+    /// logs. In a real cluster a config lags those logs by about a round trip, and this stretches that
+    /// moment.
     pub fn withhold_configs(&mut self, node: NodeId) {
-        self.log_fault(node, "hears of no shapes").1.withheld_configs.insert(node, Vec::new());
+        self.log_fault(node, "receives no cluster configs").1.withheld_configs.insert(node, Vec::new());
     }
 
-    /// They come in the order in which they were sent.
+    /// Delivers the withheld configs, in the order in which they were sent.
     pub fn release_configs(&mut self, node: NodeId) {
-        let (machine, environment) = self.log_fault(node, "hears of shapes again");
+        let (machine, environment) = self.log_fault(node, "receives cluster configs again");
         machine.transport.events.extend(environment.withheld_configs.remove(&node).into_iter().flatten());
         machine.wake(environment);
     }
 
+    /// All of the cluster's nodes except these.
     pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|node| !nodes.contains(node)).collect()
     }
 
+    /// Partitions these nodes from all of the others, in both directions.
     pub fn isolate(&mut self, nodes: &[NodeId]) {
         let others = self.others(nodes);
         self.block_packets(nodes, &others);
@@ -166,6 +176,7 @@ impl World {
         }
     }
 
+    /// Breaks every connection of the node.
     pub fn break_all_connections(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "has every connection broken");
         for (peer, connection) in machine.transport.connections() {
@@ -173,7 +184,8 @@ impl World {
         }
     }
 
-    /// The node takes a link for congested when it holds more than this, or the usual amount.
+    /// Makes the node treat a connection as congested once more than `bytes` are queued on it. `None`
+    /// restores the usual limit.
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {
         match &mut self.log_fault(node, &format!("is congested past {bytes:?} bytes")).0.process {
             Some(Process::Leader(process)) => {
@@ -190,17 +202,18 @@ impl World {
         }
     }
 
+    /// Sets the jitter and the packet loss of the whole network.
     pub fn set_network_conditions(&mut self, conditions: NetworkConditions) {
         self.trace(0, format_args!("and every other node have {conditions:?}"));
         self.environment.conditions = conditions;
     }
 
-    /// Ends every fault. Clocks stay wrong.
+    /// Ends every fault and starts every node. Wall clocks stay wrong, and disks stay damaged.
     pub fn heal(&mut self) -> Checked {
         self.heal_apart_from(&[])
     }
 
-    /// The same, but the nodes that are `away` are cut off from the others.
+    /// Like [`World::heal`], but partitions the nodes in `away` from the others.
     pub fn heal_apart_from(&mut self, away: &[NodeId]) -> Checked {
         self.set_network_conditions(NetworkConditions::default());
         self.environment.reconnect_where(|from, to| away.contains(&from) == away.contains(&to));
@@ -215,6 +228,7 @@ impl World {
         Ok(())
     }
 
+    /// Adds a fault to the trace, and returns what is needed to inject it.
     pub(super) fn log_fault(&mut self, node: NodeId, what: &str) -> (&mut Machine, &mut Environment) {
         self.trace(node, format_args!("{what}"));
         (&mut self.machines[usize::from(node)], &mut self.environment)

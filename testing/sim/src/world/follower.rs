@@ -1,8 +1,10 @@
-//! A follower's process: the real node's dispatcher and partitions, with threads that work in virtual time.
+//! A follower's process: the production dispatcher, cache partitions and client sessions, with simulated
+//! threads.
 //!
-//! Real threads run out of step. So here a partition may miss a turn of the machine, its output and its answers may wait for
-//! another, and sessions may run while its view is withdrawn. Sessions with odd numbers act as if on a thread that owns no
-//! partition, so their jobs and answers each take a turn to cross.
+//! Real threads get out of step. To imitate that, a partition here may miss an iteration of the machine, its
+//! output and its answers may wait for a later iteration, and sessions may run while the partition has not
+//! published its view. Sessions with odd ids act as if they ran on a second thread that owns no partition, so
+//! each of their jobs and answers takes an iteration to cross between the threads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,37 +21,45 @@ use super::setup::Setup;
 use super::transport::Transport;
 use crate::random::Random;
 
+/// In one iteration in this many, a partition does not run. Its output and answers are held back equally
+/// often.
 const LATE_ONE_IN: u64 = 4;
-const WITHDRAWN_ONE_IN: u64 = 2;
+/// In one iteration in this many, the sessions run before a partition has published its view.
+const UNPUBLISHED_ONE_IN: u64 = 2;
 
 pub struct FollowerProcess {
     pub shared: Arc<Shared>,
     pub dispatcher: Dispatcher,
     threads: Vec<PartitionThread>,
     sessions: BTreeMap<ClientId, Session>,
-    /// The hub's, and the other thread's.
+    /// The state that the sessions of one thread share: first for the main thread, and then for the second
+    /// thread.
     desks: [Desk; 2],
-    in_transit: (Vec<Job>, Vec<Answer>),
-    /// Decides what is late.
+    /// The jobs and answers that are crossing between threads, and arrive in the next iteration.
+    jobs_in_transit: Vec<Job>,
+    answers_in_transit: Vec<Answer>,
+    /// Decides which partitions, outputs and answers are late.
     random: Random,
+    /// The bytes that clients have sent, and that their sessions have not yet read.
     pub input: Vec<(ClientId, Vec<u8>)>,
+    /// The bytes that the sessions have written to their clients.
     pub output: Vec<(ClientId, Vec<u8>)>,
 }
 
-/// A partition, with the queues into it and out of it.
+/// A cache partition, with the queues into it and out of it.
 struct PartitionThread {
     partition: Partition,
     inputs: Vec<Input>,
     jobs: Vec<Job>,
     tick_due: bool,
-    /// It misses this turn.
+    /// Whether the partition misses this iteration.
     is_late: bool,
     outputs: Vec<Output>,
     answers: Vec<Answer>,
 }
 
 impl FollowerProcess {
-    /// Each start divides the shards anew, at random, among at most `setup.workers` partitions.
+    /// Each start assigns the shards at random to at most `setup.workers` partitions.
     pub fn new(topology: Arc<Topology>, me: NodeId, setup: &Setup, nonce: u64, now: Now) -> FollowerProcess {
         let mut random = Random::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| random.in_range(..setup.workers) as u16).collect();
@@ -64,10 +74,21 @@ impl FollowerProcess {
         let nonces = std::iter::once(nonce).chain(std::iter::repeat_with(|| random.in_range(..)));
         let start = |(number, nonce)| PartitionThread::new(Partition::new(&shared, number, nonce, now));
         let threads = (0..shared.partitions()).zip(nonces).map(start).collect();
-        let (sessions, mut desks, in_transit, input, output): (_, [Desk; 2], _, _, _) = Default::default();
+        let mut desks = <[Desk; 2]>::default();
         desks.iter_mut().for_each(|desk| desk.added = nonce);
         let dispatcher = Dispatcher::new(&shared);
-        FollowerProcess { shared, dispatcher, threads, sessions, desks, in_transit, random, input, output }
+        FollowerProcess {
+            shared,
+            dispatcher,
+            threads,
+            sessions: BTreeMap::new(),
+            desks,
+            jobs_in_transit: Vec::new(),
+            answers_in_transit: Vec::new(),
+            random,
+            input: Vec::new(),
+            output: Vec::new(),
+        }
     }
 
     pub fn status(&self, now: Now) -> Status {
@@ -79,23 +100,25 @@ impl FollowerProcess {
         self.input.retain(|input| input.0 != client);
     }
 
-    /// Returns whether there is more to do at once.
+    /// Runs one iteration. Returns whether another iteration would find work even if no further event came.
     pub fn iterate(
         &mut self,
-        ticking: bool,
+        is_tick: bool,
         now: Now,
         transport: &mut Transport,
         environment: &mut Environment,
     ) -> bool {
         self.desks.iter_mut().for_each(|desk| desk.now = now);
         transport.receive(self.dispatcher.mux.topology(), environment);
-        if ticking {
+        if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
         transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
-        self.update_views(ticking, now);
-        let (jobs, answers) = std::mem::take(&mut self.in_transit);
-        answers.into_iter().for_each(|answer| self.deliver(answer));
+        self.update_views(is_tick, now);
+        let jobs = std::mem::take(&mut self.jobs_in_transit);
+        for answer in std::mem::take(&mut self.answers_in_transit) {
+            self.deliver(answer);
+        }
         self.read();
         for job in self.desks[0].jobs.drain(..).chain(jobs) {
             self.threads[self.shared.partition_for(&job)].jobs.push(job);
@@ -104,25 +127,29 @@ impl FollowerProcess {
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         let resumed = self.write();
-        self.in_transit.0.append(&mut self.desks[1].jobs);
-        resumed
-            || !(self.input.is_empty() || self.sessions.values().any(Session::is_paused))
-            || !(self.desks[0].jobs.is_empty()
-                && self.in_transit.0.is_empty()
-                && self.in_transit.1.is_empty())
+        self.jobs_in_transit.append(&mut self.desks[1].jobs);
+        resumed || self.is_busy()
+    }
+
+    fn is_busy(&self) -> bool {
+        let can_read = !self.input.is_empty() && !self.sessions.values().any(Session::is_paused);
+        can_read
+            || !self.desks[0].jobs.is_empty()
+            || !self.jobs_in_transit.is_empty()
+            || !self.answers_in_transit.is_empty()
             || self.dispatcher.mux.has_inputs()
             || self.threads.iter().any(|thread| thread.has_work() || thread.has_results())
     }
 
-    fn update_views(&mut self, ticking: bool, now: Now) {
+    fn update_views(&mut self, is_tick: bool, now: Now) {
         let has_threads = self.threads.len() > 1;
         for (number, thread) in self.threads.iter_mut().enumerate() {
             thread.inputs.append(self.dispatcher.mux.inputs(number));
-            thread.tick_due |= ticking;
+            thread.tick_due |= is_tick;
             thread.is_late = has_threads && self.random.one_in(LATE_ONE_IN);
             if !thread.is_late {
                 thread.partition.handle(thread.inputs.drain(..), now);
-                if !(has_threads && self.random.one_in(WITHDRAWN_ONE_IN)) {
+                if !(has_threads && self.random.one_in(UNPUBLISHED_ONE_IN)) {
                     thread.partition.publish();
                 }
             }
@@ -130,11 +157,12 @@ impl FollowerProcess {
     }
 
     fn run_partitions(&mut self, now: Now) {
-        let (has_threads, mut answers) = (self.threads.len() > 1, Vec::new());
+        let has_threads = self.threads.len() > 1;
+        let mut answers = Vec::new();
         for thread in &mut self.threads {
             if !thread.is_late {
                 thread.finish_iteration(now);
-                self.in_transit.0.extend(thread.partition.take_jobs());
+                self.jobs_in_transit.extend(thread.partition.take_jobs());
             }
             if !(has_threads && self.random.one_in(LATE_ONE_IN)) {
                 thread.outputs.drain(..).for_each(|output| self.dispatcher.collect(output));
@@ -146,12 +174,12 @@ impl FollowerProcess {
         for answer in answers {
             match thread_of(answer.client) {
                 0 => self.deliver(answer),
-                _ => self.in_transit.1.push(answer),
+                _ => self.answers_in_transit.push(answer),
             }
         }
     }
 
-    /// A session that has paused leaves its bytes in the socket.
+    /// Gives the sessions their input. A session that has paused leaves its bytes in the socket.
     fn read(&mut self) {
         self.input.retain(|(client, bytes)| {
             let session = self.sessions.entry(*client).or_insert_with(|| Session::new(*client));
@@ -174,7 +202,7 @@ impl FollowerProcess {
         }
     }
 
-    /// Returns whether a paused session has gone on.
+    /// Collects the sessions' output. Returns whether a paused session has resumed.
     fn write(&mut self) -> bool {
         let mut resumed = false;
         for (&client, session) in &mut self.sessions {
@@ -194,8 +222,15 @@ impl FollowerProcess {
 
 impl PartitionThread {
     fn new(partition: Partition) -> PartitionThread {
-        let (inputs, jobs, outputs, answers) = Default::default();
-        PartitionThread { partition, inputs, jobs, tick_due: false, is_late: false, outputs, answers }
+        PartitionThread {
+            partition,
+            inputs: Vec::new(),
+            jobs: Vec::new(),
+            tick_due: false,
+            is_late: false,
+            outputs: Vec::new(),
+            answers: Vec::new(),
+        }
     }
 
     fn has_work(&self) -> bool {
@@ -224,6 +259,7 @@ impl PartitionThread {
     }
 }
 
+/// The thread that runs the client's session: 0 for the main thread, and 1 for the second thread.
 fn thread_of(client: ClientId) -> usize {
     client as usize % 2
 }

@@ -1,6 +1,7 @@
-//! A leader's process: the real node's dispatcher and workers, with threads and a disk that work in virtual time.
+//! A leader's process: the production dispatcher and workers, with simulated threads and disk.
 //!
-//! Real workers run out of step. So here a worker may miss a turn of the machine, and its output may wait for another.
+//! Real workers run on separate threads, and so get out of step. To imitate that, a worker here may miss an
+//! iteration of the machine, and its output may wait for a later iteration.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,16 +12,17 @@ use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::{MemoryEngine, Result};
 use liana_store::{Replica, Store, WorkerAssignment};
 
-use super::environment::{DiskWork, Environment, Event};
-use super::setup::Latencies;
+use super::environment::{DiskWork, Environment};
+
 use super::transport::Transport;
 use crate::random::Random;
 
-/// One time in this many, a worker or its output is late.
+/// In one iteration in this many, a worker does not run. Its output is held back equally often.
 const LATE_ONE_IN: u64 = 4;
-/// One turn in this many finds the engine behind with its writes.
+/// In one iteration in this many, a worker is told that the storage engine is behind with its writes.
 const STALLED_ONE_IN: u64 = 8;
 
+/// A disk operation whose result a worker has yet to be given.
 enum Finished {
     Sync(u64),
     Read(ReadResults),
@@ -29,8 +31,9 @@ enum Finished {
 pub struct LeaderProcess {
     pub dispatcher: Dispatcher,
     workers: Vec<Worker>,
+    /// Whether a sync of the disk is in progress.
     syncing: bool,
-    /// Decides what is late.
+    /// Decides which workers and outputs are late.
     random: Random,
 }
 
@@ -39,10 +42,10 @@ struct Worker {
     inputs: Vec<Input>,
     finished: Vec<Finished>,
     tick_due: bool,
-    /// It missed the last turn.
+    /// Whether the worker missed the last iteration.
     is_late: bool,
     outputs: VecDeque<Output>,
-    /// The last sync that was begun.
+    /// The number of the last sync that was begun for this worker.
     last_sync: u64,
 }
 
@@ -51,7 +54,7 @@ struct Worker {
 pub struct Stores<'a>(&'a [Worker]);
 
 impl LeaderProcess {
-    /// Each start divides the shards anew, at random, among at most `workers` workers.
+    /// Opens the stores. Each start assigns the shards at random to at most `workers` workers.
     pub fn open(
         disk: &Arc<MemoryEngine>,
         topology: Arc<Topology>,
@@ -61,7 +64,8 @@ impl LeaderProcess {
     ) -> Result<LeaderProcess> {
         let mut random = Random::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| random.in_range(..workers) as u16).collect();
-        let (assignment, mut workers) = (WorkerAssignment::from_table(&table), Vec::new());
+        let assignment = WorkerAssignment::from_table(&table);
+        let mut workers = Vec::new();
         for shards in assignment.sets() {
             let nonce = if workers.is_empty() { nonce } else { random.in_range(..) };
             workers.push(Worker::new(Leader::open(
@@ -88,39 +92,41 @@ impl LeaderProcess {
         Stores(&self.workers)
     }
 
-    /// Whether another turn would find work, with no further event.
+    /// Whether another iteration would find work even if no further event came.
     pub fn is_busy(&self) -> bool {
         let is_busy =
             |worker: &Worker| worker.is_late || !worker.outputs.is_empty() || worker.leader.store().is_busy();
         self.dispatcher.mux.has_inputs() || self.workers.iter().any(is_busy)
     }
 
-    /// Returns the work that it has for the disk.
+    /// Runs one iteration, and returns the disk operations that it has begun.
     pub fn iterate(
         &mut self,
-        ticking: bool,
+        is_tick: bool,
         now: Now,
         transport: &mut Transport,
         disk: &MemoryEngine,
         environment: &mut Environment,
     ) -> Result<Vec<DiskWork>> {
         transport.receive(self.dispatcher.mux.topology(), environment);
-        if ticking {
+        if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
         transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
-        let mut work = self.run_workers(ticking, now)?;
+        let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         Ok(work)
     }
 
-    fn run_workers(&mut self, ticking: bool, now: Now) -> Result<Vec<DiskWork>> {
-        let (mut work, has_threads) = (Vec::new(), self.workers.len() > 1);
+    fn run_workers(&mut self, is_tick: bool, now: Now) -> Result<Vec<DiskWork>> {
+        let mut work = Vec::new();
+        // A single worker shares the dispatcher's thread, so it cannot be late.
+        let has_threads = self.workers.len() > 1;
         for (number, worker) in self.workers.iter_mut().enumerate() {
             worker.inputs.extend(self.dispatcher.mux.take_inputs(number));
-            worker.tick_due |= ticking;
+            worker.tick_due |= is_tick;
             if !worker.has_work() && worker.outputs.is_empty() && has_threads {
                 continue;
             }
@@ -136,7 +142,7 @@ impl LeaderProcess {
         Ok(work)
     }
 
-    /// One sync serves all workers.
+    /// Begins a sync if any worker wants one and none is in progress. One sync serves all of the workers.
     fn begin_sync(&mut self, disk: &MemoryEngine) -> Option<DiskWork> {
         if self.syncing {
             return None;
@@ -148,8 +154,11 @@ impl LeaderProcess {
                 numbers.push((number, worker.last_sync));
             }
         }
-        self.syncing = !numbers.is_empty();
-        self.syncing.then(|| DiskWork::Sync { numbers, batches: disk.unsynced() })
+        if numbers.is_empty() {
+            return None;
+        }
+        self.syncing = true;
+        Some(DiskWork::Sync { numbers, batches: disk.unsynced() })
     }
 
     pub fn finish(&mut self, work: DiskWork, disk: &MemoryEngine) -> Result<()> {
@@ -171,8 +180,15 @@ impl LeaderProcess {
 
 impl Worker {
     fn new(leader: Leader) -> Worker {
-        let (inputs, finished, outputs) = Default::default();
-        Worker { leader, inputs, finished, tick_due: false, is_late: false, outputs, last_sync: 0 }
+        Worker {
+            leader,
+            inputs: Vec::new(),
+            finished: Vec::new(),
+            tick_due: false,
+            is_late: false,
+            outputs: VecDeque::new(),
+            last_sync: 0,
+        }
     }
 
     fn has_work(&self) -> bool {
@@ -202,6 +218,7 @@ impl Worker {
 }
 
 impl<'a> Stores<'a> {
+    /// Each worker's store.
     pub fn iter(self) -> impl Iterator<Item = &'a Store> {
         self.0.iter().map(|worker| worker.leader.store())
     }
@@ -211,10 +228,12 @@ impl<'a> Stores<'a> {
         self.iter().find(|store| store.replica(shard).is_some())
     }
 
+    /// The node's replica of the shard, whichever worker has it.
     pub fn replica(self, shard: ShardId) -> Option<&'a Replica> {
         self.iter().find_map(|store| store.replica(shard))
     }
 
+    /// All of the node's replicas.
     pub fn replicas(self) -> impl Iterator<Item = &'a Replica> {
         self.iter().flat_map(Store::replicas)
     }
@@ -225,19 +244,8 @@ impl<'a> Stores<'a> {
         counts.fold((0, 0), |(found, repaired), count| (found + count.found, repaired + count.repaired))
     }
 
+    /// Whether the node is still the primary of a shard that another voter could take over.
     pub fn has_primary_to_hand_over(self) -> bool {
         self.iter().any(Store::has_primary_to_hand_over)
     }
-}
-
-pub fn schedule(
-    work: DiskWork,
-    node: NodeId,
-    incarnation: u32,
-    latencies: Latencies,
-    environment: &mut Environment,
-) {
-    let longest = if matches!(work, DiskWork::Read { .. }) { latencies.read } else { latencies.sync };
-    let delay = environment.random.in_range(longest / 4..=longest);
-    environment.queue.after(delay, Event::Disk { node, incarnation, work: Box::new(work) });
 }

@@ -10,7 +10,7 @@ use liana_store::engine::{DiskError, MemoryEngine};
 
 use super::environment::{DiskWork, Environment, Event, Packet, Payload};
 use super::follower::FollowerProcess;
-use super::leader::{self, LeaderProcess};
+use super::leader::LeaderProcess;
 use super::setup::{Latencies, Setup};
 use super::transport::Transport;
 use crate::time::{MS, Micros};
@@ -18,7 +18,13 @@ use crate::violation::{Checked, Promise, violated};
 
 /// The true wall time at which every run starts.
 const EPOCH: Micros = 1_800_000_000_000_000;
+/// How soon a leader with deferred work runs another iteration, if no event wakes it.
 const DEFERRED_WORK_DELAY: Micros = 5 * MS;
+
+/// A process's first tick comes within this time, so that the nodes' timers are out of phase.
+const FIRST_TICK_WITHIN: Micros = 100 * MS;
+/// The least time between two iterations of a busy node. Without it, a node that is always busy would stop the clock.
+const BUSY_ITERATION: Micros = 20;
 
 pub enum Process {
     Leader(Box<LeaderProcess>),
@@ -27,26 +33,31 @@ pub enum Process {
 
 pub struct Machine {
     pub me: NodeId,
-    /// The cluster file that it starts with. A leader's stays as old as the node, so a lost disk takes it far back.
+    /// The cluster config with which the process starts. A follower keeps its file up to date. A leader's
+    /// file stays as it was when the node was added, so a leader that loses its disk starts with a very old
+    /// config.
     pub config_file: Arc<Topology>,
-    /// It never starts again.
+    /// Whether the machine is gone for good, and never starts again.
     pub is_destroyed: bool,
     pub disk: Arc<MemoryEngine>,
     pub latencies: Latencies,
-    /// How far its wall clock is ahead.
+    /// How many microseconds the wall clock is ahead of the true time.
     pub skew: i64,
-    /// Counts the starts and the ends of its process.
+    /// Counts the starts and the ends of the process.
     pub incarnation: u32,
     pub process: Option<Process>,
     pub transport: Transport,
+    /// A machine with power but no process refuses connections. A machine without power stays silent.
     pub powered: bool,
     pub paused: bool,
+    /// Whether the process was started read-only, because its disk is full.
     pub read_only: bool,
     started_at: Micros,
+    /// Whether an iteration has been scheduled.
     iteration_due: bool,
-    /// When a leader that is pausing takes a turn, though nothing has come.
+    /// When the iteration for the leader's deferred work is due.
     next_deferred_iteration: Micros,
-    /// The next tick is set only when this one is taken, so none is made up after a pause.
+    /// The next tick is scheduled only once this tick has been handled, so no ticks pile up during a pause.
     tick_due: bool,
 }
 
@@ -72,7 +83,7 @@ impl Machine {
         }
     }
 
-    /// The one that its process has.
+    /// The cluster config that the running process is using.
     pub fn config(&self) -> Option<&Arc<Topology>> {
         Some(match self.process.as_ref()? {
             Process::Leader(process) => process.dispatcher.mux.topology(),
@@ -84,11 +95,18 @@ impl Machine {
         Now { steady: (now - self.started_at) / MS, wall_us: (EPOCH + now).saturating_add_signed(self.skew) }
     }
 
-    pub fn start(&mut self, start: StartMode, setup: &Setup, environment: &mut Environment) -> Checked {
-        environment.trace(self.me, format_args!("starts, {start:?}"));
-        let (topology, nonce) = (self.config_file.clone(), environment.random.in_range(..));
-        (self.incarnation, self.started_at, self.tick_due) = (self.incarnation + 1, environment.now(), false);
-        (self.powered, self.paused, self.read_only) = (true, false, start == StartMode::ReadOnly);
+    /// Starts the process. A leader that cannot write to its disk starts read-only instead, as the real one
+    /// does.
+    pub fn start(&mut self, mode: StartMode, setup: &Setup, environment: &mut Environment) -> Checked {
+        environment.trace(self.me, format_args!("starts, {mode:?}"));
+        let topology = self.config_file.clone();
+        let nonce = environment.random.in_range(..);
+        self.incarnation += 1;
+        self.started_at = environment.now();
+        self.tick_due = false;
+        self.powered = true;
+        self.paused = false;
+        self.read_only = mode == StartMode::ReadOnly;
         self.transport = Transport::new(self.me);
         environment.reports.record_start(self.me);
         self.process = Some(match topology.node(self.me).role {
@@ -98,7 +116,7 @@ impl Machine {
             }
             Role::Leader => {
                 let mut settings = setup.leader;
-                settings.store.start = start;
+                settings.store.start = mode;
                 match LeaderProcess::open(&self.disk, topology, (self.me, setup.workers), nonce, settings) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
@@ -108,28 +126,30 @@ impl Machine {
                 }
             }
         });
-        environment.queue.after(
-            environment.random.in_range(..100 * MS),
-            Event::Tick { node: self.me, incarnation: self.incarnation },
-        );
+        let delay = environment.random.in_range(..FIRST_TICK_WITHIN);
+        environment.queue.after(delay, Event::Tick { node: self.me, incarnation: self.incarnation });
         Ok(())
     }
 
-    /// The kernel lives on, to close the sockets and to save what was written.
+    /// Kills the process. The kernel survives, so it closes the sockets and saves all that was written.
     pub fn kill(&mut self, environment: &mut Environment) {
         self.transport.close_all(environment);
         self.disk.sync(usize::MAX);
-        (self.incarnation, self.process, self.transport) =
-            (self.incarnation + 1, None, Transport::new(self.me));
+        self.end_process();
     }
 
-    /// Any number of the oldest unsynced writes may have reached the disk.
+    /// Cuts the power. A random number of the oldest unsynced writes reach the disk, and the rest are lost.
     pub fn cut_power(&mut self, environment: &mut Environment) {
         self.disk.sync(environment.random.skewed(self.disk.unsynced() as u64) as usize);
         self.disk = Arc::new(self.disk.after_power_cut());
-        (self.incarnation, self.process, self.transport) =
-            (self.incarnation + 1, None, Transport::new(self.me));
+        self.end_process();
         self.powered = false;
+    }
+
+    fn end_process(&mut self) {
+        self.incarnation += 1;
+        self.process = None;
+        self.transport = Transport::new(self.me);
     }
 
     pub fn tick(&mut self) {
@@ -144,6 +164,7 @@ impl Machine {
         }
     }
 
+    /// Completes a disk operation that the leader began.
     pub fn finish(&mut self, work: DiskWork) -> Checked {
         let Some(Process::Leader(process)) = &mut self.process else { return Ok(()) };
         process
@@ -151,7 +172,7 @@ impl Machine {
             .or_else(|error| violated!(Promise::NoCrash, "node {}: {error}", self.me))
     }
 
-    /// Sees to it that a turn comes.
+    /// Schedules an iteration, unless one is already scheduled.
     pub fn wake(&mut self, environment: &mut Environment) {
         if !std::mem::replace(&mut self.iteration_due, true) {
             environment
@@ -160,49 +181,69 @@ impl Machine {
         }
     }
 
-    /// Returns whether it took one.
+    /// Runs one iteration of the process's event loop. Returns false if the process could not run one.
     pub fn iterate(&mut self, setup: &Setup, environment: &mut Environment) -> Checked<bool> {
         self.iteration_due = false;
+        if self.paused {
+            return Ok(false);
+        }
         let now = self.clocks(environment.now());
-        let Some(process) = self.process.as_mut().filter(|_| !self.paused) else { return Ok(false) };
-        let (ticking, node, incarnation) = (std::mem::take(&mut self.tick_due), self.me, self.incarnation);
-        let (period, busy) = match process {
+        let Some(process) = &mut self.process else { return Ok(false) };
+        let is_tick = std::mem::take(&mut self.tick_due);
+        let (tick_period, is_busy) = match process {
             Process::Follower(process) => {
                 self.config_file = process.dispatcher.mux.topology().clone();
-                (liana_follower::TICK, process.iterate(ticking, now, &mut self.transport, environment))
+                (liana_follower::TICK, process.iterate(is_tick, now, &mut self.transport, environment))
             }
             Process::Leader(process) => {
-                match process.iterate(ticking, now, &mut self.transport, &self.disk, environment) {
+                match process.iterate(is_tick, now, &mut self.transport, &self.disk, environment) {
                     Ok(work) => {
-                        work.into_iter().for_each(|work| {
-                            leader::schedule(work, node, incarnation, self.latencies, environment)
-                        });
-                        if process.leaders().any(Leader::has_deferred_work)
-                            && self.next_deferred_iteration <= environment.now()
-                        {
-                            self.next_deferred_iteration = environment.now() + DEFERRED_WORK_DELAY;
-                            environment.queue.at(self.next_deferred_iteration, Event::Iteration(node));
+                        let is_busy = process.is_busy();
+                        let has_deferred_work = process.leaders().any(Leader::has_deferred_work);
+                        self.schedule_disk_work(work, environment);
+                        if has_deferred_work {
+                            self.schedule_deferred_work(environment);
                         }
-                        (liana_store::TICK, process.is_busy())
+                        (liana_store::TICK, is_busy)
                     }
                     Err(DiskError::Failed(_)) if !self.read_only => {
                         self.kill(environment);
-                        return self.start(StartMode::ReadOnly, setup, environment).map(|()| false);
+                        self.start(StartMode::ReadOnly, setup, environment)?;
+                        return Ok(false);
                     }
-                    Err(error) => violated!(Promise::NoCrash, "node {node}: {error}"),
+                    Err(error) => violated!(Promise::NoCrash, "node {}: {error}", self.me),
                 }
             }
         };
-        if ticking {
-            environment.queue.after(period * MS, Event::Tick { node, incarnation });
-        }
-        if busy {
-            // A turn takes time, or a node that is always busy would stop the clock.
-            self.iteration_due = true;
+        if is_tick {
             environment
                 .queue
-                .after(20 + environment.random.in_range(..=self.latencies.iteration), Event::Iteration(node));
+                .after(tick_period * MS, Event::Tick { node: self.me, incarnation: self.incarnation });
+        }
+        if is_busy {
+            self.iteration_due = true;
+            let delay = BUSY_ITERATION + environment.random.in_range(..=self.latencies.iteration);
+            environment.queue.after(delay, Event::Iteration(self.me));
         }
         Ok(true)
+    }
+
+    fn schedule_disk_work(&self, operations: Vec<DiskWork>, environment: &mut Environment) {
+        for work in operations {
+            let longest = match work {
+                DiskWork::Read { .. } => self.latencies.read,
+                DiskWork::Sync { .. } => self.latencies.sync,
+            };
+            let delay = environment.random.in_range(longest / 4..=longest);
+            let event = Event::Disk { node: self.me, incarnation: self.incarnation, work: Box::new(work) };
+            environment.queue.after(delay, event);
+        }
+    }
+
+    fn schedule_deferred_work(&mut self, environment: &mut Environment) {
+        if self.next_deferred_iteration <= environment.now() {
+            self.next_deferred_iteration = environment.now() + DEFERRED_WORK_DELAY;
+            environment.queue.at(self.next_deferred_iteration, Event::Iteration(self.me));
+        }
     }
 }

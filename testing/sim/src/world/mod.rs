@@ -1,5 +1,18 @@
-//! Machines, and what lies between them. It runs the production logic as the real node does, and knows
-//! nothing of the promises.
+//! The simulated machines and the network between them. This module runs the production logic as the real
+//! server does, and leaves the checking of promises to the rest of the crate.
+//!
+//! The [`World`] is a discrete-event simulation. One queue holds every future event: a packet's arrival, a
+//! timer tick, or the end of a disk operation. [`World::step`] takes the earliest event, moves the clock to
+//! it, and hands it to its machine. The machine's process then runs one iteration of its event loop, which
+//! may send packets and start disk operations, and so schedules further events. Computation itself takes no
+//! virtual time.
+//!
+//! - `machine` holds a node's clocks and disk, and starts and kills its process.
+//! - `leader` and `follower` are those processes. Each imitates the real server's threads, and lets them run
+//!   out of step.
+//! - `transport` keeps a process's connections, and `environment` carries their packets as TCP would.
+//! - `faults` and `damage` are the faults that can be injected, and `admin` is what an operator can do.
+//! - `reported_watermarks` records from the wire the facts by which promise 7 is checked.
 
 mod admin;
 mod damage;

@@ -1,5 +1,9 @@
-//! What replicas have reported to followers, taken from the wire. Promise 7 lets a restarted replica answer once it has
-//! caught up, or has shown a follower that knew it before the restart that it still holds all that it had reported.
+//! Records, from the messages on the wire, which watermarks each replica has reported to each follower.
+//!
+//! A replica that has restarted may be on an old disk. Promise 7 lets it answer only after it has caught up,
+//! or after a follower that knew it before the restart has confirmed that it still holds all that it had
+//! reported. Until then the replica is *unproven*. This module decides that for itself, so that it can check
+//! the nodes' own decisions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,12 +17,14 @@ type ReplicaAndFollower = (NodeId, ShardId, NodeId);
 
 #[derive(Default)]
 pub struct ReportedWatermarks {
-    /// The highest watermark that the follower has been told since it started, by a replica that said it may answer.
+    /// The highest watermark that each replica has reported to each follower since that follower started.
+    /// Only a replica that claimed that it may answer is recorded.
     told: BTreeMap<ReplicaAndFollower, Version>,
-    /// What followers knew when they were restarted. They may have used it, if the replica had restarted before them.
+    /// What followers had been told when they were restarted. Such a follower may already have vouched for a
+    /// replica that restarted before it did.
     forgotten: Vec<(ReplicaAndFollower, Version)>,
-    /// The followers that knew each replica when its node last started, or when it last said that it may not answer.
-    /// A replica that is rebuilt starts again without its node.
+    /// The followers that knew each replica when its node last started, or when the replica last said that it
+    /// may not answer. The second case covers a replica that is rebuilt while its node keeps running.
     knew_before_restart: BTreeSet<ReplicaAndFollower>,
 }
 
@@ -40,15 +46,15 @@ impl ReportedWatermarks {
                 shard,
                 event: StreamEvent::Opened { watermark, .. } | StreamEvent::Advance { watermark, .. },
             } => {
-                _ = self
-                    .told
-                    .entry((from, *shard, to))
-                    .and_modify(|told| *told = watermark.version.max(*told))
+                if let Some(told) = self.told.get_mut(&(from, *shard, to)) {
+                    *told = watermark.version.max(*told);
+                }
             }
             _ => {}
         }
     }
 
+    /// Records that the node's process has started, whether the node is a leader or a follower.
     pub fn record_start(&mut self, node: NodeId) {
         self.forgotten.retain(|((replica, ..), _)| *replica != node);
         self.knew_before_restart.retain(|(replica, ..)| *replica != node);
@@ -67,7 +73,7 @@ impl ReportedWatermarks {
 }
 
 impl World {
-    /// A shard whose replica on that node says that it may answer, though nothing shows that its disk is not an old one.
+    /// Finds a shard whose replica on the node claims that it may answer, although it is unproven.
     pub fn answers_too_soon(&self, node: NodeId) -> Option<ShardId> {
         let reports = &self.environment.reports;
         let is_unproven = |shard: ShardId, version: Version| {
@@ -88,14 +94,15 @@ impl World {
         found.map(|replica| replica.shard())
     }
 
-    /// If not, the follower must refuse every read of the shard.
+    /// Whether any replica of the shard has told the follower that it may answer. If none has, the follower
+    /// must refuse every read of the shard.
     pub fn has_heard_from_caught_up_replica(&self, follower: NodeId, shard: ShardId) -> bool {
         let mut nodes = 0..self.machines.len() as NodeId;
         nodes.any(|node| self.environment.reports.told.contains_key(&(node, shard, follower)))
     }
 
-    /// Whether each replica of the shard in the follower's region has restarted and not caught up, and no follower there
-    /// knew it before. Promise 7 then owes the follower's clients no answer.
+    /// Whether every replica of the shard in the follower's region is recovering, and is unknown to the
+    /// region's running followers. Promise 7 then owes the follower's clients no answer.
     pub fn has_only_unproven_replicas(&self, follower: NodeId, shard: ShardId) -> bool {
         let region = self.region(self.topology().region_of(follower));
         let is_known = |node| {
@@ -106,6 +113,7 @@ impl World {
             let replica = self.store(node)?.replica(shard)?;
             Some(replica.health(self.clocks(node)) == Health::Recovering && !is_known(node))
         };
-        region.iter().filter_map(is_unproven).reduce(|all, this| all && this).unwrap_or(false)
+        let replicas: Vec<bool> = region.iter().filter_map(is_unproven).collect();
+        !replicas.is_empty() && replicas.iter().all(|&is_unproven| is_unproven)
     }
 }

@@ -1,36 +1,47 @@
-//! What a world is built from.
+//! The settings from which a world is built.
 
 use liana_follower::{Interest, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
 
 use crate::time::{MS, Micros};
 
+/// A cluster's first config, the settings of its nodes, and the speed of its machines.
 #[derive(Clone, Debug)]
 pub struct Setup {
+    /// The regions, nodes and shards with which the cluster starts.
     pub spec: ClusterSpec,
+    /// The settings of every leader.
     pub leader: liana_leader::Settings,
-    /// The most workers that a leader may have, and the most partitions of a follower.
+    /// The most workers that a leader may have, and the most cache partitions that a follower may have.
     pub workers: u64,
+    /// The size of each follower's cache.
     pub follower_cache_bytes: usize,
+    /// How many bytes of answers a follower may be waiting for from its leaders.
     pub follower_window_bytes: usize,
+    /// The size of the pages in which a follower asks for a long answer.
     pub follower_page_bytes: usize,
+    /// Which shards a follower streams.
     pub interest: Interest,
+    /// When a follower drops a subscription.
     pub unsubscribe_policy: UnsubscribePolicy,
-    /// That of a machine with nothing wrong.
+    /// The latencies of a machine with no fault.
     pub latencies: Latencies,
 }
 
-/// The longest that a machine takes to begin a turn, to sync its disk, and to read from it.
+/// Upper bounds on a machine's delays. Each actual delay is drawn at random.
 #[derive(Clone, Copy, Debug)]
 pub struct Latencies {
+    /// From an event to the iteration of the event loop that handles it.
     pub iteration: Micros,
+    /// For one sync of the disk.
     pub sync: Micros,
+    /// For one batch of reads from the disk.
     pub read: Micros,
 }
 
 impl Setup {
-    /// Regions 40 ms apart, each with one follower and as few leaders as it needs, and limits that a short
-    /// run does not reach.
+    /// Regions that are 40 ms apart, each with one follower and as few leaders as `survive` needs. The limits
+    /// are large enough that a short run does not reach them.
     pub fn standard(regions: usize, survive: Survive) -> Setup {
         Setup {
             spec: ClusterSpec::uniform(regions, survive.leaders_needed(1), 1, survive),

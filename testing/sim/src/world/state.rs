@@ -1,4 +1,4 @@
-//! The world's loop, and the ways to look at it.
+//! The world's event loop, and the ways to inspect the world.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -19,30 +19,30 @@ use crate::random::Random;
 use crate::time::Micros;
 use crate::violation::Checked;
 
+/// Every machine of a simulated cluster, with the network and the virtual clock.
 pub struct World {
     pub(super) setup: Setup,
     pub(super) environment: Environment,
     pub(super) machines: Vec<Machine>,
-    /// For each shard, the nodes that any shape has had vote.
+    /// For each shard, every node that has been one of its voters in any cluster config.
     pub voters_ever: Vec<BTreeSet<NodeId>>,
-    /// The furthest that any wall clock has been behind, and ahead.
+    /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
-    /// Sums up every packet's bytes and time, so two runs that differ at all differ in it.
+    /// A hash of every packet's bytes and time of arrival. Two runs that differ at all differ in this hash.
     pub fingerprint: u64,
+    /// How many iterations the nodes have run.
     pub iterations: u64,
 }
 
 impl World {
-    /// No process runs yet.
+    /// Creates the machines, but starts no process. The seed decides all delays and nonces.
     pub fn new(setup: Setup, seed: u64) -> World {
-        let topology = Arc::new(Topology::new(setup.spec.clone()).expect("a plan's cluster is valid"));
-        let environment = Environment::new(topology.clone(), Random::new(seed));
-        let (machines, voters_ever) = (Vec::new(), vec![BTreeSet::new(); topology.shards().len()]);
+        let topology = Arc::new(Topology::new(setup.spec.clone()).expect("the setup's cluster is valid"));
         let mut world = World {
             setup,
-            environment,
-            machines,
-            voters_ever,
+            environment: Environment::new(topology.clone(), Random::new(seed)),
+            machines: Vec::new(),
+            voters_ever: vec![BTreeSet::new(); topology.shards().len()],
             skew_range: (0, 0),
             fingerprint: 0,
             iterations: 0,
@@ -51,7 +51,7 @@ impl World {
         world
     }
 
-    /// A node that is new gets a machine, which is not started.
+    /// Records the newest cluster config. Each new node in it gets a machine, which is not started.
     fn adopt_config(&mut self, topology: Arc<Topology>) {
         let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
         self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.setup.latencies)));
@@ -61,20 +61,22 @@ impl World {
         self.environment.topology = topology;
     }
 
-    /// Runs until some node has taken a turn, and returns it; or else until `limit`.
+    /// Runs until some node has run an iteration, and returns that node. Returns `None` once the clock is at
+    /// `limit`.
     pub fn step(&mut self, limit: Micros) -> Checked<Option<NodeId>> {
         while let Some(event) = self.environment.queue.next(limit) {
             let is_iteration = matches!(event, Event::Iteration(_));
             let Some(node) = self.deliver(event)? else { continue };
             let machine = &mut self.machines[usize::from(node)];
+            // A slow machine handles an event only after a delay, in which further events may arrive.
             if !is_iteration && machine.latencies.iteration > 0 {
                 machine.wake(&mut self.environment);
             } else if machine.iterate(&self.setup, &mut self.environment)? {
                 self.iterations += 1;
-                if let Some(config) =
-                    self.config_at(node).filter(|config| config.epoch() > self.topology().epoch())
+                if let Some(config) = self.config_at(node)
+                    && config.epoch() > self.topology().epoch()
                 {
-                    self.trace(node, format_args!("has the shape {:?}", config.changes()));
+                    self.trace(node, format_args!("has the cluster config {:?}", config.changes()));
                     self.adopt_config(config.clone());
                 }
                 return Ok(Some(node));
@@ -83,7 +85,7 @@ impl World {
         Ok(None)
     }
 
-    /// Returns the node that has something to do.
+    /// Hands the event to its machine, and returns that node. Returns `None` if the event is dropped.
     fn deliver(&mut self, event: Event) -> Checked<Option<NodeId>> {
         Ok(Some(match event {
             Event::Iteration(node) => node,
@@ -112,79 +114,91 @@ impl World {
         }))
     }
 
+    /// The settings from which the world was built.
     pub fn setup(&self) -> &Setup {
         &self.setup
     }
 
+    /// The cluster config that the node is using, or `None` if the node is not running.
     pub fn config_at(&self, node: NodeId) -> Option<&Arc<Topology>> {
         self.machine(node).config()
     }
 
-    /// The latest shape that any node has had.
+    /// The newest cluster config that any node has had.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.environment.topology
     }
 
+    /// The true virtual time.
     pub fn now(&self) -> Micros {
         self.environment.now()
     }
 
+    /// What the node's own steady clock and wall clock say.
     pub fn clocks(&self, node: NodeId) -> Now {
         self.machine(node).clocks(self.now())
     }
 
-    /// The most that two wall clocks have ever disagreed.
+    /// An upper bound on how far any two wall clocks have ever disagreed.
     pub fn skew(&self) -> Micros {
         self.skew_range.1.abs_diff(self.skew_range.0)
     }
 
-    /// A node that was removed is left out, but runs on, and must do no harm.
+    /// The nodes of the cluster. A node that has been removed is left out, but it keeps running and must do
+    /// no harm.
     pub fn nodes(&self) -> Vec<NodeId> {
         (0..self.machines.len() as NodeId).filter(|&node| !self.topology().is_removed(node)).collect()
     }
 
+    /// All of the leaders, or all of the followers.
     pub fn tier(&self, role: Role) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|&node| self.topology().node(node).role == role).collect()
     }
 
+    /// The leaders and followers of one region.
     pub fn region(&self, region: RegionId) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|&node| self.topology().region_of(node) == region).collect()
     }
 
-    /// Changes whenever the node's process starts or ends.
+    /// A counter that rises whenever the node's process starts or ends.
     pub fn incarnation(&self, node: NodeId) -> u32 {
         self.machine(node).incarnation
     }
 
+    /// Whether the node has a process, even a paused one.
     pub fn is_running(&self, node: NodeId) -> bool {
         self.machine(node).process.is_some()
     }
 
-    /// Whether the node is paused, or slower than it should be.
+    /// Whether the node is paused, or a fault has slowed its event loop. Its commands then have no deadline.
     pub fn is_paused_or_slow(&self, node: NodeId) -> bool {
         self.machine(node).paused || self.machine(node).latencies.iteration > self.setup.latencies.iteration
     }
 
-    /// That of a running leader.
+    /// The stores of the node's workers, or `None` if the node is not a running leader.
     pub fn store(&self, node: NodeId) -> Option<Stores<'_>> {
         let Some(Process::Leader(process)) = &self.machine(node).process else { return None };
         Some(process.stores())
     }
 
-    /// Whether a leader that was told to stop could do so now.
+    /// Whether a leader has finished the handovers that [`World::begin_shutdown`] started.
     pub fn is_ready_to_stop(&self, node: NodeId) -> bool {
-        matches!(&self.machine(node).process, Some(Process::Leader(process)) if process.leaders().all(|leader| leader.is_ready_to_stop()))
+        let Some(Process::Leader(process)) = &self.machine(node).process else { return false };
+        process.leaders().all(|leader| leader.is_ready_to_stop())
     }
 
-    /// The node that believes it leads the shard, in the highest term if there are several.
+    /// The node that believes that it is the shard's primary. If several do, this is the one with the highest
+    /// term.
     pub fn primary_of(&self, shard: ShardId) -> Option<NodeId> {
         let replicas =
             self.topology().placement(shard).holders().filter_map(|node| self.store(node)?.replica(shard));
-        let leads = replicas.filter(|replica| replica.is_primary()).filter_map(|replica| replica.primary());
-        leads.max_by_key(|lead| lead.term).map(|lead| lead.node)
+        let primaries =
+            replicas.filter(|replica| replica.is_primary()).filter_map(|replica| replica.primary());
+        primaries.max_by_key(|primary| primary.term).map(|primary| primary.node)
     }
 
-    /// Whether the follower streams every shard from the nearest replica, and knows it to be led from home.
+    /// Whether the follower streams every shard from its nearest replica, and knows that each primary is at
+    /// home.
     pub fn is_ready(&self, node: NodeId) -> bool {
         let Some(Process::Follower(process)) = &self.machine(node).process else { return false };
         process.status(self.clocks(node)).is_ready
@@ -195,7 +209,7 @@ impl World {
         matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.names().len() == 0)
     }
 
-    /// A client's bytes reach a follower.
+    /// Delivers a client's bytes to a follower. Clients have no network delay.
     pub fn send(&mut self, node: NodeId, client: ClientId, bytes: Vec<u8>) {
         if let Some(follower) = self.follower(node) {
             follower.input.push((client, bytes));
@@ -203,24 +217,30 @@ impl World {
         }
     }
 
+    /// Takes the bytes that the follower has written to its clients.
     pub fn take_replies(&mut self, node: NodeId) -> Vec<(ClientId, Vec<u8>)> {
         self.follower(node).map(|follower| std::mem::take(&mut follower.output)).unwrap_or_default()
     }
 
+    /// Closes a client's connection to the follower.
     pub fn disconnect(&mut self, node: NodeId, client: ClientId) {
-        self.follower(node).into_iter().for_each(|follower| follower.disconnect(client));
+        if let Some(follower) = self.follower(node) {
+            follower.disconnect(client);
+        }
     }
 
-    /// Prints all that happens from now on.
+    /// Prints every message, command and fault from now on.
     pub fn start_tracing(&mut self) {
         self.environment.tracing = true;
     }
 
+    /// Prints a line about the node, if tracing is on.
     pub fn trace(&self, node: NodeId, what: fmt::Arguments) {
         self.environment.trace(node, what);
     }
 
-    /// Each message heard since the last call, after its sender and its receiver. The first call starts the tap.
+    /// Takes the messages that were delivered since the last call, as `(sender, receiver, message)`. Nothing
+    /// is captured before the first call.
     pub fn take_captured(&mut self) -> Vec<(NodeId, NodeId, Message)> {
         self.environment.captured.replace(Vec::new()).unwrap_or_default()
     }

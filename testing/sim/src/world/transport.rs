@@ -1,5 +1,7 @@
-//! One process's links. It keeps the rules of the real node's mesh: who dials, which connection wins
-//! when there are two, and how long silence may last.
+//! One process's connections to its peers.
+//!
+//! The real transport does I/O, so the simulator cannot run it. This module follows the same rules instead:
+//! who dials, which connection wins if two nodes dial each other, and how long a connection may be silent.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +13,17 @@ use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
 
+/// One write in this many arrives as two packets.
+const SPLIT_ONE_IN: u64 = 8;
+
+/// This process's end of one connection.
 struct Endpoint {
     connection: ConnectionId,
+    /// Whether this process opened the connection.
     is_dialer: bool,
+    /// Whether the handshake is complete.
     is_established: bool,
+    /// The start of a message whose end has not arrived.
     input: Vec<u8>,
     opened_at: Micros,
     heard_at: Micros,
@@ -24,22 +33,23 @@ struct Endpoint {
 #[derive(Default)]
 pub struct Transport {
     me: NodeId,
-    /// By peer.
+    /// By the peer's node id.
     endpoints: Vec<Option<Endpoint>>,
+    /// The earliest time at which each peer may be dialled again.
     next_dial: BTreeMap<NodeId, Micros>,
-    /// What has arrived since the last turn.
+    /// The packets that have arrived since the last iteration.
     pub inbox: Vec<Packet>,
+    /// What the process has yet to be told, with the peer that each event concerns.
     pub events: Vec<(NodeId, ConnectionEvent)>,
 }
 
 impl Endpoint {
     fn new(connection: ConnectionId, is_dialer: bool, now: Micros) -> Endpoint {
-        let input = Vec::new();
         Endpoint {
             connection,
             is_dialer,
             is_established: !is_dialer,
-            input,
+            input: Vec::new(),
             opened_at: now,
             heard_at: now,
             sent_at: now,
@@ -56,6 +66,7 @@ impl Transport {
         (0..).zip(&self.endpoints).filter_map(|(peer, endpoint)| Some((peer, endpoint.as_ref()?.connection)))
     }
 
+    /// Turns the packets in the inbox into events. A node that is not in `topology` may not connect.
     pub fn receive(&mut self, topology: &Topology, environment: &mut Environment) {
         self.endpoints.resize_with(environment.topology.nodes().len(), || None);
         let mut inbox = std::mem::take(&mut self.inbox);
@@ -66,12 +77,13 @@ impl Transport {
                 Payload::Hello if !known => {
                     self.post(packet.connection, packet.from, Payload::Close, environment)
                 }
-                _ => self.take(packet, environment),
+                _ => self.handle_packet(packet, environment),
             }
         }
         self.inbox = inbox;
     }
 
+    /// Closes the connections that have been silent for too long, and pings the idle ones.
     pub fn tick(&mut self, connections: &mut Connections, environment: &mut Environment) {
         for peer in 0..self.endpoints.len() as NodeId {
             let Some(endpoint) = &self.endpoints[usize::from(peer)] else { continue };
@@ -88,47 +100,61 @@ impl Transport {
         }
     }
 
+    /// Sends the bytes that the process has queued, and dials the peers that it wants.
     pub fn send(&mut self, connections: &mut Connections, environment: &mut Environment) {
         for peer in connections.take_unsent() {
-            let Some(endpoint) =
-                self.endpoints[usize::from(peer)].as_mut().filter(|endpoint| endpoint.is_established)
-            else {
-                continue;
-            };
-            let (connection, mut bytes) = (endpoint.connection, connections.pending(peer).to_vec());
-            endpoint.sent_at = environment.now();
-            connections.consume(peer, bytes.len());
-            // What was sent together need not arrive together.
-            let split =
-                environment.random.one_in(8).then(|| environment.random.in_range(..=bytes.len() as u64));
-            let rest = split.map(|at| bytes.split_off(at as usize));
-            for part in [bytes].into_iter().chain(rest) {
-                self.post(connection, peer, Payload::Data(part), environment);
-            }
+            self.send_to(peer, connections, environment);
         }
         for peer in connections.take_wanted() {
-            let (place, now) = (usize::from(peer), environment.now());
-            if self.endpoints.get(place).is_some_and(Option::is_none)
-                && self.next_dial.get(&peer).is_none_or(|&at| now >= at)
-            {
-                self.next_dial.insert(peer, now + REDIAL_AFTER * MS);
-                self.endpoints[place] = Some(Endpoint::new(environment.dial(self.me, peer), true, now));
-            }
+            self.dial(peer, environment);
         }
     }
 
-    /// What the kernel does for a process that has died.
+    fn send_to(&mut self, peer: NodeId, connections: &mut Connections, environment: &mut Environment) {
+        let Some(endpoint) = &mut self.endpoints[usize::from(peer)] else { return };
+        if !endpoint.is_established {
+            return;
+        }
+        endpoint.sent_at = environment.now();
+        let connection = endpoint.connection;
+        let mut bytes = connections.pending(peer).to_vec();
+        connections.consume(peer, bytes.len());
+        // TCP may split the bytes anywhere, even inside a message.
+        if environment.random.one_in(SPLIT_ONE_IN) {
+            let rest = bytes.split_off(environment.random.in_range(..=bytes.len() as u64) as usize);
+            self.post(connection, peer, Payload::Data(bytes), environment);
+            bytes = rest;
+        }
+        self.post(connection, peer, Payload::Data(bytes), environment);
+    }
+
+    fn dial(&mut self, peer: NodeId, environment: &mut Environment) {
+        let now = environment.now();
+        let is_unconnected = self.endpoints.get(usize::from(peer)).is_some_and(Option::is_none);
+        if is_unconnected && self.next_dial.get(&peer).is_none_or(|&at| now >= at) {
+            self.next_dial.insert(peer, now + REDIAL_AFTER * MS);
+            self.endpoints[usize::from(peer)] =
+                Some(Endpoint::new(environment.dial(self.me, peer), true, now));
+        }
+    }
+
+    /// Closes every connection, as the kernel does for a process that has died.
     pub fn close_all(&mut self, environment: &mut Environment) {
         (0..self.endpoints.len() as NodeId).for_each(|peer| self.close(peer, environment));
     }
 
-    fn take(&mut self, Packet { connection, from, payload, .. }: Packet, environment: &mut Environment) {
+    fn handle_packet(
+        &mut self,
+        Packet { connection, from, payload, .. }: Packet,
+        environment: &mut Environment,
+    ) {
         let endpoint =
             self.endpoints[usize::from(from)].as_mut().filter(|endpoint| endpoint.connection == connection);
         match (payload, endpoint) {
             (Payload::Hello, _) => self.accept(connection, from, environment),
             (Payload::Welcome, Some(endpoint)) => {
-                (endpoint.is_established, endpoint.heard_at) = (true, environment.now());
+                endpoint.is_established = true;
+                endpoint.heard_at = environment.now();
                 self.announce_up(from, environment);
             }
             (Payload::Data(bytes), Some(endpoint)) => {
@@ -146,11 +172,13 @@ impl Transport {
         }
     }
 
+    /// Accepts an incoming connection, unless the existing one must stay. If two nodes dial each other at
+    /// once, the connection that the lower node id dialled wins.
     fn accept(&mut self, connection: ConnectionId, peer: NodeId, environment: &mut Environment) {
         let wins = |own: &Endpoint| {
             own.is_dialer && self.me < peer && environment.now() - own.opened_at < SILENCE_TIMEOUT * MS
         };
-        let is_later = |link: &Endpoint| link.is_established && link.connection > connection;
+        let is_later = |own: &Endpoint| own.is_established && own.connection > connection;
         if self.endpoints[usize::from(peer)]
             .as_ref()
             .is_some_and(|endpoint| wins(endpoint) || is_later(endpoint))
@@ -164,7 +192,7 @@ impl Transport {
     }
 
     fn announce_up(&mut self, peer: NodeId, environment: &Environment) {
-        environment.trace(self.me, format_args!("link to {peer} up"));
+        environment.trace(self.me, format_args!("connection to {peer} up"));
         self.events.push((peer, ConnectionEvent::Up));
     }
 
@@ -172,7 +200,7 @@ impl Transport {
         let Some(endpoint) = self.endpoints[usize::from(peer)].take() else { return };
         self.post(endpoint.connection, peer, Payload::Close, environment);
         if endpoint.is_established {
-            environment.trace(self.me, format_args!("link to {peer} down"));
+            environment.trace(self.me, format_args!("connection to {peer} down"));
             self.events.push((peer, ConnectionEvent::Down));
         }
     }

@@ -11,7 +11,8 @@ use crate::fixtures::*;
 #[test]
 fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
     let mut setup = three_regions();
-    (setup.follower_cache_bytes, setup.leader.cache_bytes) = (1 << 10, 1 << 10);
+    setup.follower_cache_bytes = 1 << 10;
+    setup.leader.cache_bytes = 1 << 10;
     let (mut cluster, id) = start_cluster(setup.clone())?;
     save(&mut cluster, HOME.follower, put(id, 7))?;
 
@@ -98,7 +99,8 @@ fn a_command_that_queues_behind_older_ones_still_has_its_own_time() -> Checked {
     cluster.world.start(FAR.follower)?;
 
     // The first read waits for the catalog, and the second waits behind it. Both run out of time.
-    let (reader, read) = (cluster.connect(FAR.follower), Read::whole(Key::list(id, TAG.id)));
+    let reader = cluster.connect(FAR.follower);
+    let read = Read::whole(Key::list(id, TAG.id));
     for wait in [100 * MS, 3 * SECOND] {
         cluster.send_read(reader, read.clone());
         cluster.run_for(wait)?;

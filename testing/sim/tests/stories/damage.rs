@@ -98,7 +98,8 @@ fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -
 
     // The peer that returns needs the old entries.
     cluster.world.reconnect_all();
-    let (writer, reader) = (cluster.connect(HOME.follower), cluster.connect(HOME.follower));
+    let writer = cluster.connect(HOME.follower);
+    let reader = cluster.connect(HOME.follower);
     for _ in 0..300 {
         send(&mut cluster, writer, id);
         cluster.send_read(reader, get(id));

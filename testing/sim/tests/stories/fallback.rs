@@ -129,7 +129,8 @@ fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     cluster.run_for(SECOND)?;
-    let (near, beside) = (cluster.world.region(3), cluster.world.region(4));
+    let near = cluster.world.region(3);
+    let beside = cluster.world.region(4);
     cluster.world.block_packets(&[HOME.leader], &[near[0], beside[0]]);
     cluster.run_for(8 * SECOND)?;
 
@@ -224,7 +225,8 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
 #[test]
 fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
     let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
-    let (writer, user) = (cluster.connect(HOME.follower), Some(0));
+    let writer = cluster.connect(HOME.follower);
+    let user = Some(0);
     let write = cluster.model.registry.register(put(id, "during"), false).expect("its data is new");
     let command_id = cluster.send_write(writer, write, user);
     assert_eq!(cluster.reply(command_id)?.code(), None);

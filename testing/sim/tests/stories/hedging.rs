@@ -130,9 +130,10 @@ impl HedgingClient {
             false => self.versions.admit(id, version, command.0 as u16),
         };
         let Err(older) = outcome else { return self.check_returned(id, version, call.min_version, cluster) };
-        (self.discards, call.discards) = (self.discards + 1, call.discards + 1);
-        (call.read.options.fresh, call.before_fresh) =
-            (call.discards > RETRIES_BEFORE_FRESH, self.versions.known(id));
+        self.discards += 1;
+        call.discards += 1;
+        call.read.options.fresh = call.discards > RETRIES_BEFORE_FRESH;
+        call.before_fresh = self.versions.known(id);
         call.commands = vec![self.send(self.healthy_from(older.follower.into()), call.read.clone(), cluster)];
         self.calls.push(call);
     }

@@ -14,7 +14,8 @@ fn log_length(cluster: &Cluster, node: NodeId) -> usize {
 #[test]
 fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snapshot() -> Checked {
     let mut setup = three_regions();
-    (setup.leader.store.log_entries, setup.leader.store.snapshot_chunk_bytes) = (20, 256);
+    setup.leader.store.log_entries = 20;
+    setup.leader.store.snapshot_chunk_bytes = 256;
     let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, FAR.follower, put(id, "before"))?;
 
@@ -42,7 +43,9 @@ fn a_shard_that_wakes_passes_over_a_near_replica_that_is_behind_unless_there_is_
         let mut setup = three_regions();
         setup.interest = Interest::OnDemand { linger: 5000 };
         let store = &mut setup.leader.store;
-        (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 64, 200);
+        store.log_entries = 20;
+        store.snapshot_chunk_bytes = 64;
+        store.snapshot_bytes_per_second = 200;
         let (mut cluster, id) = start_cluster(setup)?;
         save(&mut cluster, HOME.follower, put(id, "before"))?;
         cluster.run_for(10 * SECOND)?;
@@ -89,7 +92,8 @@ fn snapshot_chunks_sent(cluster: &mut Cluster) -> usize {
 fn the_log_is_kept_for_a_replica_that_is_away_through_restarts_of_the_others_and_dropped_once_it_is_back()
 -> Checked {
     let mut setup = three_regions();
-    (setup.leader.store.log_tail_bytes, setup.leader.store.log_summary_entries) = (1 << 10, 8);
+    setup.leader.store.log_tail_bytes = 1 << 10;
+    setup.leader.store.log_summary_entries = 8;
     let (mut cluster, id) = start_cluster(setup)?;
     let write = |cluster: &mut Cluster, mut rounds: std::ops::Range<u32>| {
         rounds.try_for_each(|round| save(cluster, HOME.follower, put(id, format!("{round:500}"))))
@@ -115,7 +119,9 @@ fn a_replica_that_is_away_for_longer_than_either_limit_of_the_log_is_sent_a_snap
     for (log_age, log_bytes) in [(5000, 1 << 30), (3_600_000, 20 << 10)] {
         let mut setup = three_regions();
         let store = &mut setup.leader.store;
-        (store.log_age, store.log_bytes, store.log_summary_entries) = (log_age, log_bytes, 8);
+        store.log_age = log_age;
+        store.log_bytes = log_bytes;
+        store.log_summary_entries = 8;
         let (mut cluster, id) = start_cluster(setup)?;
         cluster.world.kill(FAR.leader);
         for round in 0..200 {
@@ -161,7 +167,8 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
 #[test]
 fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() -> Checked {
     let mut setup = three_regions();
-    (setup.leader.store.append_bytes, setup.leader.store.prefetch_bytes) = (1 << 10, 1 << 10);
+    setup.leader.store.append_bytes = 1 << 10;
+    setup.leader.store.prefetch_bytes = 1 << 10;
     let latencies = Latencies { read: 50 * MS, ..setup.latencies };
     let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);

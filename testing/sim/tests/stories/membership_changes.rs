@@ -54,7 +54,8 @@ fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in_the_old_group() -> Checked {
     for restarts in [false, true] {
         let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-        let (slow_voter, old_peers) = (1, [0, 2]);
+        let slow_voter = 1;
+        let old_peers = [0, 2];
         cluster.world.isolate(&[slow_voter]);
         for number in 0..200 {
             save(&mut cluster, OLD_FOLLOWER, put(id, format!("{number:03}").repeat(20_000)))?;
@@ -90,7 +91,8 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in
 #[test]
 fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-    let (unaware, aware) = (4, [5, 6]);
+    let unaware = 4;
+    let aware = [5, 6];
     // With the first shape of all, no leader would touch its group.
     let any_change = add_node(cluster.world.topology(), 0, Role::Follower);
     reconfigure(&mut cluster, &[any_change], 3 * SECOND)?;
@@ -125,7 +127,8 @@ fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
 #[test]
 fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-    let (leader, unaware) = (0, [1, 2]);
+    let leader = 0;
+    let unaware = [1, 2];
     // With the other shard at home too, it is the leader's replica that stays as the region's copy. And with the
     // catalog abroad, shapes can be made without the other two.
     reconfigure(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 1)], 30 * SECOND)?;
@@ -147,7 +150,8 @@ fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs
 #[test]
 fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_promoted() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-    let (primary, wiped) = (0, [4, 5]);
+    let primary = 0;
+    let wiped = [4, 5];
     // Otherwise they would be a majority of the other shard's voters.
     reconfigure(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
     save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;

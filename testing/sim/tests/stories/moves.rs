@@ -27,7 +27,8 @@ impl Readers {
     }
 
     fn miss_once(&mut self, cluster: &mut Cluster) -> Checked {
-        let (followers, mut command_ids) = (cluster.world.tier(Role::Follower), Vec::new());
+        let followers = cluster.world.tier(Role::Follower);
+        let mut command_ids = Vec::new();
         for (shard, id) in self.ids.iter_mut().flat_map(Iterator::next).enumerate() {
             for &follower in &followers {
                 let client = cluster.connect(follower);
@@ -40,8 +41,8 @@ impl Readers {
         }
         cluster.run_for(LOCAL)?;
         for (command_id, client, follower, shard) in command_ids {
-            let (reply, now) =
-                (cluster.clients.kept_replies.remove(&command_id).flatten(), cluster.world.now());
+            let reply = cluster.clients.kept_replies.remove(&command_id).flatten();
+            let now = cluster.world.now();
             let answered = reply.is_some_and(|reply| reply.code().is_none());
             assert!(answered, "at {now} us, a miss of node {follower} on shard {shard} is late");
             cluster.clients.disconnect(client, &mut cluster.world);
@@ -54,7 +55,8 @@ impl Readers {
     }
 
     fn miss_during(&mut self, edit: Edit, cluster: &mut Cluster) -> Checked {
-        let (mut operator, began) = (Operator::new(cluster.world.now(), cluster), cluster.world.now());
+        let mut operator = Operator::new(cluster.world.now(), cluster);
+        let began = cluster.world.now();
         operator.edits = vec![edit];
         while !operator.is_done(cluster.world.topology()) {
             assert!(cluster.world.now() < began + 60 * SECOND, "the change never ends");
@@ -69,7 +71,8 @@ impl Readers {
 fn no_miss_leaves_its_region_or_waits_while_replicas_and_homes_move() -> Checked {
     for region in 0..5 {
         let mut cluster = five_regions(1)?;
-        let (mut readers, old) = (Readers::new(&cluster), 2 * NodeId::from(region));
+        let mut readers = Readers::new(&cluster);
+        let old = 2 * NodeId::from(region);
         let add = add_node(cluster.world.topology(), region, Role::Leader);
         for edit in [add, Edit::Remove(old), Edit::Drain(region), Edit::Undrain(region)] {
             readers.miss_during(edit, &mut cluster)?;

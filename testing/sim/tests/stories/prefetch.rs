@@ -7,7 +7,8 @@ use liana_store::Store;
 use crate::fixtures::*;
 
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
-    let (client, write) = (cluster.connect(HOME.follower), cluster.model.registry.register(operation, false));
+    let client = cluster.connect(HOME.follower);
+    let write = cluster.model.registry.register(operation, false);
     let command_id = cluster.send_write(client, write.expect("it is new"), None);
     cluster.keep_reply(command_id)
 }

@@ -9,7 +9,10 @@ use crate::fixtures::*;
 fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_group() -> Checked {
     for restarts in [false, true] {
         let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-        let (paused_voter, old_peers, new_voters, follower) = (0, [1, 2], [4, 5, 6], 7);
+        let paused_voter = 0;
+        let old_peers = [1, 2];
+        let new_voters = [4, 5, 6];
+        let follower = 7;
         // With the other shard at home too, it is the sleeper's replica that will stay as the region's copy.
         reconfigure(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
         cluster.world.isolate(&[paused_voter]);
@@ -42,7 +45,11 @@ fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_gro
 #[test]
 fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_old_group() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
-    let (paused_voter, restored, old_peers, new_voters, follower) = (0, 1, [1, 2], [4, 5, 6], 7);
+    let paused_voter = 0;
+    let restored = 1;
+    let old_peers = [1, 2];
+    let new_voters = [4, 5, 6];
+    let follower = 7;
     reconfigure(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
     let old_disk = cluster.world.back_up(restored);
     cluster.world.isolate(&[paused_voter]);
@@ -75,7 +82,8 @@ fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked 
         reconfigure(&mut cluster, &edits, time)?;
         cluster.world.region(lost).into_iter().for_each(|node| cluster.world.cut_power(node));
         cluster.run_for(4 * SECOND)?;
-        let (began, survivor) = (cluster.world.now(), if lost == 2 { NEAR } else { FAR });
+        let began = cluster.world.now();
+        let survivor = if lost == 2 { NEAR } else { FAR };
         let reply = cluster.write(survivor.follower, put(id, "goes on"))?;
         let in_time = reply.code().is_none() && cluster.world.now() - began < SECOND;
         assert!(in_time, "with region {lost} lost after {time} us, a write got {reply:?}");

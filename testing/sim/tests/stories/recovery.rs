@@ -73,7 +73,9 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
     for chosen in [NEAR.leader, FAR.leader] {
         let mut setup = three_regions();
         let store = &mut setup.leader.store;
-        (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
+        store.log_entries = 20;
+        store.snapshot_chunk_bytes = 256;
+        store.snapshot_bytes_per_second = 5000;
         let (mut cluster, id) = start_cluster(setup)?;
         cluster.world.kill(FAR.leader);
         for (round, id) in cluster.ids_on(SHARD).take(40).enumerate() {
@@ -188,7 +190,8 @@ fn damage_to_the_inventory_that_nobody_has_found_does_not_stop_a_recovery() -> C
 #[test]
 fn two_recoveries_from_the_same_old_disk_do_not_hand_out_the_same_ids() -> Checked {
     let mut cluster = Cluster::ready(lone_server())?;
-    let (mut old_disk, mut ids) = (cluster.world.back_up(HOME.leader), Vec::new());
+    let mut old_disk = cluster.world.back_up(HOME.leader);
+    let mut ids = Vec::new();
     for round in 0..3 {
         cluster.world.lose_writes(HOME.leader, old_disk.after_power_cut());
         cluster.world.start(HOME.leader)?;

@@ -43,7 +43,8 @@ fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
     FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
     cluster.run_for(3100 * MS)?;
 
-    let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
+    let client = cluster.connect(FAR.follower);
+    let failed = cluster.clients.counts.failed;
     let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
     assert_eq!(data_or_error(cluster.reply(last)?), "UNAVAILABLE");
     assert_eq!(cluster.clients.counts.failed, failed + 12_000);
@@ -59,7 +60,8 @@ fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_co
     cluster.run_for(5 * SECOND)?;
     cluster.world.start(FAR.follower)?;
 
-    let (client, failed) = (cluster.connect(FAR.follower), cluster.clients.counts.failed);
+    let client = cluster.connect(FAR.follower);
+    let failed = cluster.clients.counts.failed;
     let last = (0..12_000).map(|_| cluster.send_read(client, get(id))).last().expect("some were sent");
     assert_eq!(data_or_error(cluster.reply(last)?), "before");
     assert_eq!(cluster.clients.counts.failed, failed);

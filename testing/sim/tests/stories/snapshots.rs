@@ -13,7 +13,9 @@ fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
     let mut setup = three_regions();
     setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
     let store = &mut setup.leader.store;
-    (store.log_entries, store.snapshot_chunk_bytes, store.snapshot_bytes_per_second) = (20, 256, 5000);
+    store.log_entries = 20;
+    store.snapshot_chunk_bytes = 256;
+    store.snapshot_bytes_per_second = 5000;
     let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.kill(FAR.leader);
     for (round, id) in cluster.ids_on(SHARD).take(100).enumerate() {

@@ -67,7 +67,8 @@ fn unfriend_from(cluster: &mut Cluster, id1: Id) -> CommandId {
 }
 
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
-    let (client, write) = (cluster.connect(NEAR.follower), cluster.model.registry.register(operation, false));
+    let client = cluster.connect(NEAR.follower);
+    let write = cluster.model.registry.register(operation, false);
     let command_id = cluster.send_write(client, write.expect("it is new"), None);
     cluster.keep_reply(command_id)
 }
@@ -145,7 +146,8 @@ fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_late
     setup.leader.store.proposal_bytes = 0;
     let (mut cluster, _) = start_cluster(setup)?;
     cluster.world.take_captured();
-    let (client, ids) = (cluster.connect(HOME.follower), cluster.ids_on(SHARD).take(12_000));
+    let client = cluster.connect(HOME.follower);
+    let ids = cluster.ids_on(SHARD).take(12_000);
     let send = |id| {
         let write = cluster.model.registry.register(put(id, "x"), false).expect("it is new");
         let command_id = cluster.send_write(client, write, None);

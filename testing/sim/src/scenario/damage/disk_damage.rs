@@ -1,4 +1,4 @@
-//! What can happen to one disk.
+//! The kinds of damage that one disk can suffer.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +11,11 @@ use crate::world::{BadBlock, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskDamage {
+    /// A range of keys becomes unreadable.
     BadBlock,
-    /// The disk goes back to a backup, and the engine notices.
+    /// The disk goes back to a backup, and the storage engine notices.
     LostWrites,
+    /// The storage engine loses its list of files, and salvages most of the rows.
     LostManifest,
     /// The disk goes back to a backup, and nothing on the node shows it.
     OldDisk,
@@ -21,7 +23,7 @@ pub enum DiskDamage {
 }
 
 impl DiskDamage {
-    /// Does one of the injuries that concern the whole disk. The node loses power, and starts again.
+    /// Injects damage that concerns the whole disk. The node loses power, and starts again.
     pub fn inject(
         self,
         node: NodeId,
@@ -44,8 +46,8 @@ impl DiskDamage {
     }
 }
 
-/// Draws a block that covers one of the wanted keys. Each table is as likely as any other, so that single rows
-/// such as an inventory, a log's header or a copy's progress are hit often.
+/// Draws a block that covers one of the wanted keys. Each key prefix is as likely as any other, however few
+/// rows it has, so that single rows such as an inventory, a log's header or a copy's progress are hit often.
 pub fn draw_block(
     disk: &MemoryEngine,
     is_wanted: impl Fn(&RawKey) -> bool,
@@ -54,26 +56,29 @@ pub fn draw_block(
     let space = random.pick(&[Space::Graph, Space::Graph, Space::Log]);
     let keys = disk.keys(space);
     let mut tables = BTreeMap::<_, Vec<usize>>::new();
-    for (connection_index, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
-        tables.entry(&key[..key.len().min(4)]).or_default().push(connection_index);
+    for (index, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
+        tables.entry(&key[..key.len().min(4)]).or_default().push(index);
     }
     let table = tables.values().nth(random.in_range(..tables.len().max(1) as u64) as usize)?;
-    let (connection_index, reach) = (random.pick(table), random.pick(&[0, 0, 4, 30, keys.len() as u64]));
-    let first = connection_index.saturating_sub(random.skewed(reach) as usize);
-    let last = (connection_index + random.skewed(reach) as usize).min(keys.len() - 1);
+    let index = random.pick(table);
+    let reach = random.pick(&[0, 0, 4, 30, keys.len() as u64]);
+    let first = index.saturating_sub(random.skewed(reach) as usize);
+    let last = (index + random.skewed(reach) as usize).min(keys.len() - 1);
     Some(BadBlock::between(space, &keys[first], &keys[last]))
 }
 
 /// Draws a block that lies in one shard, and covers some of the node's live copy of it, or its inventory.
 pub fn draw_block_in(shard: ShardId, node: NodeId, world: &World, random: &mut Random) -> Option<BadBlock> {
-    let (live, all) = (world.store(node)?.replica(shard)?.prefix().all(), keys_of_replica(shard));
+    let live = world.store(node)?.replica(shard)?.prefix().all();
+    let all = keys_of_replica(shard);
     let is_live = |key: &RawKey| live.contains(key) || keys_of_inventory(shard).contains(key);
     Some(draw_block(world.disk(node), is_live, random)?.within(&all))
 }
 
 /// Whether a bad block, found or not, covers some of the node's replica of the shard.
 pub fn is_damaged(shard: ShardId, node: NodeId, world: &World) -> bool {
-    let (disk, replica) = (world.disk(node), world.store(node).and_then(|store| store.replica(shard)));
+    let disk = world.disk(node);
+    let replica = world.store(node).and_then(|store| store.replica(shard));
     let rows = replica.map_or(keys_of_replica(shard), |replica| replica.prefix().all());
     disk.is_damaged(Space::Graph, &rows)
         || disk.is_damaged(Space::Log, &rows)

@@ -1,7 +1,8 @@
-//! Judges a cluster after a disaster.
+//! Checks a cluster in which a majority of some shard's voters have been damaged.
 //!
-//! The scenario does not predict which shards are lost, since a quick repair may still save one. It demands that
-//! each shard either serves its whole true history, or refuses everywhere and is named by `liana status`.
+//! The scenario does not predict which shards are lost, because a quick repair may still save one. It demands
+//! that each shard either serves its whole true history, or refuses everywhere and is named by `liana
+//! status`.
 
 use liana_health::{ShardState, ShardStatus};
 use liana_model::cluster::Role;
@@ -15,9 +16,9 @@ use crate::scenario::state::Scenario;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
 
-/// Time for the links to return, for an election, or for the evidence of a loss to spread.
+/// Enough time for connections to return, for an election, or for the evidence of a loss to spread.
 const SETTLE: Micros = 5 * SECOND;
-/// Two round trips between the farthest regions, with their syncs.
+/// Enough time for a handover: two round trips between the farthest regions, with their syncs.
 const HANDOVER: Micros = 700 * MS;
 
 /// A copy that holds a part of a shard's true history, or a follower that has seen one.
@@ -26,12 +27,13 @@ pub struct Survivor {
     shard: ShardId,
     node: NodeId,
     position: ShardPosition,
-    /// A follower forgets what it has seen when this run of its process ends.
+    /// Set if the survivor is a follower, which forgets what it has seen when this run of its process ends.
     follower_incarnation: Option<u32>,
 }
 
-/// Returns the shards that `liana status` names as lost. A follower that streams on demand tells the replicas
-/// what it has seen only when a client reads the shard, so every item is read at every follower.
+/// Waits for any loss to be detected, and returns the shards that `liana status` names as lost. A follower
+/// that streams on demand reports what it has seen only when a client reads the shard, so every item is read
+/// at every follower.
 pub fn await_lost_shards(away: &[NodeId], scenario: &mut Scenario) -> Checked<Vec<ShardId>> {
     for _ in 0..2 {
         scenario.run_for(SETTLE)?;
@@ -41,14 +43,17 @@ pub fn await_lost_shards(away: &[NodeId], scenario: &mut Scenario) -> Checked<Ve
     Ok(scenario.cluster.lost_shards(&scenario.cluster.world.others(away)))
 }
 
-/// A shard that has forked must be named as lost if any survivor has seen what it lost. Returns whether one is not.
+/// Demands that a shard which has forked is named as lost, if any survivor has seen what it lost. Returns
+/// whether some fork has no such survivor, and so cannot be detected.
 pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scenario) -> Checked<bool> {
-    let (cluster, mut is_undetectable) = (&scenario.cluster, false);
+    let cluster = &scenario.cluster;
+    let mut is_undetectable = false;
     for &shard in &cluster.model.data_loss.may_fork {
         let Some(&lost_index) = cluster.model.data_loss.forked.get(&shard) else {
-            scenario.totals.count_outcome(match lost.contains(&shard) {
-                true => "shards refused with old disks, before anyone was shown a fork",
-                false => "shards lost nothing to old disks",
+            scenario.totals.count_outcome(if lost.contains(&shard) {
+                "shards refused with old disks, before anyone was shown a fork"
+            } else {
+                "shards lost nothing to old disks"
             });
             continue;
         };
@@ -73,8 +78,9 @@ pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scen
     Ok(is_undetectable)
 }
 
-/// The lost shards refuse at every follower, and all the others serve. Neither can be asked of a cluster that has
-/// nodes away: a follower that is cut off has heard no evidence, and the other shards may need the missing voter.
+/// Demands that the lost shards refuse at every follower, and that all other shards serve. Neither can be
+/// demanded while nodes are cut off: such a follower has received no evidence, and the other shards may need
+/// the missing voter.
 pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario) -> Checked {
     if !away.is_empty() {
         return Ok(());
@@ -94,9 +100,12 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario
         scenario.run_for(SECOND)?;
         await_handovers(lost, scenario)?;
         let status = scenario.cluster.world.status(&scenario.cluster.world.nodes());
-        let is_right = |it: &ShardStatus| match lost.contains(&it.shard) {
-            true => it.state == ShardState::Lost && !status.problems.is_empty(),
-            false => it.state > ShardState::NoPrimary,
+        let is_right = |it: &ShardStatus| {
+            if lost.contains(&it.shard) {
+                it.state == ShardState::Lost && !status.problems.is_empty()
+            } else {
+                it.state > ShardState::NoPrimary
+            }
         };
         let wrong = status.shards.iter().find(|shard| !is_right(shard));
         check!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
@@ -109,7 +118,8 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario
 /// This waits for such a handover, but for less time than an election after a failure takes.
 fn await_handovers(lost: &[ShardId], scenario: &mut Scenario) -> Checked {
     let is_handing_over = |cluster: &Cluster| {
-        let (world, config) = (&cluster.world, cluster.world.topology());
+        let world = &cluster.world;
+        let config = cluster.world.topology();
         world.status(&world.nodes()).shards.iter().any(|it| {
             let is_moving = !lost.contains(&it.shard) && config.placement(it.shard).is_moving();
             is_moving && it.state == ShardState::NoPrimary && it.current == it.replicas
@@ -121,8 +131,10 @@ fn await_handovers(lost: &[ShardId], scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
+/// Lists the copies on the leaders' disks, and the followers, whose positions are on a true history.
 pub fn find_survivors(cluster: &Cluster) -> Vec<Survivor> {
-    let (world, mut survivors) = (&cluster.world, Vec::new());
+    let world = &cluster.world;
+    let mut survivors = Vec::new();
     for node in world.tier(Role::Leader) {
         for CopyReport { shard, position, .. } in cluster.copies_on_disk(node) {
             survivors.push(Survivor { shard, node, position, follower_incarnation: None });
@@ -144,7 +156,7 @@ pub fn find_survivors(cluster: &Cluster) -> Vec<Survivor> {
     survivors
 }
 
-/// Some copy of each lost shard still holds all that the best one held just after the disaster.
+/// Demands that some copy of each lost shard still holds all that the best copy held just after the damage.
 pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Cluster) -> Checked {
     let leaders = cluster.world.tier(Role::Leader).into_iter();
     let copies: Vec<_> = leaders.flat_map(|node| cluster.copies_on_disk(node)).collect();
@@ -153,8 +165,8 @@ pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Clu
         let Some(best) = candidates.max_by_key(|it| it.position.version) else { continue };
         let holds_best = |copy: &CopyReport| {
             let relation = copy.failovers.relation(&copy.position, &best.position);
-            // A copy can pass into a later term before its damage is found. If that hides its failover log, only the
-            // true history can tell that it came by way of the best position.
+            // A copy can advance into a later term before its damage is found. If the damage covers its
+            // failover log, only the true history can show that the copy passed through the best position.
             let has_passed_it = copy.unreadable.contains(&Unreadable::Bookkeeping)
                 && copy.position.history == best.position.history
                 && copy.position.version > best.position.version

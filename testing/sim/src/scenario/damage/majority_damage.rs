@@ -1,4 +1,4 @@
-//! Damage beyond promise 1: a majority of some shard's voters lose data at once.
+//! A trial with damage beyond promise 1: a majority of some shard's voters lose data at once.
 
 use std::collections::BTreeMap;
 
@@ -16,14 +16,18 @@ use crate::scenario::state::Scenario;
 use crate::time::SECOND;
 use crate::violation::Checked;
 
+/// The state in which the damage has left the cluster.
 pub struct Aftermath {
+    /// The shards that `liana status` names as lost.
     pub lost: Vec<ShardId>,
-    /// The nodes that have been cut off since before the disaster.
+    /// The nodes that have been cut off since before the damage.
     pub away: Vec<NodeId>,
-    /// Voters with old disks have forked a shard, and nothing that survives shows it.
+    /// Whether voters with old disks have forked a shard, with nothing left to show it.
     pub is_undetectable: bool,
 }
 
+/// Backs up the leaders, lets writes go on, damages a majority of one shard's voters, and checks what the
+/// cluster makes of that.
 pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     let leaders = scenario.cluster.world.tier(Role::Leader);
     let backups: BTreeMap<_, _> =
@@ -57,7 +61,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     Ok(Aftermath { lost, away, is_undetectable })
 }
 
-/// Sets an operator to changing the cluster's shape. Returns a shard that is then on the move.
+/// Starts an operator who changes the cluster config. Returns a shard once it is moving, if any shard moves.
 fn begin_moves(scenario: &mut Scenario) -> Checked<Option<ShardId>> {
     let mut operator = Operator::new(scenario.random.in_range(..), &scenario.cluster);
     operator.random_edits = scenario.random.in_range(1..=3);
@@ -72,10 +76,11 @@ fn begin_moves(scenario: &mut Scenario) -> Checked<Option<ShardId>> {
     Ok(None)
 }
 
-/// Injures a majority of the shard's voters or more, and sometimes a learner too.
+/// Draws damage for at least a majority of the shard's voters, and sometimes for learners too.
 fn draw_damages(shard: ShardId, scenario: &mut Scenario) -> BTreeMap<NodeId, DiskDamage> {
     use DiskDamage::*;
-    let (world, random) = (&scenario.cluster.world, &mut scenario.random);
+    let world = &scenario.cluster.world;
+    let random = &mut scenario.random;
     let primary = world.primary_of(shard).and_then(|node| world.store(node)?.replica(shard));
     let group = primary.map_or(Members::first(world.topology().group(shard)), |it| it.members().clone());
     let mut victims = group.voters.clone();
@@ -98,9 +103,11 @@ fn draw_damages(shard: ShardId, scenario: &mut Scenario) -> BTreeMap<NodeId, Dis
     victims.into_iter().map(|node| (node, random.pick(kinds))).collect()
 }
 
-/// Sometimes cuts off a node or a region first, so that the copies differ. Returns the nodes that will stay away.
+/// Sometimes cuts off a node or a region before the damage, so that the copies differ. Returns the nodes that
+/// are to stay cut off.
 fn cut_off_some(damages: &BTreeMap<NodeId, DiskDamage>, scenario: &mut Scenario) -> Checked<Vec<NodeId>> {
-    let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
+    let world = &mut scenario.cluster.world;
+    let random = &mut scenario.random;
     let mut nodes = match random.in_range(..4) {
         0 => vec![random.pick(&world.nodes())],
         1 => world.region(random.in_range(..world.topology().regions().len() as u64) as RegionId),
@@ -110,7 +117,8 @@ fn cut_off_some(damages: &BTreeMap<NodeId, DiskDamage>, scenario: &mut Scenario)
     scenario.traffic.surge(&scenario.cluster);
     let time = scenario.random.skewed(4 * SECOND);
     scenario.run_for(time)?;
-    // Voters with old disks elect nobody while one is away, and so the loss would not come to light.
+    // Voters with old disks elect no primary while one of them is cut off, so the loss would never be
+    // detected.
     let may_stay = !damages
         .iter()
         .any(|(node, &disk_damage)| nodes.contains(node) || disk_damage == DiskDamage::OldDisk);
@@ -126,7 +134,8 @@ fn apply_damage(
     backups: &BTreeMap<NodeId, MemoryEngine>,
     scenario: &mut Scenario,
 ) -> Checked {
-    let (world, random) = (&mut scenario.cluster.world, &mut scenario.random);
+    let world = &mut scenario.cluster.world;
+    let random = &mut scenario.random;
     for (&node, &disk_damage) in damages {
         scenario.totals.count(disk_damage);
         if disk_damage != DiskDamage::BadBlock {
@@ -155,7 +164,7 @@ fn apply_damage(
     Ok(())
 }
 
-/// Leaves only the disks to show what was lost.
+/// Makes the followers forget what they have seen, so that only the disks can show what was lost.
 fn restart_followers(except: &[NodeId], scenario: &mut Scenario) -> Checked {
     let world = &mut scenario.cluster.world;
     for follower in world.tier(Role::Follower).into_iter().filter(|node| !except.contains(node)) {
@@ -165,6 +174,7 @@ fn restart_followers(except: &[NodeId], scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
+/// Scrubs every disk, and ends every fault except the isolation of the nodes in `away`.
 pub fn heal_except(away: &[NodeId], scenario: &mut Scenario) -> Checked {
     scrub_all(&mut scenario.cluster);
     scenario.cluster.world.heal_apart_from(away)

@@ -1,5 +1,5 @@
-//! Injures disks at random times, as far as promise 1 allows: a majority of each shard's voters must have that
-//! shard intact. Every node may be damaged at once, each in different shards.
+//! Damages disks at random times, as far as promise 1 allows: a majority of each shard's voters must keep
+//! that shard intact. Every node may be damaged at once, each in different shards.
 
 use std::collections::BTreeMap;
 
@@ -16,17 +16,21 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 use crate::world::BadBlock;
 
-/// A replica that is current this long after its injury has not been taking in a damaged snapshot since then.
+/// A replica counts as damaged for at least this long, because a snapshot that it is receiving may have been
+/// hit.
 const MIN_REPAIR_TIME: Micros = 2 * SECOND;
 
+/// Background activity that damages, backs up and scrubs the leaders' disks.
 pub struct MinorityDamage {
     random: Random,
+    /// The longest time between two actions.
     gap: Micros,
     next_at: Micros,
-    /// Any node may become a voter if the shape changes, so the damage on every node then counts.
+    /// Whether the cluster config is changing. Any node may then become a voter, so the damage on every node
+    /// counts.
     reconfigures: bool,
     backups: BTreeMap<NodeId, MemoryEngine>,
-    /// The replicas that are not known to be intact, and when each was last injured.
+    /// The replicas that are not known to be intact, and when each was last damaged.
     damaged: BTreeMap<(ShardId, NodeId), Micros>,
 }
 
@@ -53,15 +57,17 @@ impl MinorityDamage {
 
         let node = self.random.pick(&cluster.world.tier(Role::Leader));
         match self.random.in_range(..16) {
-            _ if !self.backups.contains_key(&node) => {
-                _ = self.backups.insert(node, cluster.world.back_up(node))
-            }
-            0 => _ = self.backups.insert(node, cluster.world.back_up(node)),
+            _ if !self.backups.contains_key(&node) => self.back_up(node, cluster),
+            0 => self.back_up(node, cluster),
             1..=4 => cluster.world.scrub(node),
             5..=7 => self.damage_disk(node, cluster, totals)?,
             _ => self.damage_block(node, cluster, totals),
         }
         Ok(())
+    }
+
+    fn back_up(&mut self, node: NodeId, cluster: &Cluster) {
+        self.backups.insert(node, cluster.world.back_up(node));
     }
 
     fn damage_disk(&mut self, node: NodeId, cluster: &mut Cluster, totals: &mut Totals) -> Checked {
@@ -85,7 +91,8 @@ impl MinorityDamage {
         }
     }
 
-    /// Records that the node's replicas of these shards are injured, unless promise 1 forbids that.
+    /// Records the node's replicas of these shards as damaged and returns true, unless promise 1 forbids that
+    /// damage.
     fn admit(&mut self, node: NodeId, shards: &[ShardId], cluster: &Cluster) -> bool {
         let is_safe = |&shard: &ShardId| {
             let may_vote = |node: &NodeId| {
@@ -108,8 +115,11 @@ fn touches(block: &BadBlock, shard: ShardId) -> bool {
     block.range.start < keys.end && keys.start < block.range.end
 }
 
+/// Whether the replica is current and has no bad block, or has been deleted because the node no longer needs
+/// it.
 fn is_intact((shard, node): (ShardId, NodeId), cluster: &Cluster) -> bool {
-    let (world, config) = (&cluster.world, cluster.world.topology());
+    let world = &cluster.world;
+    let config = cluster.world.topology();
     let has_no_part = || {
         world.config_at(node).is_some_and(|known| known.epoch() == config.epoch())
             && !config.placement(shard).holders().any(|holder| holder == node)

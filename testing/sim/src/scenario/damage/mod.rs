@@ -1,11 +1,12 @@
-//! The seeds of `liana-sim --damage`, which check promise 9.
+//! The seeds of `liana-sim --damage`, which check promise 9: data is never lost silently.
 //!
-//! - `disk_damage`: draws what happens to one disk.
-//! - `minority_damage`: injures disks at random times, but leaves a majority of each shard's voters intact.
-//! - `repair`: the trials with such damage. Every check of the other seeds applies, and nothing may be lost.
-//! - `majority_damage`: injures a majority.
-//! - `loss_checks`: the shards concerned must refuse, and the others must serve.
-//! - `operator_recovery`: an operator recovers the shards that were lost.
+//! `disk_damage` draws what happens to one disk. There are two kinds of trial.
+//!
+//! - **Damage to a minority** of each shard's voters must be repaired without an operator. Every check of the
+//!   ordinary seeds applies, and nothing may be lost. `repair` has the trials, and `minority_damage` injects
+//!   the damage.
+//! - **Damage to a majority** (`majority_damage`) may lose a shard. `loss_checks` demands that a lost shard
+//!   refuses to serve and that the other shards serve. Then `operator_recovery` recovers the lost shards.
 
 mod disk_damage;
 mod loss_checks;
@@ -19,7 +20,8 @@ use super::state::Scenario;
 use super::totals::Totals;
 use crate::violation::Checked;
 
-/// The same seed always gives the same run. With `trace`, all that happens in it is printed.
+/// Runs one seed of `liana-sim --damage`. The same seed always gives the same run. With `trace`, every
+/// message, command and fault is printed.
 pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Totals> {
     run_scenario(seed, trace, run_trials)
 }
@@ -37,7 +39,8 @@ fn run_trials(scenario: &mut Scenario) -> Checked {
         repair::among_faults(scenario)?;
         scenario.run_without_faults()?;
     }
-    for _ in 0..if has_majority_damage { scenario.random.pick(&[1, 1, 1, 2]) } else { 0 } {
+    let majority_trials = if has_majority_damage { scenario.random.pick(&[1, 1, 1, 2]) } else { 0 };
+    for _ in 0..majority_trials {
         let aftermath = majority_damage::inject(scenario)?;
         if !operator_recovery::recover_lost_shards(aftermath, scenario)? {
             return Ok(());

@@ -1,4 +1,4 @@
-//! An operator recovers the lost shards, from any copy and not only the best, while faults may go on.
+//! An operator recovers the lost shards, from any copy and not only the best one, while faults may continue.
 
 use liana_model::cluster::Role;
 use liana_model::recovery::{CopyReport, CopyState};
@@ -22,7 +22,8 @@ const FAULTS: &[Fault] = &[
 /// With no fault, a recovered shard has its voters back within this time.
 const REJOIN_WITHIN: Micros = 10 * SECOND;
 
-/// Returns false if the run cannot go on, because the model no longer knows what the cluster should hold.
+/// Recovers shards until none is lost, and checks the cluster. Returns false if the run cannot continue,
+/// because the model no longer knows what the cluster should hold.
 pub fn recover_lost_shards(
     Aftermath { mut lost, mut away, is_undetectable }: Aftermath,
     scenario: &mut Scenario,
@@ -61,6 +62,12 @@ pub fn recover_lost_shards(
             ordered.into_iter().try_for_each(|shard| check_writable(shard, &away, scenario))?;
         }
     }
+    check_recovered(scenario)?;
+    Ok(true)
+}
+
+/// Restores every check, and demands a healthy cluster with no damage left.
+fn check_recovered(scenario: &mut Scenario) -> Checked {
     let cluster = &mut scenario.cluster;
     cluster.clients.disconnect_all(&mut cluster.world);
     cluster.model.data_loss = DataLoss::default();
@@ -75,14 +82,15 @@ pub fn recover_lost_shards(
     if has_reconfigured {
         reconfiguration::check_members(scenario)?;
     }
-    check_repaired(&scenario.cluster).map(|()| true)
+    check_repaired(&scenario.cluster)
 }
 
-/// Returns false if the link types are gone, without which the traffic makes no sense.
+/// Recovers one shard from a random copy. Returns false if that lost the link types, which the traffic needs.
 fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mut Scenario) -> Checked<bool> {
     let mut copies = scenario.cluster.list_copies(shard, reachable)?;
     let is_catalog = shard == scenario.cluster.world.topology().catalog_shard();
     if is_catalog || scenario.random.one_in(3) {
+        // Keep only the best copy.
         let rank = |copy: &CopyReport| (!is_catalog || copy.unreadable.is_empty(), copy.position.version);
         copies.sort_by_key(|(_, copy)| (copy.position.version > 0, rank(copy)));
         copies.drain(..copies.len() - 1);
@@ -103,7 +111,9 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mu
         let keys = keys_of_replica(shard);
         let unknown_damage =
             draw_block(scenario.cluster.world.disk(node), |key| keys.contains(key), &mut scenario.random);
-        unknown_damage.into_iter().for_each(|block| scenario.cluster.world.damage(node, block.within(&keys)));
+        if let Some(block) = unknown_damage {
+            scenario.cluster.world.damage(node, block.within(&keys));
+        }
     }
     scenario.cluster.recover(shard, (node, copy.number), reachable)?;
     if is_catalog && !scenario.cluster.has_link_types(node) {
@@ -113,15 +123,20 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mu
     Ok(true)
 }
 
-/// A recovered shard takes writes even while a minority of its voters is away, since they may be gone for good.
+/// Demands that a recovered shard takes writes while a minority of its voters is cut off, since those may be
+/// gone for good.
 fn check_writable(shard: ShardId, away: &[NodeId], scenario: &mut Scenario) -> Checked {
-    let (followers, cluster) = (scenario.cluster.world.tier(Role::Follower), &mut scenario.cluster);
-    let follower = followers.into_iter().find(|follower| !away.contains(follower));
-    let (config, voters) = (cluster.world.topology(), &cluster.world.topology().group(shard).voters);
-    let has_majority = 2 * voters.iter().filter(|voter| away.contains(voter)).count() < voters.len();
-    let Some(follower) = follower.filter(|_| has_majority && shard != config.catalog_shard()) else {
+    let cluster = &mut scenario.cluster;
+    let followers = cluster.world.tier(Role::Follower);
+    let Some(follower) = followers.into_iter().find(|follower| !away.contains(follower)) else {
         return Ok(());
     };
+    let config = cluster.world.topology();
+    let voters = &config.group(shard).voters;
+    let has_majority = 2 * voters.iter().filter(|voter| away.contains(voter)).count() < voters.len();
+    if !has_majority || shard == config.catalog_shard() {
+        return Ok(());
+    }
     let put = scenario.traffic.commands.put(cluster.ids_on(shard).next().expect("ids do not run out"));
     let reply = cluster.write(follower, put)?;
     check!(

@@ -1,4 +1,4 @@
-//! Damage that the cluster must repair by itself.
+//! The trials with damage that the cluster must repair without an operator.
 
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
@@ -17,16 +17,23 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
 
 const POLL_INTERVAL: Micros = 100 * MS;
+/// How long the other shards are watched after one replica is damaged.
 const WATCHED_FOR: Micros = 5 * SECOND;
 
-/// One bad block in a calm cluster. The other shards must not notice, even on the same node.
+/// Gives one replica a bad block, with no other fault. The other shards must be unaffected, even on the same
+/// node.
 pub fn one_replica(scenario: &mut Scenario) -> Checked {
     let topology = scenario.cluster.world.topology().clone();
     let shard = scenario.random.pick(&topology.shards().collect::<Vec<_>>());
     let group = topology.group(shard);
     let node = scenario.random.pick(&group.replicas().collect::<Vec<_>>());
-    let block = draw_block_in(shard, node, &scenario.cluster.world, &mut scenario.random);
-    let Some(block) = block.filter(|_| group.voters != [node]) else { return Ok(()) };
+    let Some(block) = draw_block_in(shard, node, &scenario.cluster.world, &mut scenario.random) else {
+        return Ok(());
+    };
+    // A sole voter is a majority.
+    if group.voters == [node] {
+        return Ok(());
+    }
 
     let others: Vec<_> = topology.shards().filter(|&other| other != shard).collect();
     scenario.cluster.clients.allow_failures();
@@ -54,7 +61,7 @@ pub fn one_replica(scenario: &mut Scenario) -> Checked {
     check_repaired(&scenario.cluster)
 }
 
-/// Damage of every kind among the other faults, and sometimes while the cluster changes its shape.
+/// Injects damage of every kind among other random faults, and sometimes while the cluster config changes.
 pub fn among_faults(scenario: &mut Scenario) -> Checked {
     let reconfigures = scenario.random.one_in(4);
     scenario.cluster.clients.allow_failures();
@@ -82,8 +89,9 @@ pub fn among_faults(scenario: &mut Scenario) -> Checked {
     check_repaired(&scenario.cluster)
 }
 
-/// Discards the damaged copies that a node must keep because it cannot tell whether they are the last: those of a
-/// shard that has moved away, and those of an unknown history if the shard has had more than one.
+/// Discards the damaged copies that a node must keep because it cannot tell whether they are the last ones.
+/// These are copies of a shard that has moved away, and copies of an unknown history if the shard has had
+/// several.
 pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
@@ -98,7 +106,8 @@ pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     Ok(())
 }
 
-/// These shards take writes, and every shard that is not excused answers reads with what was just committed.
+/// Expects the `writable` shards to take writes, and every shard that is not excused to answer with recent
+/// data.
 pub fn serving(writable: Vec<ShardId>) -> Expectations {
     Expectations { reads: Some(Promise::Answers), converged: true, writable, ..Expectations::default() }
 }
@@ -107,7 +116,7 @@ pub fn scrub_all(cluster: &mut Cluster) {
     cluster.world.tier(Role::Leader).into_iter().for_each(|node| cluster.world.scrub(node));
 }
 
-/// No damage is left in any live copy, and no other copy is kept.
+/// Demands that no live copy has any damage left, and that no copy is still quarantined.
 pub fn check_repaired(cluster: &Cluster) -> Checked {
     let world = &cluster.world;
     let replicas = |node: NodeId| world.store(node).into_iter().flat_map(|store| store.replicas());

@@ -6,7 +6,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 ## How the promises are kept
 
-- [Logic in turns, with no I/O](turns-and-no-io.md): why the tiers are state machines, and not tasks.
+- [Logic in turns, with no I/O](state-machines-without-io.md): why the tiers are state machines, and not tasks.
 - [A voter that comes back](recovering-voters.md): how a node whose disk may be old is kept from doing harm.
 - [Elections on slow disks](slow-syncs.md): timeouts that do not count a sync, and rivals that do not split the vote.
 - [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
@@ -15,14 +15,14 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
 - [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
-- [Serve an old copy, refuse, or wait](old-copies.md): where promises 4, 7 and 8 meet.
-- [A cut that follows another fault](a-cut-after-a-fault.md): five ways to refuse a read that could have been answered.
-- [One rule for a follower's source](one-rule.md): what replaced the three entries above, and how the two designs compare.
+- [Serve an old copy, refuse, or wait](serving-stale-data.md): where promises 4, 7 and 8 meet.
+- [A cut that follows another fault](partition-after-a-fault.md): five ways to refuse a read that could have been answered.
+- [One rule for a follower's source](source-selection-rule.md): what replaced the three entries above, and how the two designs compare.
 - [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
 - [The log is kept for whoever lacks it](log-retention.md): an hour for a leader that is away, and almost nothing otherwise.
 - [A snapshot comes from the nearest copy](snapshot-sources.md): the primary orders it, and a cut does not restart it.
 - [A snapshot becomes table files](ingesting-snapshots.md): twice the rate, and a gap in the write-ahead log that is there on purpose.
-- [Changing shape](changing-shape.md): moving replicas while the cluster serves.
+- [Changing shape](reconfiguration.md): moving replicas while the cluster serves.
 - [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
 
 ## What makes it fast

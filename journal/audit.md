@@ -207,7 +207,7 @@ but lighter clusters shared the disk with the first four.
 
 On four cores the healthy regions shed too, and for some seconds most writes failed. In the three runs on few cores, `liana check` did not finish in its minute.
 
-Eight new trials attacked [the latest changes](old-copies.md), with caches of 64 KiB in all but one: a region cut off while it streamed from afar, restarts during
+Eight new trials attacked [the latest changes](serving-stale-data.md), with caches of 64 KiB in all but one: a region cut off while it streamed from afar, restarts during
 a cut, two regions cut off together, a second cut after 0.3 to 3 s, two copies, and a second cut while snapshots came. Four were repeated at 93e05b6.
 With lies planted in one reply of 500, the checker reported fifteen kinds of violation.
 
@@ -230,7 +230,7 @@ the lag no longer passes on `None`. The story of an evicted item gained a reader
 
 ### Once more, on the final server
 
-A new recorder was written, whose checker caught all 34 lies that were planted. At 5e8d6cf it found [new connections refused in a cut](a-cut-after-a-fault.md). After the fixes, 16 trials ran at 53c1cd9, and
+A new recorder was written, whose checker caught all 34 lies that were planted. At 5e8d6cf it found [new connections refused in a cut](partition-after-a-fault.md). After the fixes, 16 trials ran at 53c1cd9, and
 eleven of them again at 430e1e8. In none was a write lost, or a read wrong or older than its connection had seen. Only promise 7 was broken. Failovers took up to 4.1 s, copies were stale for up to
 3.4 s after a heal, and the slowest answer took 4.7 s. The two heavy trials, rebuilt from their descriptions with lighter reads, kept every promise.
 
@@ -262,7 +262,7 @@ one seed may strike other nodes, probably because the files that it finds there 
 
 ## Tests that changed since 6fd6d29
 
-A reviewer who wrote none of the changes read every difference in the tests that existed before promise 9 and [the follower's one rule](one-rule.md).
+A reviewer who wrote none of the changes read every difference in the tests that existed before promise 9 and [the follower's one rule](source-selection-rule.md).
 
 | Change | Verdict |
 |---|---|

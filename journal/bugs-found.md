@@ -301,7 +301,7 @@ These came from attacks on real processes. None gave a wrong answer.
 # Bugs that following the runbook found
 
 - **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
-- **Four traps in `liana reconfigure` and its runbook.** See [changing shape](changing-shape.md).
+- **Four traps in `liana reconfigure` and its runbook.** See [changing shape](reconfiguration.md).
 
 # Bugs that real machines found
 
@@ -383,7 +383,7 @@ for a failure to connect, which would have hidden a follower that hung only ther
 
 ## A replica that returned stalled the healthy leaders
 
-[It was sent the whole log at once](catching-up.md), again and again. [Old copies](old-copies.md) has three more lapses against promises 4 and 7.
+[It was sent the whole log at once](catching-up.md), again and again. [Old copies](serving-stale-data.md) has three more lapses against promises 4 and 7.
 
 ## Unfinished HTTP requests took memory without a limit
 
@@ -399,7 +399,7 @@ for a failure to connect, which would have hidden a follower that hung only ther
 
 ## A region that was cut off just after a fault refused reads
 
-Five causes, in [an entry of their own](a-cut-after-a-fault.md).
+Five causes, in [an entry of their own](partition-after-a-fault.md).
 
 ## The recorder made answers seem late
 

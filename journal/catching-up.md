@@ -3,7 +3,7 @@
 **Problem.** When two regions came back after 35 s of heavy writes, the *healthy* regions refused reads, for over 30 s where cores were few.
 Leaders' turns took a second or two, and so followers heard no offers and went stale.
 
-**Wrong guess.** For several rounds we put it down to a saturated machine, and [tuned the followers](old-copies.md) to put up with it. We next suspected the followers'
+**Wrong guess.** For several rounds we put it down to a saturated machine, and [tuned the followers](serving-stale-data.md) to put up with it. We next suspected the followers'
 window of writes, which never narrows below 2,048.
 
 **How we knew.** The machine's loopback carried 820 MB/s after a heal, against 215 MB/s during the cut, and the leaders' profile showed reads of the log. Raft

@@ -1,6 +1,6 @@
 # Which replica a follower listens to
 
-*This mechanism was later [replaced by one rule](one-rule.md).*
+*This mechanism was later [replaced by one rule](source-selection-rule.md).*
 
 **Problem.** A follower must be current within 5 seconds of a heal, even if its region's replica needs minutes. But a
 region that is cut off must go on serving what it has.

@@ -37,7 +37,7 @@ with a slow disk, a long answer ran out of time one page at a time. So pages now
 **A wrong guess.** We first made the simulator's window tiny, and blamed that for six failed seeds. They failed with the real window too, because of the pages.
 
 **What a hit costs.** callgrind counted 1,449 instructions for each hit of a `READ` of 20 objects before, and 1,450 after. For a lone `OBJ.GET` it counted 2,069 and 2,030.
-Both are inside `Session::receive`, in the fuzzer's rig, built without LTO, so they differ from the figure in [one-rule.md](one-rule.md). The first version cost ten more,
+Both are inside `Session::receive`, in the fuzzer's rig, built without LTO, so they differ from the figure in [source-selection-rule.md](source-selection-rule.md). The first version cost ten more,
 until the check on a reply's size moved in among the other conditions of a hit.
 
 **Not solved.** The shares are by connection. A client with thousands of connections gets thousands of shares, and only a share for each address or password would stop it.

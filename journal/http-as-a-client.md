@@ -16,7 +16,7 @@ and small services, and the manual says so.
 
 A connection carries one request at a time, or a hit would wait behind a write to another continent. We expected
 to need a connection for each user, for "your own writes". We do not: a follower acknowledges a write only when
-its own watermark covers it, so every one of its connections sees it. [Promise 8 later did need](one-rule.md) a connection
+its own watermark covers it, so every one of its connections sees it. [Promise 8 later did need](source-selection-rule.md) a connection
 for each HTTP connection.
 
 ## What schemathesis taught us

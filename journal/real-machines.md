@@ -108,7 +108,7 @@ and is far behind, counts from its start. Making those reads wait was the other 
 The next check found another way to the same fault, **12.3 s** late. A follower lost a far stream while changing its source, took itself for cut off, and let its old near replica answer misses. It now does
 that only when no link to a far replica is up. That run, made once more, was stale for 1.9, 1.0 and 4.8 s after its three heals.
 
-That is little slack, and a region that was cut off while it waited for a snapshot refused too much. [Both were taken up later](old-copies.md), and so was [why the leaders' turns were so long](catching-up.md).
+That is little slack, and a region that was cut off while it waited for a snapshot refused too much. [Both were taken up later](serving-stale-data.md), and so was [why the leaders' turns were so long](catching-up.md).
 
 ## Timing the power cut of a tenth
 

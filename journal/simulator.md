@@ -39,7 +39,7 @@ more than a second old; then leadership must go home, and no command may fail. A
 - **A storm** of overlapping faults, in which anything may fail but nothing may be wrong or late. Each storm draws only a
   few kinds, so that each mix gets a fair trial.
 
-A quarter of the seeds then change the cluster's shape. A quarter end with [a cut that follows a storm](a-cut-after-a-fault.md), in which new connections must be answered.
+A quarter of the seeds then change the cluster's shape. A quarter end with [a cut that follows a storm](partition-after-a-fault.md), in which new connections must be answered.
 
 Minutes cost nothing if every machine is paused for them, so that is how `ONCE` keys grow old.
 
@@ -51,7 +51,7 @@ seed 35 caught the defect; the plot also found [a real bug](bugs-found.md) at on
 ambush for a node to win an election, finish recovering or install a snapshot.
 
 A refused write that is sent again after a later one was first caught at seed 1398. Making traffic surge as a fault
-strikes did not help: the next 2,000 seeds missed it. A story catches it, as stories do [the races of a move](changing-shape.md).
+strikes did not help: the next 2,000 seeds missed it. A story catches it, as stories do [the races of a move](reconfiguration.md).
 
 The defects are patches in `testing/sim/defects`, not switches, so no build of the real tree can have one. To try one on
 real processes: `git apply --unidiff-zero testing/sim/defects/late-fill.patch`.
@@ -85,7 +85,7 @@ The hours leave out three times as many in which every machine is paused. The ne
 | 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [fixed](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
 | 3000000..3100000 | 5e8d6cf | 732 | 131 million | 31 million | 989,446 | none |
 | 3100000..3200000 | c605ef4 | 885 | 166 million | 36 million | 1,177,417 | two, both the new trial's own fault: it asked a region whose last leader had been removed |
-| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [fixed](a-cut-after-a-fault.md#looking-twice-for-a-better-replica) |
+| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [fixed](partition-after-a-fault.md#looking-twice-for-a-better-replica) |
 | 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
 | 3400000..3500000 | 430e1e8, in two parts | 883 | 167 million | 36 million | 1,182,226 | none |
 

@@ -1,7 +1,7 @@
 # One rule for a follower's source
 
-**Problem.** The follower chose its source by [probes and offers](choosing-a-source.md), and [each fault](old-copies.md) that
-[we found](a-cut-after-a-fault.md) added a timer or a special case. The mechanism had grown to 24 timers, and it still broke two rules:
+**Problem.** The follower chose its source by [probes and offers](choosing-a-source.md), and [each fault](serving-stale-data.md) that
+[we found](partition-after-a-fault.md) added a timer or a special case. The mechanism had grown to 24 timers, and it still broke two rules:
 
 - A region that restarted during a partition, with its leader on an old disk, answered 600 of 600 reads with values that only that disk held.
 - A region that was cut off just after its leader had paused or flapped refused 30 to 49% of its reads over HTTP. Two regions that were

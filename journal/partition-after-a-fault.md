@@ -1,8 +1,8 @@
 # A cut that follows another fault
 
-*This mechanism was later [replaced by one rule](one-rule.md).*
+*This mechanism was later [replaced by one rule](source-selection-rule.md).*
 
-**Problem.** [Promise 8 excuses a refusal](old-copies.md#promise-8-binds-a-connection-and-not-a-follower) only to a connection that has seen too much. So a connection that opens
+**Problem.** [Promise 8 excuses a refusal](serving-stale-data.md#promise-8-binds-a-connection-and-not-a-follower) only to a connection that has seen too much. So a connection that opens
 during a cut must always be answered, and we had written that it always was. Then an independent check saw some refused. The simulator could not have, since it
 demanded promise 7 only after one loss from a healthy cluster.
 

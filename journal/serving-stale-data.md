@@ -1,6 +1,6 @@
 # Serve an old copy, refuse, or wait
 
-*This mechanism was later [replaced by one rule](one-rule.md).*
+*This mechanism was later [replaced by one rule](source-selection-rule.md).*
 
 Promise 4 forbids an old copy five seconds after a heal. Promise 7 demands it during a cut. A follower cannot always tell which it is in.
 [Real machines](real-machines.md#a-follower-and-its-leader-came-back-together) tells how we came to refuse at all. That left 0.17 s of slack in the worst run, and one breach of promise 7.

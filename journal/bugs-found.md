@@ -60,7 +60,7 @@ found the gap at once: a voter that grants first, and stands a moment later. The
 - **Symptom.** While a node is added to a healthy cluster, a write with an inverse ends in `UNKNOWN`.
 - **Cause.** A write on a route that the follower has left is waited for 1.2 s, to free the lane in a failover. This
   route was sound, and the write just needed several round trips of 270 ms.
-- **Fix.** A route that was working when it was left got 2.4 s, until [all such waits went](order-of-writes.md#one-route-for-what).
+- **Fix.** A route that was working when it was left got 2.4 s, until [all such waits went](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
 
 ## The end of the first 100,000 seeds
 
@@ -97,7 +97,7 @@ Two failed, at a71dec3.
 ## The fifth 100,000 seeds, and after
 
 - **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
-  [waited for as long as its outcome can come](order-of-writes.md#one-route-for-what).
+  [waited for as long as its outcome can come](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
 - **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
   had yet to apply, so raft-rs ignored it. It is now sent again on each tick.
 - **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
@@ -327,7 +327,7 @@ These came from attacks on real processes. None gave a wrong answer.
 
 - **A flood of reads delayed changes** by up to 2.2 s, against promise 4. [Misses starved the leader's log](changes-under-a-flood.md).
 - **A replica that was 20 s behind answered a miss** while a far stream was opening, with round trips of 450 ms.
-  [It now waits](choosing-a-source.md#between-two-far-streams).
+  [It now waits](choosing-a-source.md#stale-answers-while-a-follower-moved-between-far-replicas).
 
 ## A cut-off region refused a miss that its replica could answer
 

@@ -1,17 +1,21 @@
-# FRESH goes through the log
+# `FRESH` reads go through the log
 
-**Problem.** `FRESH` needs a version that covers every acknowledged write. So does a `MAXAGE` that the watermark
-does not meet, and a token whose floor comes from a clock that runs ahead.
+## The problem
 
-**Options.**
+A read with `FRESH` must see every acknowledged write, so the follower needs to learn a version that covers all of them. Two other reads need the same: one
+whose `MAXAGE` the follower's watermark does not meet, and one whose token has a floor that comes from a clock that runs ahead. (A token's *floor* is one version that
+stands for older writes to all the shards of a home region.)
 
-- *Leases.* They trust clocks, and we promise not to.
-- *Raft's read-index.* No fsync. But a duplicated, forwarded request was shown to make a deposed raft-rs leader
-  grant a stale index, and it would be a second path to get right.
-- *A barrier:* an empty command, committed like any write. The follower then waits for its version, exactly as for
-  a token.
+## The options
 
-**Chosen:** the barrier. It costs what a write costs, but all the reads of one turn share one, and the round trips
-between regions dwarf the fsync. The wire format has no read-index message, so that hazard cannot arise.
+- **Leases.** They depend on clocks, and Liana promises that a wrong clock breaks nothing.
+- **Raft's read-index.** It needs no fsync. But a duplicated, forwarded request had been shown to make a deposed raft-rs primary grant a stale index. It would
+  also be a second path, beside the path of writes, that we would have to get right.
+- **A barrier,** which is an empty command that is committed like any write. The follower then waits until its watermark reaches the barrier's version, exactly as it waits for a token.
 
-Every answer then comes off the follower's one stream, so there is no second kind that must not be cached.
+## Why we chose the barrier
+
+A barrier costs what a write costs. But all the reads of one event-loop iteration share one barrier, and the round trips between regions take far longer than the fsync. The
+peer protocol has no read-index message at all, so the hazard in raft-rs cannot arise.
+
+With a barrier, every answer to a read comes from the follower's one stream for the shard. So there is no second kind of answer that the follower must keep out of its cache.

@@ -1,49 +1,51 @@
 # Keeping a pipeline's writes in order
 
-**Problem.** A connection's writes to one item must take effect in the order sent, across a link of 150 ms, and
-through changes of leader. Each must also be answered within 5 seconds.
+## The problem
 
-**Options.**
+A connection's writes to one item must take effect in the order in which they were sent. That must hold when the primary is 150 ms away, and through changes of primary.
+Each write must also be answered within 5 seconds.
 
-- *Hold each write until the last one to its item is answered.* Simple, but 40 writes to one object take 6 seconds.
-- *Number them, and let the state machine reject gaps.* It would also allow safe resends, but every shard would keep
+## The options
+
+- **Hold each write until the previous write to its item has been answered.** This is simple, but 40 writes to one object would take 6 seconds.
+- **Number the writes, and let the shard's state machine reject a write that follows a gap.** This would also make it safe to send a write again. But every shard would have to keep
   replicated state for every follower.
-- *One route at a time.* A route is a relay and a leader's term. It can lose writes, but not reorder them.
+- **Send writes by one route at a time.** A *route* is the leader that forwards the follower's writes, together with the primary's term. A route can lose writes, but cannot reorder them.
 
-**Chosen:** one route. Writes in flight at a failover end in `UNKNOWN`, which `ONCE` makes safe to retry.
+We chose one route at a time. Writes that are in flight during a failover end in `UNKNOWN`, and `ONCE` makes it safe for the client to retry them.
 
-## One route for what?
+## From one route for each shard to one for each item
 
-At first it was one route for a whole shard: the lane drained before it took another. So one slow write held up everybody's, and
-had to be given up early. But how early? Each answer failed in the simulator, and each failure added a rule:
+At first, all of a shard's writes had to share one route. The follower's write queue for the shard waited for every write on the old route before it used a new one. So one slow
+write held up every client's writes, and the follower had to give up on a slow write early. We could not find the right time to give up. Each rule failed in the simulator, and each
+failure made us add another rule:
 
-| Rule | What it broke |
+| Rule | How it failed |
 |---|---|
-| Wait 1.2 s on a route that was left | Seed 2674: a sound write needed several round trips of 270 ms. |
-| But 2.4 s, if the route was working | Seed 397380: writes that waited for another shard's failover kept the lane shut. |
-| But 1.2 s, if the mirror's shard has changed its leader | Seed 443260: that change was a harmless handover. |
-| | Seed 439843: the route was left in a handover, while the mirror's shard stood still for a second. |
+| Wait 1.2 s for a write on a route that the follower has left | Seed 2674: a healthy write needed several round trips of 270 ms. |
+| But wait 2.4 s, if the route was working when the follower left it | Seed 397380: writes that were waiting for another shard's failover kept the queue blocked. |
+| But wait only 1.2 s, if the shard of the write's inverse has changed its primary | Seed 443260: that change of primary was a harmless handover. |
+| The same rules | Seed 439843: the follower left the route during a handover, while the shard of the inverse committed nothing for a second. |
 
-No wait is right, because a clock cannot tell a lost write from a slow one. Two changes removed all three rules:
+No timeout is right, because a clock cannot tell a lost write from a slow one. Two changes removed all three rules:
 
-- **Order is kept for each client and item** ([order.rs](../core/follower/src/writes/order.rs)), which is all that is promised. A write
-  waits only for its own client's earlier writes to its own item. It costs one hash lookup.
-- **A write is given up only when no outcome can come:** its time is up, or a link of its route has broken. The follower sees the first
-  link. The relay tells it of the second.
+- **Order is kept for each client and item** ([order.rs](../core/follower/src/writes/order.rs)), which is all that Liana promises. A write waits only for its own client's earlier
+  writes to the same item. This costs one hash lookup.
+- **The follower gives up on a write only when no outcome can arrive,** which is when the write's time is up, or when a connection on its route has broken. The follower sees for itself
+  when its connection to the forwarding leader breaks. That leader tells it when the connection to the primary breaks.
 
-Just waiting out each write's 4.2 s would have been simpler still. But replies come in order, so a write sent a second after a leader
-was lost would hold up its connection until after the five seconds of promise 6.
+It would have been simpler still to wait out each write's whole 4.2 s. But replies come in order. A write that was sent a second after a primary was lost would then hold up its
+connection until after the five seconds within which promise 6 says that writes resume.
 
-Each of the two seeds has a story in `writes.rs`, which failed before the change.
+Seeds 443260 and 439843 each have a story in `testing/sim/tests/stories/writes.rs`, which failed before the change.
 
 ## How soon writes resume
 
-With round trips of 500 to 600 ms a failover took up to 5.6 s. The election looked like the cause, and shorter timeouts like the cure.
-Timing each step in the simulator showed otherwise: the new leader then waited nearly four round trips for its first acknowledgment,
-where a write needs two and a half. A follower sent nothing while its stream was stalled, and the stream moved only with the new leader's
-first commit. Now the news of a later term is enough.
+With round trips of 500 to 600 ms between regions, a failover took up to 5.6 s. We guessed that the election was the cause, and that shorter timeouts were the cure. Timing each step in the
+simulator showed otherwise. After the election, nearly four round trips passed before the first write was acknowledged, although a write needs only two and a half. The reason was that a follower sent
+no writes while its stream was stalled, and the stream advanced only with the new primary's first commit. Now a follower sends its writes as soon as it hears of a later term.
 
-| Three regions, each round trip | Elected after | First acknowledgment, before | Now |
+| Round trip between each two of three regions | Time to elect a primary | Time to the first acknowledged write: before | After |
 |---|---|---|---|
 | 100 ms | 1.9 s | 2.55 s | 2.2 s |
 | 300 ms | 2.45 s | 3.65 s | 3.25 s |
@@ -51,39 +53,38 @@ first commit. Now the news of a later term is enough.
 | 500 ms | 2.95 s | 5.05 s | 4.25 s |
 | 600 ms | 3.15 s | 5.5 s | 4.75 s |
 
-Each is the worst of twelve losses of the home region, seen from the region that does not win. On real processes at 600 ms, with the
-region cut off, killed and paused once each, the worst went from 5.3 s to 4.7 s. The timeouts are unchanged.
+Each figure is the worst of twelve losses of the home region, as seen from the region that does not win the election. On real processes with round trips of 600 ms, we partitioned, killed and
+paused the home region once each. The worst of those went from 5.3 s to 4.7 s. The timeouts are unchanged.
 
-## A pipeline that waits in its socket
+## Commands that wait in the socket have no deadline
 
-Past 32,768 unanswered commands a connection is not read, and those behind can wait longer than five seconds. That stays. The follower
-cannot know when a command that it has not read was sent. To bound the wait it would have to read without limit, or date every such
-command from when it stopped reading, and so fail a long pipeline on a healthy cluster. [The promise](../docs/promises.md) names the limit.
+A follower stops reading a connection that has 32,768 unanswered commands, and the commands behind those can wait for longer than five seconds. We left that as it is. The follower
+cannot know when a command that it has not read was sent. To bound the wait, it would have to read without limit, or else date every such command from the moment at which it stopped reading.
+The second would fail a long pipeline on a healthy cluster. [The promise](../docs/promises.md) states the limit.
 
-## Inverses and `ONCE`
+## Versions of inverse links, and the lifetime of `ONCE` keys
 
-**The inverse link** is ordered by one of its two shards, so the list that the client named is on the other half the
-time, and its version is known only there. The far shard reports it with the inverse write, and remembers it under the `ONCE`
-key. Storing every report until it was confirmed would have avoided an `UNKNOWN` when that answer is lost, at the
-price of another row for each write.
+**A link and its inverse** are ordered by one of their two shards. So half of the time, the list that the client named is on the other shard, and only that shard knows the list's new version.
+That shard reports the version when it applies the inverse write, and remembers it under the write's `ONCE` key. If that answer is lost, the write ends in `UNKNOWN`. We could have avoided this by storing
+every reported version until its receipt was confirmed, but that would have cost another row for each write.
 
-**`ONCE` keys** expire by the shard's *age*: the sum of the steady time that its leaders saw pass between entries. It
-can run slow but never fast, so no clock can shorten a key's life.
+**`ONCE` keys** expire by the shard's *age*, which is the sum of the time that its primaries saw pass between entries, on their monotonic clocks. The age can run slow but never fast, so no wrong
+clock can shorten a key's life.
 
-## Should the best log stand sooner?
+## Should the voter with the best log campaign sooner?
 
-In seed 583285, the voter with the best log waited 2.2 s for its rank's turn, though the one before it could not win. Simulated, with three
-voters, from the leader's death to the next one's election:
+Each voter has a rank, which sets its election timeout. In seed 583285, the voter with the best log waited 2.2 s for its timeout, although the voter that was ranked before it could not win. We
+simulated three voters, and measured the time from the primary's death to the election of the next one:
 
-| Round trip | The second voter wins | It is behind, so the third does |
+| Round trip | The second-ranked voter wins | That voter is behind, so the third wins |
 |---|---|---|
 | 60 ms | 1.68 s | 2.15 s |
 | 200 ms | 2.07 s | 2.64 s |
 | 600 ms | 3.12 s | 3.61 s |
 
-So it costs half a second. Two ways to save that were weighed, and neither was built.
+So the wait costs half a second. We weighed two ways to save it, and built neither.
 
-- *Stand on hearing a candidate with a shorter log.* That news takes half a round trip, so it saves least where failover is slowest. And among
-  five voters that candidate may well win, so the vote could split.
-- *Skip the lost leader's own rank.* It would take half a second off most failovers. But a leader that stalls would then be replaced
-  after 1.2 s of silence, not 1.7, and overloaded machines do stall. The promise is kept without it.
+- **Campaign on hearing from a candidate with a shorter log.** That candidate's request takes half a round trip to arrive, so this saves least where failover is slowest. And among five voters, that candidate
+  may well win, so the vote could split.
+- **Skip the rank of the primary that was lost.** This would take half a second off most failovers. But a primary that merely stalls would then be replaced after 1.2 s of silence instead of 1.7 s, and
+  overloaded machines do stall. Promise 6 is kept without it.

@@ -1,65 +1,72 @@
-# A cut that follows another fault
+# Refused reads in a network partition that follows another fault
 
-*This mechanism was later [replaced by one rule](source-selection-rule.md).*
+*Most of the mechanisms in this entry no longer exist. The way in which a follower chooses its source was [replaced by a single rule](source-selection-rule.md).*
 
-**Problem.** [Promise 8 excuses a refusal](serving-stale-data.md#promise-8-binds-a-connection-and-not-a-follower) only to a connection that has seen too much. So a connection that opens
-during a cut must always be answered, and we had written that it always was. Then an independent check saw some refused. The simulator could not have, since it
-demanded promise 7 only after one loss from a healthy cluster.
+This entry continues [the one on stale data](serving-stale-data.md). A *near* replica is in the follower's own region, and a *far* replica is in another. In the design of that time, a follower that was ahead of its near
+replica could take no stream from it. During a partition it sent that replica separate queries for its misses instead, and Bloom filters of the items that had changed told it which answers it could use.
 
-It now has [a trial](../testing/sim/src/scenario/partition_after_faults.rs) that cuts a region or two off before they have got over a storm. Run alone, by a temporary edit of `run.rs`, 8 of its first 4,000 seeds failed; the counts "of" so many seeds below were found that way too. Those, a
-recorder on real processes, and a review found five causes. None gave a wrong answer.
+## The problem
 
-## A replica that lost power was behind its followers
+Promise 7 says that a partitioned region answers reads. [Promise 8 excuses a refusal](serving-stale-data.md#promise-8-applies-to-each-connection-and-not-to-the-whole-follower) only on a connection that has already seen a newer version of the item.
+So a connection that opens during a partition must always be answered, and our documents said that it always was. Then an independent check saw some such connections refused. The simulator could not have found this, since it
+checked promise 7 only after a single fault in a healthy cluster.
 
-The log is synced, but not how much of it is committed, so a replica restarts a few hundred milliseconds behind what it had told its followers. Its group fixes that at once. In a cut nobody
-did, and **every miss on those shards was refused, on every connection, until the heal.** All eight seeds were this.
+The simulator now has [a scenario](../testing/sim/src/scenario/partition_after_faults.rs) that partitions one or two regions before they have recovered from a period of random faults. We ran that scenario alone, by a temporary edit of `run.rs`, and 8 of its first 4,000
+seeds failed. The counts of failing seeds below were found in the same way. Those seeds, a recorder of clients' histories on real processes, and a review found five causes. None of them gave a wrong answer.
+
+## 1. A replica that lost power restarted behind its followers
+
+A replica syncs its log, but not its commit index. So after a power cut, it restarts a few hundred milliseconds behind the position that it had reported to its followers. Normally its Raft group tells it the commit index at once. In a partition no replica
+could, and **every miss on those shards was refused, on every connection, until the partition healed.** All eight failing seeds had this cause.
 
 | Option | Verdict |
 |---|---|
-| Sync before telling the followers | Not tried. It adds a sync to every write's way to be seen, for a rare fault. |
-| Keep a detour's filter always, over the last few seconds | Not tried. It costs on every change and fill, and still refuses whatever changed in them. |
-| Let the replica apply its log up to the follower's version | Unsafe. An old disk may hold other entries there, and two entries can have one version. |
-| The follower *reminds* it of the index and term of the last entry that it had applied | Chosen. A log that has that entry is the committed one up to it, which is also how Raft learns of commits from votes. |
+| Sync the commit index before reporting it to the followers | Not tried. Every write would wait for one more sync before it became visible, for the sake of a rare fault. |
+| Always keep the Bloom filter of changed items, covering the last few seconds, so that the replica may answer for the other items | Not tried. It costs something on every change and every fill, and it still refuses whatever changed in those seconds. |
+| Let the replica apply its log up to the follower's version | Unsafe. An old disk may hold other entries there, and two different entries can have the same version. |
+| The follower *reminds* the replica of the index and term of the last entry that the replica had applied | Chosen. If a log has that entry, then the log is committed up to that entry. Raft learns of commits from votes by the same argument. |
 
-So each watermark on a stream now comes with its entry, in about four bytes, and the peer protocol is `LIANA/3`. With the term left unchecked (*blind-reminder*), seed 17 applies an entry that was never committed.
-A review found that a stand-in's answer also binds the follower, so that carries its entry too. Without that, one seed of 15,000 fails.
+So each watermark on a stream now comes with the index and term of its entry, in about four bytes, which made the peer protocol `LIANA/3`. The planted defect `blind-reminder` leaves the term unchecked, and with it seed 17 applied an entry that was never committed.
 
-## Questions to a stand-in were lost
+A review found that the near replica's answer to a separate query also set a position that the follower could not go back from. So we made that answer carry its entry too. Without that, one seed of 15,000 failed.
 
-A leader takes on only 256 long reads at a time, and shed the rest of a stand-in's questions in silence. A cut takes 2 s to notice, so the misses of those seconds all come at once.
-With lists read 10,000 at a time, 478 of 60,090 first reads on new connections were refused. A shed question is now said to be, and is asked again; so is one whose link broke.
+## 2. Queries to the near replica were dropped
 
-## The wait for a lost stream counted as load
+A leader accepted only 256 long reads at a time, and it shed the rest of these separate queries without telling the follower. A follower takes 2 s to notice a partition, so the misses of those seconds all reached the leader at once.
+In a trial that read lists 10,000 at a time, 478 of 60,090 first reads on new connections were refused. We made the leader say when it shed a query, and made the follower send that query again. The follower also sent a query again if its connection had broken.
 
-After heavy loss, followers shed reads for 2 s of the cut: 182 of 65,401. We guessed that slow answers from afar looked like a queue, and let 4,096 misses wait for those, not 64.
-That left 163 of 68,860. The cause was that a fetch kept its age when it was sent again on a near stream, so that its new leader seemed to have taken seconds.
+## 3. The wait for a lost stream was mistaken for overload
 
-| In that trial, once each | Refused | Times that a follower began to shed |
+When a partition followed heavy packet loss, followers shed reads for 2 s of the partition: 182 of 65,401. We guessed that slow answers from a far replica looked like a queue. So we let 4,096 misses wait for a far replica, instead of 64.
+The guess was wrong, since 163 of 68,860 reads were still shed. The real cause was that a miss kept its age when it was sent again on a stream from the near replica. The near leader therefore seemed to have taken seconds to answer it.
+
+| In that trial, one run each | Reads refused | Times that a follower began to shed |
 |---|---|---|
-| A fetch's age starts again | 0 of 67,373 | 5 |
-| And 4,096 may wait for another region | 0 of 68,290 | 0 |
+| A miss's age starts again when it is sent again | 0 of 67,373 | 5 |
+| Also, 4,096 misses may wait for another region | 0 of 68,290 | 0 |
 
-Both were kept. The second might have let a region whose leader is dead swamp another's, but `RATE=640000 TRIALS=leader make measure-faults` showed no cost:
-93.5, 93.5 and 92.5% on time with it; 93.4, 92.4 and 89.9% without; and 93.3, 93.0 and 89.5% before any of this. That load does not overload a leader, and a higher one was not tried.
+We kept both changes. The second might have let a region whose leader is dead overload another region's leader, so we measured that with `RATE=640000 TRIALS=leader make measure-faults`, and saw no cost.
+With the second change, 93.5, 93.5 and 92.5% of renders were on time. Without it, 93.4, 92.4 and 89.9% were, and before any of this work, 93.3, 93.0 and 89.5%. That load does not overload a leader, and we did not try a higher one.
 
-## Refusing a moment too soon
+## 4. The follower refused a moment too soon
 
-A follower that had been behind for 3 s refused a read as soon as any far replica answered a probe, even one with nothing newer, or while a stream that would do was opening.
-That was 9 seeds of 25,000. Now the replica must be one that it is behind, and between streams the read waits. That left one seed of 70,000, in which the follower went back to its old near replica
-though a far one had what it owed. It now prefers that one.
+A follower that had been behind for 3 s refused a read as soon as any far replica answered a probe. It did so even if that replica had nothing newer, or while a stream that would have served the read was opening.
+That failed 9 seeds of 25,000. We made the follower refuse only if it was behind the replica that answered, and made a read wait while the follower was between two streams.
 
-## Looking twice for a better replica
+That left one failing seed of 70,000. In it, the follower went back to its stale near replica, although a far replica had the version that the follower was required to reach. We made the follower prefer that far replica.
 
-A follower with no stream looks for 1.5 s before it takes a replica that has just restarted. If its last stream had already stopped flowing, it had been looking all along,
-and reads that were waiting ran out of time: two seeds of 40,000, and seed 3238447. Now it takes that replica at once.
+## 5. The follower searched twice for a better replica
 
-While fixing that, we had also made the trial read a random half of the objects. An independent check put them all back, and seed 3131148 failed: a far stream that never opened began the 1.5 s again.
-That is fixed, and the trial reads every object.
+A follower with no stream searched for 1.5 s before it accepted a replica that had just restarted. But if its last stream had stalled before it closed, the follower had been searching all along. The second search made
+waiting reads run out of time, in two seeds of 40,000 and in seed 3238447. We made the follower accept the restarted replica at once in that case.
 
-## What is left
+While fixing that, we had also changed the scenario to read only a random half of the objects. An independent check made it read all of them again, and seed 3131148 then failed: a far stream that never opened started the 1.5 s again.
+We fixed that too, and the scenario reads every object.
 
-Two regions that are cut off together, with 30% loss between them, still refuse reads in the one that is behind. Its followers can hear of a newer copy, and cannot get it in time.
-They cannot tell that from a healed cluster with a slow leader, where promise 4 demands the refusal. An old answer might then be a wrong one, so we refuse.
+## What was left
 
-A leader that comes back during a cut with an old disk has nothing to be reminded of, and its region refuses nearly every miss. Answering new connections from it would keep promise 7 for them,
-but a reader who reconnects would then see the graph of any age, and the connections that last would gain nothing. Not built.
+**Two regions that were partitioned from the rest together,** with 30% packet loss between them, still refused reads in the region that was behind. Its followers could hear that newer data existed, and could not get it in time.
+They could not tell that situation from a healed cluster with a slow leader, in which promise 4 requires the refusal. A stale answer might therefore have been a wrong one, so we refused.
+
+**A leader that comes back with an old disk during a partition** lacks the entry of which its followers would remind it, and its region refuses nearly every miss. Answering new connections from that disk would keep promise 7 for them.
+But a reader who reconnects would then see a graph of any age, and long-lived connections would gain nothing. We did not build it.

@@ -85,7 +85,7 @@ The hours leave out three times as many in which every machine is paused. The ne
 | 2900000..3000000 | 93e05b6 | 730 | 130 million | 31 million | 984,156 | one, [fixed](bugs-found.md#a-stream-that-opened-again-seemed-younger-than-it-was) |
 | 3000000..3100000 | 5e8d6cf | 732 | 131 million | 31 million | 989,446 | none |
 | 3100000..3200000 | c605ef4 | 885 | 166 million | 36 million | 1,177,417 | two, both the new trial's own fault: it asked a region whose last leader had been removed |
-| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [fixed](partition-after-a-fault.md#looking-twice-for-a-better-replica) |
+| 3200000..3300000 | 300281e | 883 | 164 million | 36 million | 1,182,543 | one, [fixed](partition-after-a-fault.md#5-the-follower-searched-twice-for-a-better-replica) |
 | 3300000..3400000 | 53c1cd9 | 881 | 164 million | 36 million | 1,178,439 | none |
 | 3400000..3500000 | 430e1e8, in two parts | 883 | 167 million | 36 million | 1,182,226 | none |
 

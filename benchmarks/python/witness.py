@@ -27,8 +27,8 @@ def machine():
 
 
 def threads(processes):
-    """Milliseconds so far that each thread ran, and that it waited for a core."""
-    ran, queued = Counter(), Counter()
+    """Milliseconds so far that each thread ran, and that it waited for a core. Compactions are counted apart."""
+    ran, queued, compacted = Counter(), Counter(), Counter()
     for process, pid in processes.items():
         for task in Path(f"/proc/{pid}/task").glob("*"):
             try:
@@ -36,10 +36,12 @@ def threads(processes):
             except OSError:
                 continue
             # Compactions are meant to take whole cores, and to wait for them.
-            if not name.startswith("rocksdb:low"):
+            if name.startswith("rocksdb:low"):
+                compacted[task.name] = int(times[0]) // 10**6
+            else:
                 key = (f"{process}/{name}", task.name)
                 ran[key], queued[key] = int(times[0]) // 10**6, int(times[1]) // 10**6
-    return ran, queued
+    return ran, queued, compacted
 
 
 def longest_pause(until):
@@ -58,7 +60,8 @@ def watch(folder, seconds, generator):
     with open(folder / "witness.jsonl", "w", buffering=1) as notes:
         for second in range(first, first + int(seconds)):
             paused, after = longest_pause(second + 1), (machine(), *threads(processes))
-            totals, ran, queued = (new - old for new, old in zip(after, before))
+            totals, ran, queued, compacted = (new - old for new, old in zip(after, before))
+            totals["compacted"] = compacted.total()
             most = [max(((ms, key[0]) for key, ms in each.items()), default=(0, "")) for each in (ran, queued)]
             print(json.dumps({"second": second, "paused": paused, **totals, "ran": most[0], "queued": most[1]}), file=notes)
             before = after
@@ -92,8 +95,9 @@ def describe(notes):
 
     (ran, busiest), (queued, starved) = most("ran"), most("queued")
     return (
-        f"{busiest} ran {ran} ms; {starved} waited {queued} ms for a core; the machine paused for {most('paused')} ms, "
-        f"its host took {most('stolen')} ms, and threads waited {most('io')} ms for the disk and {most('memory')} ms for memory"
+        f"{busiest} ran {ran} ms; {starved} waited {queued} ms for a core; compactions ran {most('compacted')} ms; "
+        f"the machine paused for {most('paused')} ms, its host took {most('stolen')} ms, "
+        f"and threads waited {most('io')} ms for the disk and {most('memory')} ms for memory"
     )
 
 

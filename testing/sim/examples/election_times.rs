@@ -14,8 +14,9 @@ const STEP: Micros = 100 * MS;
 #[derive(Default)]
 struct Run {
     elected_after: Option<Micros>,
-    /// How long the shard had a primary, and how long every replica of every shard was current.
+    /// How long the first shard had a primary.
     with_primary: Micros,
+    /// How long every replica of every shard was current.
     all_current: Micros,
 }
 

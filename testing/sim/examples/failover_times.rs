@@ -1,7 +1,8 @@
-//! Measures in virtual time how long a follower takes to get over each kind of fault, so a busy machine cannot disturb it.
+//! Measures how long a follower takes to recover from each kind of fault. It uses virtual time, so a busy
+//! machine cannot disturb the figures.
 //!
-//! Three regions are 100 ms apart. From the moment of the fault, or of the heal, a client of the last region sends a read
-//! and a write every 50 ms, each on a new connection.
+//! Three regions are 100 ms apart. From the moment of the fault, or of its end, a client in the last region
+//! sends a read and a write every 50 ms, each on a new connection.
 
 use liana_follower::Interest;
 use liana_model::cluster::Survive;
@@ -21,17 +22,17 @@ const FOLLOWER: NodeId = 5;
 type Fault = fn(&mut Cluster) -> Checked;
 
 const FAULTS: [(&str, Fault); 8] = [
-    ("its leader is killed", |cluster| strike(cluster, |world| world.kill(LEADER))),
-    ("its leader is paused", |cluster| strike(cluster, |world| world.pause(LEADER))),
-    ("its leader hears no other", |cluster| {
-        strike(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
+    ("its leader is killed", |cluster| inject(cluster, |world| world.kill(LEADER))),
+    ("its leader is paused", |cluster| inject(cluster, |world| world.pause(LEADER))),
+    ("no leader reaches its leader", |cluster| {
+        inject(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
     }),
-    ("the primary is killed", |cluster| strike(cluster, |world| world.kill(PRIMARY))),
-    ("the primary is paused", |cluster| strike(cluster, |world| world.pause(PRIMARY))),
-    ("a cut of 20 s heals", |cluster| heal_after(cluster, |world| world.isolate(&[LEADER, FOLLOWER]))),
+    ("the primary is killed", |cluster| inject(cluster, |world| world.kill(PRIMARY))),
+    ("the primary is paused", |cluster| inject(cluster, |world| world.pause(PRIMARY))),
+    ("a partition of 20 s heals", |cluster| heal_after(cluster, |world| world.isolate(&[LEADER, FOLLOWER]))),
     ("the same, but not for its leader", |cluster| {
         heal_after(cluster, |world| world.isolate(&[LEADER, FOLLOWER]))?;
-        strike(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
+        inject(cluster, |world| world.block_packets(&[PRIMARY, MIDDLE_LEADER], &[LEADER]))
     }),
     ("its region restarts after 20 s", |cluster| {
         heal_after(cluster, |world| [LEADER, FOLLOWER].into_iter().for_each(|node| world.kill(node)))
@@ -49,7 +50,7 @@ fn main() {
     }
 }
 
-fn strike(cluster: &mut Cluster, fault: impl Fn(&mut World)) -> Checked {
+fn inject(cluster: &mut Cluster, fault: impl Fn(&mut World)) -> Checked {
     fault(&mut cluster.world);
     Ok(())
 }
@@ -66,7 +67,9 @@ fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micr
     setup.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 100.0);
     let mut cluster = Cluster::new(World::new(setup, seed));
     cluster.boot()?;
-    // A sparing follower closes the far connections that it made while the cluster was starting. The simulator's does not.
+    // The follower is restarted to drop the connections to other regions that it made while the cluster was
+    // starting. A real follower with `Interest::Sparing` closes those itself, but the simulated transport
+    // does not.
     cluster.world.kill(FOLLOWER);
     cluster.world.start(FOLLOWER)?;
     cluster.run_for(6 * SECOND + seed * 37 * MS)?;
@@ -104,7 +107,7 @@ fn put(cluster: &mut Cluster, follower: NodeId, id: Id, step: u64) -> u64 {
     let edit = ObjectEdit::Put { kind: "post".into(), data: format!("{id} {step}").into(), keep_type: false };
     let write = cluster.model.registry.register(Operation::Object { id, if_version: None, edit }, false);
     let client = cluster.connect(follower);
-    let command_id = cluster.send_write(client, write.expect("its data is new"), None);
+    let command_id = cluster.send_write(client, write.expect("the write is new"), None);
     cluster.keep_reply(command_id)
 }
 

@@ -121,7 +121,7 @@ fn await_writes(lost: &[NodeId], writable: &[ShardId], scenario: &mut Scenario) 
             );
             let operation =
                 scenario.traffic.commands.put(cluster.ids_on(*shard).next().expect("ids do not run out"));
-            let write = cluster.model.registry.register(operation, false).expect("its data is new");
+            let write = cluster.model.registry.register(operation, false).expect("the write is new");
             let client = cluster.connect(*follower);
             let command_id = cluster.send_write(client, write, None);
             command_ids.push(cluster.keep_reply(command_id));

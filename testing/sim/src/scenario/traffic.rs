@@ -62,7 +62,7 @@ impl Traffic {
         let client = cluster.connect(self.connections[0].0);
         for id2 in 1..=self.commands.length {
             let write = cluster.model.registry.register(self.commands.lengthen_list(id2), false);
-            cluster.send_write(client, write.expect("its data is new"), None);
+            cluster.send_write(client, write.expect("the write is new"), None);
         }
     }
 

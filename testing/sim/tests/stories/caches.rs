@@ -1,3 +1,5 @@
+//! A follower's cache stays right when fills are late, primaries are deposed, and streams are resumed.
+
 use std::collections::BTreeMap;
 
 use liana_model::Key;
@@ -16,7 +18,7 @@ fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
     let (mut cluster, id) = start_cluster(setup.clone())?;
     save(&mut cluster, HOME.follower, put(id, 7))?;
 
-    // A miss. The leader begins to read version 7 from a disk that takes seconds.
+    // The read misses, and the leader begins to read version 7 from a disk that takes seconds.
     cluster.world.set_latencies(HOME.leader, Latencies { read: 4 * SECOND, ..setup.latencies });
     let reader = cluster.connect(HOME.follower);
     let miss = cluster.send_read(reader, get(id));
@@ -35,18 +37,19 @@ fn a_late_fill_cannot_bring_back_an_old_version() -> Checked {
     Ok(())
 }
 
-/// Raft's own read index can be granted by a deposed leader, if the request is duplicated and an old
-/// acknowledgment comes late. A barrier has to be committed, so it cannot.
+/// Raft's own ReadIndex can be granted by a deposed primary, if the request is duplicated and an old
+/// acknowledgment comes late. A barrier has to be committed, so a deposed primary cannot grant one.
 #[test]
-fn duplicate_barriers_at_a_deposed_leader_grant_nothing() -> Checked {
+fn duplicate_barriers_at_a_deposed_primary_grant_nothing() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
 
-    // Home sleeps, with acknowledgments on their way to it, while the others move on.
+    // The home region is paused, with acknowledgments on their way to it, while the others elect a new
+    // primary.
     let writer = cluster.connect(HOME.follower);
     let write =
         cluster.model.registry.register(put(cluster.ids_on(SHARD).nth(1).unwrap(), "in flight"), false);
-    cluster.send_write(writer, write.expect("it is new"), None);
+    cluster.send_write(writer, write.expect("the write is new"), None);
     cluster.run_for(30 * MS)?;
     cluster.world.isolate(&HOME.nodes());
     HOME.nodes().into_iter().for_each(|node| cluster.world.pause(node));
@@ -154,7 +157,8 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
         save(&mut cluster, HOME.follower, put(changed, "during"))?;
         let writer = cluster.connect(HOME.follower);
         for id in ids.take(10 * WRITES_A_SECOND) {
-            let write = cluster.model.registry.register(put(id, "x".repeat(200)), false).expect("it is new");
+            let write =
+                cluster.model.registry.register(put(id, "x".repeat(200)), false).expect("the write is new");
             cluster.send_write(writer, write, None);
             cluster.run_for(SECOND / WRITES_A_SECOND as u64)?;
         }
@@ -173,7 +177,7 @@ fn a_follower_that_changes_its_source_after_ten_seconds_keeps_its_cache_if_the_r
 }
 
 #[test]
-fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_sent() -> Checked {
+fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_connection_is_not_sent() -> Checked {
     let mut setup = three_regions();
     setup.leader.largest_replay_bytes = 12_000;
     let (mut cluster, _) = start_cluster(setup)?;
@@ -188,7 +192,7 @@ fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_link_is_not_
     cluster.world.take_captured();
     cluster.world.heal()?;
 
-    // For each shard, when its stream first opened, and whether with a replay.
+    // For each shard, when its stream first opened, and whether it opened with a replay.
     let mut opened = BTreeMap::new();
     for time in 0..3000 {
         cluster.run_for(MS)?;

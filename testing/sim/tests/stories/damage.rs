@@ -1,3 +1,6 @@
+//! Damage to a minority of a shard's voters is repaired. Damage to a majority makes the shard refuse to
+//! serve.
+
 use liana_model::ShardId;
 use liana_model::cluster::{Edit, Role};
 use liana_model::recovery::CopyState;
@@ -13,7 +16,7 @@ use crate::fixtures::*;
 /// Sends a write, and does not wait for the reply.
 fn send(cluster: &mut Cluster, client: u64, id: u64) {
     let write =
-        cluster.model.registry.register(put(id, cluster.world.now()), false).expect("its data is new");
+        cluster.model.registry.register(put(id, cluster.world.now()), false).expect("the write is new");
     cluster.send_write(client, write, None);
 }
 
@@ -33,7 +36,7 @@ fn a_flipped_bit_on_every_node_loses_nothing_if_each_is_in_another_shard() -> Ch
 
     cluster.await_healthy()?;
     for (shard, node) in (0..).zip(VOTERS) {
-        let store = cluster.world.store(node).expect("it is running");
+        let store = cluster.world.store(node).expect("the node is running");
         assert_eq!(store.damage(), (1, 1));
         assert_eq!(find_copy(&cluster, node, shard, CopyState::Damaged), None);
     }
@@ -96,7 +99,7 @@ fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -
     let log = rows(&cluster, HOME.leader, SHARD, Space::Log);
     cluster.world.damage(HOME.leader, BadBlock::between(Space::Log, &log[1], &log[log.len() - 3]));
 
-    // The peer that returns needs the old entries.
+    // The replica that returns needs the old entries, so the primary will read the damaged ones.
     cluster.world.reconnect_all();
     let writer = cluster.connect(HOME.follower);
     let reader = cluster.connect(HOME.follower);
@@ -106,7 +109,7 @@ fn a_busy_primary_that_meets_damage_in_its_log_is_repaired_and_no_read_fails() -
         cluster.run_for(10 * MS)?;
     }
     cluster.await_healthy()?;
-    assert_eq!(cluster.world.store(HOME.leader).expect("it is running").damage(), (1, 1));
+    assert_eq!(cluster.world.store(HOME.leader).expect("the node is running").damage(), (1, 1));
     Ok(())
 }
 
@@ -126,7 +129,7 @@ fn a_shard_that_is_damaged_on_a_majority_refuses_and_the_other_shards_serve() ->
     Ok(())
 }
 
-/// The voter that is left lacks the last write, and all three would agree to elect it.
+/// The remaining voter lacks the last write, and in plain Raft the two empty voters would elect it.
 #[test]
 fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_refusal() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
@@ -199,7 +202,7 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
     save(&mut cluster, HOME.follower, put(other, "unreadable"))?;
     cluster.run_for(SECOND)?;
 
-    // The copy is set aside before the old disks start, so the replica has no other position to tell them of.
+    // The copy is quarantined before the old disks start, so its position is the only evidence of the loss.
     cluster.world.isolate(&[FAR.leader]);
     flip_bit_in_object(&mut cluster, FAR.leader, other);
     cluster.run_for(5 * SECOND)?;
@@ -215,14 +218,14 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
 
 /// The node starts again from its cluster file, which is from before the shard moved to it.
 #[test]
-fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
+fn a_node_that_loses_its_cluster_config_with_its_manifest_keeps_its_copy() -> Checked {
     let (mut cluster, id) = start_cluster(lone_server())?;
     save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
     let edits = [add_node(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
     reconfigure(&mut cluster, &edits, 30 * SECOND)?;
     let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
 
-    let config = cluster.world.disk(node).keys(Space::Log).pop().expect("the shape is the last row");
+    let config = cluster.world.disk(node).keys(Space::Log).pop().expect("the cluster config is the last row");
     cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &config, &config)]);
     cluster.world.start(node)?;
     assert_refuses(&mut cluster, id)?;
@@ -231,7 +234,8 @@ fn a_node_that_loses_its_shape_with_its_manifest_keeps_its_copy() -> Checked {
     Ok(())
 }
 
-/// This is a limit of promise 9. Until the learner is heard, nothing that the voter can see shows the loss.
+/// This is one limit of promise 9. Until the learner can be reached, nothing that the voter can see shows the
+/// loss.
 #[test]
 fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_refuses() -> Checked {
     let (mut cluster, id) = start_cluster(voter_and_learner())?;
@@ -254,7 +258,8 @@ fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_ref
     Ok(())
 }
 
-/// This is the other limit. The cluster is exactly as it would be if the writes had never been made.
+/// This is the other limit of promise 9. The cluster is exactly as it would be if the writes had never been
+/// made.
 #[test]
 fn a_loss_that_nothing_survives_to_show_goes_unnoticed() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;

@@ -1,4 +1,4 @@
-//! What the stories of damage and recovery do to disks, and ask of a lost shard.
+//! Helpers for the stories of damage and recovery, which damage disks and check lost shards.
 
 use liana_model::cluster::{Role, Survive};
 use liana_model::recovery::{CopyNumber, CopyState};
@@ -22,9 +22,13 @@ pub fn lone_server() -> Setup {
 
 /// The keys of the node's live copy, in order. The first in the graph space records the copy's progress.
 pub fn rows(cluster: &Cluster, node: NodeId, shard: ShardId, space: Space) -> Vec<RawKey> {
-    let area =
-        cluster.world.store(node).and_then(|store| store.replica(shard)).expect("it is there").prefix();
-    cluster.world.disk(node).keys(space).into_iter().filter(|key| area.all().contains(key)).collect()
+    let prefix = cluster
+        .world
+        .store(node)
+        .and_then(|store| store.replica(shard))
+        .expect("the node has a replica")
+        .prefix();
+    cluster.world.disk(node).keys(space).into_iter().filter(|key| prefix.all().contains(key)).collect()
 }
 
 /// Makes one row unreadable, and lets the scrub find it.
@@ -36,14 +40,19 @@ pub fn flip_bit(cluster: &mut Cluster, node: NodeId, space: Space, key: &RawKey)
 pub fn flip_bit_in_object(cluster: &mut Cluster, node: NodeId, id: Id) {
     let rows = rows(cluster, node, cluster.world.topology().shard_of(id), Space::Graph);
     let key = [&id.to_be_bytes()[..], &[0, 0]].concat();
-    flip_bit(cluster, node, Space::Graph, rows.iter().find(|row| row[4..] == key).expect("it was written"));
+    flip_bit(
+        cluster,
+        node,
+        Space::Graph,
+        rows.iter().find(|row| row[4..] == key).expect("the object was written"),
+    );
 }
 
 pub fn back_up(cluster: &Cluster, nodes: &[NodeId]) -> Vec<(NodeId, MemoryEngine)> {
     nodes.iter().map(|&node| (node, cluster.world.back_up(node))).collect()
 }
 
-/// The nodes start again with these disks.
+/// Cuts each node's power, and starts it again with the given disk.
 pub fn restart_with_disks(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
     for (node, disk) in disks {
         cluster.world.swap_disk(node, disk);
@@ -56,13 +65,13 @@ pub fn wipe(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
     restart_with_disks(cluster, nodes.iter().map(|&node| (node, MemoryEngine::default())).collect())
 }
 
-/// Every shard goes back to these disks, and nothing on them shows it.
+/// Restarts the nodes with these old disks, on which nothing shows the loss, and allows every shard to fork.
 pub fn restore_old_disks(cluster: &mut Cluster, disks: Vec<(NodeId, MemoryEngine)>) -> Checked {
     cluster.model.data_loss.may_fork.extend(cluster.world.topology().shards());
     restart_with_disks(cluster, disks)
 }
 
-/// The followers forget all that they have seen.
+/// Makes the followers forget all that they have seen.
 pub fn restart_followers(cluster: &mut Cluster) -> Checked {
     for follower in cluster.world.tier(Role::Follower) {
         cluster.world.kill(follower);
@@ -71,7 +80,8 @@ pub fn restart_followers(cluster: &mut Cluster) -> Checked {
     Ok(())
 }
 
-/// Within five seconds the status names the id's shard as lost, and every follower refuses to read or write it.
+/// Asserts that after five seconds the status names the id's shard as lost, and that every follower refuses
+/// to read or write the id.
 pub fn assert_refuses(cluster: &mut Cluster, id: Id) -> Checked {
     cluster.run_for(5 * SECOND)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&cluster.world.topology().shard_of(id)));
@@ -96,12 +106,16 @@ pub fn recover_all(cluster: &mut Cluster, node: NodeId, state: CopyState) -> Che
         cluster.recover(shard, (node, copy), &nodes)?;
     }
     cluster.await_healthy()?;
-    // A shard that lost only empty entries may have forked with no survivor to show it, and so was not recovered.
-    // No answer of a forked shard is checked, so it must be one that holds nothing.
+    // A shard that lost only empty entries may have forked with no survivor to show it, and so was not
+    // recovered. The answers of a forked shard are not checked, so such a shard must hold no item.
     let forked = std::mem::take(&mut cluster.model.data_loss.forked);
     let is_in_fork = |key: &Key| forked.contains_key(&cluster.model.shard_of(*key));
     assert!(!forked.contains_key(&SHARD), "the story's shard has forked, and was not named as lost");
-    assert_eq!(cluster.model.items.keys().find(is_in_fork), None, "it is in a fork that was not recovered");
+    assert_eq!(
+        cluster.model.items.keys().find(is_in_fork),
+        None,
+        "this item is in a fork that was not recovered"
+    );
     cluster.model.data_loss = Default::default();
     cluster.model.data_loss.forked = forked;
     cluster.audit()

@@ -1,3 +1,5 @@
+//! Power cuts, old disks and full disks lose no acknowledged write.
+
 use liana_model::cluster::Survive;
 use liana_sim::clients::Reply;
 use liana_sim::world::{Latencies, Setup};
@@ -45,16 +47,16 @@ fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Ch
     cluster.audit()
 }
 
-/// Its log has the write, but only the follower knows that it was committed.
+/// The leader's log has the write, but only the follower knows that the write was committed.
 #[test]
-fn a_leader_that_loses_power_while_its_region_is_cut_off_gets_level_with_its_follower() -> Checked {
+fn a_leader_that_loses_power_while_its_region_is_cut_off_catches_up_with_its_follower() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     let unread = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(unread, "a miss"))?;
     save(&mut cluster, FAR.follower, put(id, "the last"))?;
     let reader = cluster.connect(FAR.follower);
     let applied = |cluster: &Cluster| cluster.world.store(FAR.leader)?.replica(SHARD).map(|it| it.applied());
-    // A sync may happen to end between the read and the cut, and then the leader forgets nothing.
+    // A sync may happen to end between the read and the power cut, and then the leader forgets nothing.
     for attempt in 1.. {
         let command_id = cluster.send_read(reader, get_fresh(id));
         assert_eq!(data_or_error(cluster.reply(command_id)?), "the last");
@@ -92,13 +94,14 @@ fn a_full_disk_refuses_writes_says_why_and_still_answers_reads() -> Checked {
 }
 
 #[test]
-fn a_sole_voter_that_loses_power_twice_does_not_lead_one_term_twice() -> Checked {
+fn a_sole_voter_that_loses_power_twice_is_not_the_primary_of_one_term_twice() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Nothing))?;
     let quick = cluster.world.setup().latencies;
     cluster.world.cut_power(HOME.leader);
     let synced = cluster.world.back_up(HOME.leader);
 
-    // It leads at once, and its learner is listening, but nothing reaches its disk before the power goes again.
+    // The voter becomes the primary at once, and its learner is listening, but nothing reaches its disk
+    // before the second power cut.
     cluster.world.set_latencies(HOME.leader, Latencies { sync: 1000 * SECOND, ..quick });
     cluster.world.start(HOME.leader)?;
     cluster.run_for(2 * SECOND)?;

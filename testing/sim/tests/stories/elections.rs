@@ -1,3 +1,5 @@
+//! Elections end quickly and do not split the vote, even over slow networks and with slow disks.
+
 use liana_model::cluster::{Role, Survive};
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Setup, World};
@@ -6,7 +8,7 @@ use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 use crate::fixtures::*;
 
 #[test]
-fn a_leader_that_can_speak_but_not_hear_is_soon_replaced_and_later_gets_its_shard_back() -> Checked {
+fn a_primary_that_can_send_but_not_receive_is_soon_replaced_and_later_gets_its_shard_back() -> Checked {
     for phase in 0..10 {
         let (mut cluster, _) = start_cluster(three_regions())?;
         cluster.run_for(phase * 100 * MS)?;
@@ -22,7 +24,8 @@ fn a_leader_that_can_speak_but_not_hear_is_soon_replaced_and_later_gets_its_shar
     Ok(())
 }
 
-/// Home's timeout is the shortest, so if it starts late by just the difference, two stand at once.
+/// The home voter's election timeout is the shortest. If it starts late by just the difference, two voters
+/// campaign at once.
 #[test]
 fn recovering_voters_do_not_split_the_vote_whenever_they_start() -> Checked {
     for lateness in (300..700).step_by(5) {
@@ -80,17 +83,18 @@ fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {
 
         let has_primary = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
         assert!(cluster.run_until(12 * SECOND, has_primary)?, "{regions} regions, seed {seed}");
-        let first = term(&cluster).expect("it has a primary");
+        let first = term(&cluster).expect("the shard has a primary");
         cluster.run_for(60 * SECOND)?;
-        // The shard may go home once.
+        // The primary may move back to the home region once.
         assert!(term(&cluster).is_some_and(|term| term <= first + 1), "{regions} regions, seed {seed}");
     }
     Ok(())
 }
 
-/// The primary takes writes again if a handover is slow, and the heir's log would then be too short to win.
+/// If a handover is slow, the primary takes writes again, and its successor's log would then be too short to
+/// win.
 #[test]
-fn a_shard_goes_home_in_one_election_though_syncs_take_seconds() -> Checked {
+fn a_primary_returns_home_in_one_election_though_syncs_take_seconds() -> Checked {
     for seed in 0..10 {
         let mut cluster = Cluster::new(World::new(three_regions(), seed));
         cluster.boot()?;
@@ -106,7 +110,8 @@ fn a_shard_goes_home_in_one_election_though_syncs_take_seconds() -> Checked {
     Ok(())
 }
 
-/// The primary of five voters has been dead for a second, and the disk of the next in rank hangs just before it stands.
+/// The primary of five voters has been dead for a second. The disk of the next voter in rank hangs just
+/// before that voter campaigns.
 fn next_in_rank_hangs() -> Checked<(Cluster, Id, Vec<NodeId>)> {
     let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
     let voters = cluster.world.topology().group(SHARD).voters.clone();
@@ -116,7 +121,8 @@ fn next_in_rank_hangs() -> Checked<(Cluster, Id, Vec<NodeId>)> {
     Ok((cluster, id, voters))
 }
 
-/// A power cut would make it forget that vote, and it could then help another candidate to win the same term.
+/// A power cut would make the candidate forget that vote, and it could then help another candidate to win the
+/// same term.
 #[test]
 fn a_candidate_does_not_win_before_its_own_vote_is_saved() -> Checked {
     let (mut cluster, _, voters) = next_in_rank_hangs()?;
@@ -133,7 +139,8 @@ fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
     Ok(())
 }
 
-/// The next voter in rank is held up by just as long as it would have stood sooner.
+/// The next voter in rank is delayed by about its head start, so that it campaigns together with the voter
+/// after it.
 #[test]
 fn voters_that_need_each_other_s_votes_do_not_split_the_vote() -> Checked {
     for regions in [3, 5] {

@@ -1,4 +1,5 @@
-//! A follower streams from another region while its own leader is stalled, and so is ahead of it when the WAN fails.
+//! Fallbacks. A follower streams from another region while its own region's replica is stalled, and so is
+//! ahead of that replica when the WAN fails.
 
 use liana_follower::ClientId;
 use liana_model::cluster::Survive;
@@ -11,8 +12,9 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-/// Three objects say "before", and that is the last that the far region's leader hears.
-fn on_a_far_stream(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
+/// Writes "before" to three objects, and then cuts the far region off from the primary. The far replica
+/// stalls, and the far follower moves its stream to the near region.
+fn streaming_from_another_region(setup: Setup) -> Checked<(Cluster, [Id; 3])> {
     let (mut cluster, _) = start_cluster(setup)?;
     let ids: Vec<_> = cluster.ids_on(SHARD).take(3).collect();
     ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "before")))?;
@@ -27,7 +29,8 @@ fn read_on(cluster: &mut Cluster, client: ClientId, id: Id) -> Checked<String> {
     cluster.reply(command_id).map(data_or_error)
 }
 
-/// The far follower reads more than a small cache holds, from that place among the shard's ids on.
+/// Makes the far follower read more than a small cache holds, using the shard's ids from the index `first`
+/// on.
 fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
     for other in cluster.ids_on(SHARD).skip(first).take(200) {
         save(cluster, HOME.follower, put(other, "x".repeat(400)))?;
@@ -38,10 +41,10 @@ fn evict_all(cluster: &mut Cluster, first: usize) -> Checked {
 
 #[test]
 fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_seen_newer() -> Checked {
-    let (mut cluster, [unchanged, unseen, written]) = on_a_far_stream(three_regions())?;
+    let (mut cluster, [unchanged, unseen, written]) = streaming_from_another_region(three_regions())?;
     save(&mut cluster, HOME.follower, put(unseen, "during"))?;
     let writer = cluster.connect(FAR.follower);
-    let write = cluster.model.registry.register(put(written, "during"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(written, "during"), false).expect("the write is new");
     let command_id = cluster.send_write(writer, write, None);
     assert_eq!(cluster.reply(command_id)?.code(), None);
     cluster.world.isolate(&FAR.nodes());
@@ -65,13 +68,13 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 #[test]
 fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -> Checked {
     let (mut cluster, [changed, unchanged, _]) =
-        on_a_far_stream(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
     let early = cluster.connect(FAR.follower);
     (0..2).try_for_each(|_| read_on(&mut cluster, early, changed).map(drop))?;
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
     cluster.run_for(SECOND)?;
     evict_all(&mut cluster, 3)?;
-    let [missed, hit, newcomer] = [(); 3].map(|()| cluster.connect(FAR.follower));
+    let [missed, hit, new_reader] = [(); 3].map(|()| cluster.connect(FAR.follower));
     assert_eq!(read_on(&mut cluster, missed, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, changed)?, "during");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
@@ -82,15 +85,17 @@ fn an_item_that_has_left_the_cache_is_refused_only_to_those_who_saw_it_newer() -
     assert_eq!(read_on(&mut cluster, hit, changed)?, "UNAVAILABLE");
     assert_eq!(read_on(&mut cluster, hit, unchanged)?, "before");
     assert_eq!(read_on(&mut cluster, early, changed)?, "before");
-    assert_eq!(read_on(&mut cluster, newcomer, changed)?, "before");
-    assert_eq!(read_on(&mut cluster, newcomer, changed)?, "before", "and it may ask again");
+    assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before");
+    assert_eq!(read_on(&mut cluster, new_reader, changed)?, "before", "and it may ask again");
     Ok(())
 }
 
-/// A leader takes on only so many reads of its store at a time. Here one follower with a vast window does what many would.
+/// A leader limits how many reads of its store it runs at a time. Here one follower with a huge window stands
+/// in for many followers.
 #[test]
 fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
-    let (mut cluster, _) = on_a_far_stream(Setup { follower_window_bytes: 1 << 40, ..three_regions() })?;
+    let (mut cluster, _) =
+        streaming_from_another_region(Setup { follower_window_bytes: 1 << 40, ..three_regions() })?;
     fall_back(&mut cluster)?;
     cluster.world.take_captured();
     let ids: Vec<_> = cluster.ids_on(SHARD).take(20_000).collect();
@@ -114,7 +119,7 @@ fn a_refill_that_the_leader_sheds_is_asked_for_again() -> Checked {
 
 #[test]
 fn many_long_reads_that_wait_for_a_fallback_are_all_answered() -> Checked {
-    let (mut cluster, _) = on_a_far_stream(three_regions())?;
+    let (mut cluster, _) = streaming_from_another_region(three_regions())?;
     cluster.world.isolate(&FAR.nodes());
     let lists: Vec<_> = cluster.ids_on(SHARD).take(600).map(|id| Key::list(id, LIKES.id)).collect();
     let items = lists.into_iter().map(|key| (key, ReadQuery::Range { offset: 0, limit: 10_000 })).collect();
@@ -123,7 +128,7 @@ fn many_long_reads_that_wait_for_a_fallback_are_all_answered() -> Checked {
     Ok(())
 }
 
-/// The follower can still reach a far replica, but that one is as old as its own.
+/// The follower can still reach another region's replica, but that replica is as stale as its own.
 #[test]
 fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(5, Survive::Region))?;
@@ -140,9 +145,10 @@ fn two_regions_that_are_cut_off_together_answer_too() -> Checked {
     Ok(())
 }
 
-/// Its own region's replica is far behind, and would answer at once. But that is for a region that is cut off.
+/// The follower's own replica is far behind, and would answer at once. But a fallback is only for a region
+/// that is cut off.
 #[test]
-fn a_follower_between_two_far_streams_waits_for_the_second() -> Checked {
+fn a_follower_whose_remote_stream_breaks_waits_for_the_next_remote_stream() -> Checked {
     for trip in [100.0, 300.0, 450.0, 600.0] {
         let mut setup = three_regions();
         setup.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = trip);
@@ -167,7 +173,7 @@ fn fall_back(cluster: &mut Cluster) -> Checked {
 #[test]
 fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_object_may_stay_absent()
 -> Checked {
-    let (mut cluster, [changed, deleted, _]) = on_a_far_stream(three_regions())?;
+    let (mut cluster, [changed, deleted, _]) = streaming_from_another_region(three_regions())?;
     let never_made = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(changed, "during"))?;
     save(
@@ -195,7 +201,7 @@ fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_o
 
 #[test]
 fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_newer() -> Checked {
-    let (mut cluster, [kept, released, _]) = on_a_far_stream(three_regions())?;
+    let (mut cluster, [kept, released, _]) = streaming_from_another_region(three_regions())?;
     let reader = cluster.connect(FAR.follower);
     for id in [kept, released] {
         save(&mut cluster, HOME.follower, put(id, "during"))?;
@@ -210,11 +216,12 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     );
     assert_eq!(read_on(&mut cluster, reader, kept)?, "during");
 
-    // The follower returns to a far stream, which no longer updates the entry, and then falls back a second time.
+    // The follower streams from another region again, which no longer updates the entry, and then falls back
+    // a second time.
     cluster.world.reconnect(&[FAR.follower], &[HOME.leader, NEAR.leader]);
     cluster.world.reconnect(&[HOME.leader, NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
-    let write = cluster.model.registry.register(put(released, "later"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(released, "later"), false).expect("the write is new");
     let command_id = cluster.send_write(reader, write, None);
     assert_eq!(cluster.reply(command_id)?.code(), None);
     fall_back(&mut cluster)?;
@@ -224,10 +231,10 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
 
 #[test]
 fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_again() -> Checked {
-    let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
+    let (mut cluster, [id, ..]) = streaming_from_another_region(three_regions())?;
     let writer = cluster.connect(HOME.follower);
     let user = Some(0);
-    let write = cluster.model.registry.register(put(id, "during"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(id, "during"), false).expect("the write is new");
     let command_id = cluster.send_write(writer, write, user);
     assert_eq!(cluster.reply(command_id)?.code(), None);
     cluster.run_for(SECOND)?;
@@ -240,7 +247,7 @@ fn a_miss_that_is_waiting_when_the_follower_falls_back_is_held_to_its_token_agai
 
 #[test]
 fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_the_others() -> Checked {
-    let (mut cluster, [id, ..]) = on_a_far_stream(three_regions())?;
+    let (mut cluster, [id, ..]) = streaming_from_another_region(three_regions())?;
     cluster.read(FAR.follower, get(id))?;
     save(&mut cluster, HOME.follower, put(id, "during"))?;
     cluster.world.take_captured();

@@ -1,4 +1,5 @@
-//! The cluster that most stories share: three regions, each with one leader and one follower.
+//! The cluster that most stories share, which has three regions with one leader and one follower each, and
+//! helpers to read and write objects.
 
 use liana_model::cluster::{Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
@@ -13,7 +14,8 @@ pub struct Region {
     pub follower: NodeId,
 }
 
-/// The shard that the stories are about, and its regions from home outwards.
+/// The shard that the stories are about. Its home is [`HOME`], and [`NEAR`] and then [`FAR`] take over from
+/// that.
 pub const SHARD: ShardId = 0;
 pub const HOME: Region = Region { leader: 0, follower: 1 };
 pub const NEAR: Region = Region { leader: 2, follower: 3 };
@@ -29,7 +31,7 @@ pub fn three_regions() -> Setup {
     Setup::standard(3, Survive::Region)
 }
 
-/// A cluster that is ready, and an id on [`SHARD`].
+/// Returns a healthy cluster, and an id on [`SHARD`].
 pub fn start_cluster(setup: Setup) -> Checked<(Cluster, Id)> {
     let cluster = Cluster::ready(setup)?;
     let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
@@ -49,7 +51,7 @@ pub fn get_fresh(id: Id) -> Read {
     Read { options: Options { fresh: true, ..Options::default() }, ..get(id) }
 }
 
-/// An object's data, or an error's code.
+/// An object's data, an error's code, or "nil".
 pub fn data_or_error(reply: Reply) -> String {
     match reply.parts() {
         [_, _, Reply::Bulk(data)] => String::from_utf8_lossy(data).into(),
@@ -57,14 +59,15 @@ pub fn data_or_error(reply: Reply) -> String {
     }
 }
 
-/// Writes, and insists on an acknowledgment.
+/// Writes, and demands an acknowledgment.
 pub fn save(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> Checked {
     let reply = cluster.write(follower, operation)?;
     assert_eq!(reply.code(), None, "{reply:?}");
     Ok(())
 }
 
-/// The operator works at the edits for this long, and then walks away.
+/// Lets an operator work on the edits for this long. The operator then stops, whether or not the work is
+/// done.
 pub fn reconfigure(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Checked {
     let mut operator = Operator::new(0, cluster);
     operator.edits = edits.to_vec();

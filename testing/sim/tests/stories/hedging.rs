@@ -1,4 +1,4 @@
-//! A client that runs the Rust client's hedging policy, among followers that stall and fall behind at random.
+//! Runs the Rust client's hedging policy against followers that stall and fall behind at random.
 
 use liana_client::hedging::{Budget, Known, Monitor, Progress, RETRIES_BEFORE_FRESH, TICK, Versions};
 use liana_follower::ClientId;
@@ -16,10 +16,11 @@ const FOLLOWERS: usize = 3;
 const IDS: Id = 6;
 const USER: usize = 0;
 
-/// One read by the app, and the commands that are in flight for it.
+/// One read by the application, and the commands that are in flight for it.
 struct Call {
     read: Read,
-    /// The true version of the newest answer that the client had returned when the call began, or of the user's last write.
+    /// The lowest version that the call may return: that of the client's newest answer when the call began,
+    /// or of the user's last write.
     min_version: Version,
     commands: Vec<(usize, CommandId)>,
     discards: u8,
@@ -35,7 +36,7 @@ struct HedgingClient {
     budget: Budget,
     versions: Versions,
     calls: Vec<Call>,
-    /// The true version of the newest answer that it has returned, of each id.
+    /// For each id, the true version of the newest answer that the client has returned.
     returned: Map<Id, Version>,
     hedges: u32,
     discards: u32,
@@ -43,17 +44,15 @@ struct HedgingClient {
 
 impl HedgingClient {
     fn new(connections: Vec<ClientId>) -> HedgingClient {
-        let (progress, unanswered, budget, versions, calls, returned) = Default::default();
-        let monitor = Monitor::new(FOLLOWERS);
         HedgingClient {
             connections,
-            progress,
-            unanswered,
-            monitor,
-            budget,
-            versions,
-            calls,
-            returned,
+            progress: Default::default(),
+            unanswered: Vec::new(),
+            monitor: Monitor::new(FOLLOWERS),
+            budget: Default::default(),
+            versions: Default::default(),
+            calls: Vec::new(),
+            returned: Map::default(),
             hedges: 0,
             discards: 0,
         }
@@ -108,7 +107,7 @@ impl HedgingClient {
             }
         }
         for follower in 0..FOLLOWERS {
-            // Simulated clients have no `PING`, and any read shows the same.
+            // Simulated clients have no `PING`, and any read serves as well.
             if self.monitor.advice(follower).ping {
                 self.send(follower, get(1), cluster);
             }
@@ -138,7 +137,7 @@ impl HedgingClient {
         self.calls.push(call);
     }
 
-    /// An absent object is taken for the first absence that the floor allows.
+    /// An absent object has no version, so it is taken for the earliest absence that `min_version` allows.
     fn check_returned(&mut self, id: Id, version: Option<Version>, min_version: Version, cluster: &Cluster) {
         let mut states =
             cluster.model.items.states(Key::object(id)).iter().filter(|state| state.version >= min_version);

@@ -1,3 +1,5 @@
+//! An idle shard stays current through shared heartbeats, without committing entries.
+
 use liana_model::Id;
 use liana_protocol::peer::raft::{HeartbeatStep, SharedHeartbeat};
 use liana_protocol::peer::{Health, Message};
@@ -41,7 +43,8 @@ fn a_follower_of_an_idle_shard_meets_maxage_without_asking_the_primary() -> Chec
 }
 
 #[test]
-fn a_primary_that_is_paused_during_a_round_does_not_take_the_late_responses_for_recent() -> Checked {
+fn a_primary_that_is_paused_during_a_heartbeat_round_does_not_take_the_late_responses_for_recent() -> Checked
+{
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "old");

@@ -1,3 +1,5 @@
+//! Raft logs stay short, and a replica that has been away catches up from the log or from a snapshot.
+
 use liana_follower::Interest;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::GroupMessage;
@@ -38,7 +40,7 @@ fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snaps
 }
 
 #[test]
-fn a_shard_that_wakes_passes_over_a_near_replica_that_is_behind_unless_there_is_no_other() -> Checked {
+fn a_stream_that_opens_on_demand_skips_a_near_replica_that_is_behind_unless_there_is_no_other() -> Checked {
     for (healed, expected) in [(true, "during"), (false, "before")] {
         let mut setup = three_regions();
         setup.interest = Interest::OnDemand { linger: 5000 };
@@ -180,15 +182,19 @@ fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() 
     cluster.world.start(FAR.leader)?;
     for _ in 0..400 {
         cluster.run_for(100 * MS)?;
-        let replica =
-            cluster.world.store(FAR.leader).and_then(|store| store.replica(SHARD)).expect("it runs");
+        let replica = cluster
+            .world
+            .store(FAR.leader)
+            .and_then(|store| store.replica(SHARD))
+            .expect("the node is running");
         let unapplied = replica.log_span().end - replica.applied().index;
         assert!(unapplied < 100, "{unapplied} entries wait in its memory");
     }
     cluster.await_healthy()
 }
 
-/// Raft is told of only part of what they acknowledge, which must not leave the window full for good.
+/// Raft is told of only a part of what a recovering voter acknowledges. That must not leave its window of
+/// appends full for ever.
 #[test]
 fn recovering_voters_are_sent_an_uncommitted_log_that_is_longer_than_the_window() -> Checked {
     let mut setup = three_regions();
@@ -197,8 +203,11 @@ fn recovering_voters_are_sent_an_uncommitted_log_that_is_longer_than_the_window(
     [NEAR.leader, FAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
     let client = cluster.connect(HOME.follower);
     for round in 0..90 {
-        let write =
-            cluster.model.registry.register(put(id, format!("{round:1000}")), false).expect("it is new");
+        let write = cluster
+            .model
+            .registry
+            .register(put(id, format!("{round:1000}")), false)
+            .expect("the write is new");
         cluster.send_write(client, write, None);
         cluster.run_for(9 * MS)?;
     }

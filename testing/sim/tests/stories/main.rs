@@ -1,5 +1,8 @@
-//! Stories on a simulated cluster. Besides what each one asserts, every reply and every replica is held
-//! against the true history all along.
+//! Stories: tests that take a simulated cluster through one fixed sequence of events.
+//!
+//! A story stages a race that random seeds would rarely or never find. Besides what the story itself asserts,
+//! every reply and every replica is checked against the true history throughout. A story whose last steps
+//! only let time pass relies on those checks.
 
 mod caches;
 mod damage;

@@ -1,6 +1,8 @@
-//! Races between a shard's log and the cluster's shape. Each lasts a moment in real life, so chance never finds it.
+//! Races between a shard's log and the cluster config. Each lasts only a moment in a real cluster, so random
+//! seeds never find it.
 //!
-//! There are two regions of three leaders. A shard's voters are all at its home, so a move replaces every one.
+//! There are two regions of three leaders. A shard's voters are all in its home region, so a move replaces
+//! every voter.
 
 use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::{Id, NodeId};
@@ -26,11 +28,11 @@ fn has_voters(cluster: &Cluster, node: NodeId, voters: [NodeId; 3]) -> bool {
 
 #[track_caller]
 fn wait_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> Checked {
-    assert!(cluster.run_until(30 * SECOND, condition)?, "the story has taken another turn");
+    assert!(cluster.run_until(30 * SECOND, condition)?, "the story did not reach the state that it needs");
     Ok(())
 }
 
-/// The operator walks away as soon as the shard is on its way, so no old replica is let go.
+/// Starts to move the shard. The operator stops as soon as the shard is moving, so no old replica is removed.
 fn begin_move(cluster: &mut Cluster) -> Checked {
     let mut operator = Operator::new(0, cluster);
     operator.edits = vec![Edit::Home(SHARD, 1)];
@@ -41,7 +43,7 @@ fn begin_move(cluster: &mut Cluster) -> Checked {
     Ok(())
 }
 
-fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
+fn finish_move_and_expect(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
     cluster.world.heal()?;
     reconfigure(cluster, &[], 30 * SECOND)?;
     cluster.await_healthy()?;
@@ -49,9 +51,11 @@ fn finish_and_find(cluster: &mut Cluster, id: Id, data: &str) -> Checked {
     cluster.audit()
 }
 
-/// Its log is as long as any old voter's, so they would elect it, and two groups would each commit entries.
+/// The slow voter's log is as long as any old voter's, so they would elect it, and two groups would each
+/// commit entries.
 #[test]
-fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in_the_old_group() -> Checked {
+fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign_in_the_old_group() -> Checked
+{
     for restarts in [false, true] {
         let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
         let slow_voter = 1;
@@ -82,18 +86,19 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_stand_in
         }
         save(&mut cluster, NEW_FOLLOWER, put(id, "written by the new group"))?;
         cluster.run_for(30 * SECOND)?;
-        finish_and_find(&mut cluster, id, "written by the new group")?;
+        finish_move_and_expect(&mut cluster, id, "written by the new group")?;
     }
     Ok(())
 }
 
-/// Otherwise it would lead the group back to the old voters, just as the operator lets their replicas go.
+/// Otherwise that primary would move the group back to the old voters, just as the operator removes their
+/// replicas.
 #[test]
-fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
+fn a_primary_that_has_not_learned_of_a_move_does_not_undo_it() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let unaware = 4;
     let aware = [5, 6];
-    // With the first shape of all, no leader would touch its group.
+    // While the cluster still has its first config, no primary would change its group's members.
     let any_change = add_node(cluster.world.topology(), 0, Role::Follower);
     reconfigure(&mut cluster, &[any_change], 3 * SECOND)?;
     cluster.world.withhold_configs(unaware);
@@ -120,17 +125,18 @@ fn a_leader_that_has_not_heard_of_a_move_does_not_undo_it() -> Checked {
 
     cluster.world.release_configs(unaware);
     aware.into_iter().for_each(|node| cluster.world.kill(node));
-    finish_and_find(&mut cluster, id, "saved")
+    finish_move_and_expect(&mut cluster, id, "saved")
 }
 
-/// The shape that let them go comes late, when a later one has made them voters again.
+/// The config that removed the voters arrives late, when a later config has already made them voters again.
 #[test]
-fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs() -> Checked {
+fn voters_do_not_delete_their_replicas_for_a_cluster_config_that_is_older_than_their_logs() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let leader = 0;
     let unaware = [1, 2];
-    // With the other shard at home too, it is the leader's replica that stays as the region's copy. And with the
-    // catalog abroad, shapes can be made without the other two.
+    // With the other shard's home here too, the first leader's replica is the one that stays as the region's
+    // copy. With the catalog's home in the other region, configs can be committed without the two unaware
+    // leaders.
     reconfigure(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 1)], 30 * SECOND)?;
     unaware.into_iter().for_each(|node| cluster.world.withhold_configs(node));
     reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
@@ -143,16 +149,17 @@ fn voters_do_not_delete_their_replicas_for_a_shape_that_is_older_than_their_logs
     unaware.into_iter().for_each(|node| cluster.world.release_configs(node));
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, NEW_FOLLOWER, put(id, "saved by the two"))?;
-    finish_and_find(&mut cluster, id, "saved by the two")
+    finish_move_and_expect(&mut cluster, id, "saved by the two")
 }
 
-/// The primary promotes them on what it last heard. The old voters still hold every entry, so nothing is lost.
+/// The primary promotes the new voters on the strength of their last reports. The old voters still hold every
+/// entry, so nothing is lost.
 #[test]
 fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_promoted() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let primary = 0;
     let wiped = [4, 5];
-    // Otherwise they would be a majority of the other shard's voters.
+    // Otherwise the wiped nodes would be a majority of the other shard's voters.
     reconfigure(&mut cluster, &[Edit::Home(1, 0)], 30 * SECOND)?;
     save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
     begin_move(&mut cluster)?;
@@ -161,5 +168,5 @@ fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_pr
     wait_until(&mut cluster, is_joint)?;
     wiped.into_iter().for_each(|node| cluster.world.swap_disk(node, Default::default()));
     cluster.run_for(5 * SECOND)?;
-    finish_and_find(&mut cluster, id, "saved")
+    finish_move_and_expect(&mut cluster, id, "saved")
 }

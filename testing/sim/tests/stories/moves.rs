@@ -1,4 +1,4 @@
-//! What a planned change costs readers: nothing, since no miss waits for another region.
+//! Planned moves and restarts cost readers nothing, because no miss waits for another region.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};
@@ -7,7 +7,7 @@ use liana_sim::{Checked, Cluster, MS, Micros, Operator, SECOND, add_node};
 
 use crate::fixtures::*;
 
-/// The nearest regions are 40 ms apart.
+/// A miss that is answered within this time stayed in its region, since the nearest regions are 40 ms apart.
 const LOCAL: Micros = 20 * MS;
 
 fn five_regions(copies: usize) -> Checked<Cluster> {
@@ -15,7 +15,7 @@ fn five_regions(copies: usize) -> Checked<Cluster> {
     Cluster::ready(Setup { spec, ..three_regions() })
 }
 
-/// Every follower misses on every shard, again and again, while writes keep the shards moving.
+/// Makes every follower miss on every shard again and again, while writes keep every shard's version rising.
 struct Readers {
     ids: Vec<Box<dyn Iterator<Item = Id>>>,
 }

@@ -1,3 +1,5 @@
+//! A replica reads the rows that an entry needs on another thread, before it applies the entry.
+
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::Latencies;
@@ -9,7 +11,7 @@ use crate::fixtures::*;
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
     let client = cluster.connect(HOME.follower);
     let write = cluster.model.registry.register(operation, false);
-    let command_id = cluster.send_write(client, write.expect("it is new"), None);
+    let command_id = cluster.send_write(client, write.expect("the write is new"), None);
     cluster.keep_reply(command_id)
 }
 

@@ -1,19 +1,23 @@
+//! The promises hold while shards move, and while leaders are replaced or restarted.
+
 use liana_model::cluster::{Edit, Role, Survive};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
 use crate::fixtures::*;
 
-/// The sleeper's two old comrades have deleted their replicas and begun new ones, which would agree to anything.
+/// The paused voter's two former peers have deleted their replicas and started empty ones, which in plain
+/// Raft would vote for any candidate.
 #[test]
-fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_group() -> Checked {
+fn a_voter_that_was_paused_throughout_a_move_and_the_move_back_cannot_revive_the_old_group() -> Checked {
     for restarts in [false, true] {
         let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
         let paused_voter = 0;
         let old_peers = [1, 2];
         let new_voters = [4, 5, 6];
         let follower = 7;
-        // With the other shard at home too, it is the sleeper's replica that will stay as the region's copy.
+        // With the other shard's home here too, the paused voter's replica is the one that stays as the
+        // region's copy.
         reconfigure(&mut cluster, &[Edit::Home(1, 0)], 20 * SECOND)?;
         cluster.world.isolate(&[paused_voter]);
         cluster.world.pause(paused_voter);
@@ -40,10 +44,12 @@ fn a_voter_that_slept_through_a_move_and_the_move_back_cannot_revive_the_old_gro
     Ok(())
 }
 
-/// Two empty replicas cannot elect the sleeper, because they know that they are rebuilding. A replica on an old disk does
-/// not know that, so only the shape's record of the arrival keeps the old group from electing a primary.
+/// Two empty replicas cannot elect the paused voter, because they know that they are rebuilding. A replica on
+/// an old disk does not know that. Only the log position at which the shard arrived, which the cluster config
+/// records, keeps the old group from electing a primary.
 #[test]
-fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_old_group() -> Checked {
+fn a_voter_that_was_paused_throughout_a_move_and_one_with_an_old_disk_cannot_revive_the_old_group() -> Checked
+{
     let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
     let paused_voter = 0;
     let restored = 1;
@@ -73,7 +79,7 @@ fn a_voter_that_slept_through_a_move_and_one_with_an_old_disk_cannot_revive_the_
     cluster.audit()
 }
 
-/// Were the new voter simply added first, its region would for a moment have two votes of four.
+/// If the new voter were simply added first, its region would for a moment have two votes of four.
 #[test]
 fn any_region_may_be_lost_at_any_moment_while_a_leader_is_replaced() -> Checked {
     for (lost, time) in (0..3).flat_map(|lost| (0..40).map(move |step| (lost, step * 250 * MS))) {

@@ -1,3 +1,6 @@
+//! An operator recovers a lost shard from one of its copies, and the new history keeps all that the copy
+//! held.
+
 use std::collections::BTreeSet;
 
 use liana_model::catalog::LinkType;
@@ -31,7 +34,7 @@ fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_wor
     save(&mut cluster, HOME.follower, put(id, "on the learner"))?;
     cluster.run_for(SECOND)?;
     cluster.world.block_packets(&[HOME.leader], &NEAR.nodes());
-    let write = cluster.model.registry.register(put(id, "lost"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(id, "lost"), false).expect("the write is new");
     cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
     cluster.run_for(5 * SECOND)?;
 
@@ -52,7 +55,7 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let old_disk = cluster.world.back_up(HOME.leader);
     cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
-    let write = cluster.model.registry.register(put(id, "lost"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(id, "lost"), false).expect("the write is new");
     cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
 
     cluster.world.set_clock(HOME.leader, 0);
@@ -67,7 +70,7 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
     Ok(())
 }
 
-/// A node that loses its manifest takes every area that has a row for a copy.
+/// A node that loses its manifest treats every copy prefix that has any row as a copy.
 #[test]
 fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Checked {
     for chosen in [NEAR.leader, FAR.leader] {
@@ -88,7 +91,7 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
         flip_bit_in_object(&mut cluster, NEAR.leader, id);
         assert_refuses(&mut cluster, id)?;
         let state = if chosen == FAR.leader { CopyState::Live } else { CopyState::Damaged };
-        let copy = find_copy(&cluster, chosen, SHARD, state).expect("it has that copy");
+        let copy = find_copy(&cluster, chosen, SHARD, state).expect("the node has that copy");
         cluster.recover(SHARD, (chosen, copy), &VOTERS)?;
         let history = |cluster: &Cluster| Some(cluster.world.store(FAR.leader)?.replica(SHARD)?.history());
         assert!(cluster.run_until(SECOND, |cluster| history(cluster) > Some(World::FIRST_HISTORY))?);
@@ -107,11 +110,11 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
     Ok(())
 }
 
-/// The voter that is left has the write in its log, but was never told of its commit.
+/// The remaining voter has the write in its log, but was never told that the write was committed.
 #[test]
 fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
-    let write = cluster.model.registry.register(put(id, "acknowledged"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(id, "acknowledged"), false).expect("the write is new");
     let client = cluster.connect(HOME.follower);
     let command_id = cluster.send_write(client, write, None);
     cluster.keep_reply(command_id);
@@ -145,7 +148,7 @@ fn a_lone_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> C
     Ok(())
 }
 
-/// The recovery's own check would find a second copy of the object, under a new id.
+/// If the log were applied again, the check in `Cluster::recover` would find the object twice, under two ids.
 #[test]
 fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Checked {
     let mut cluster = Cluster::ready(lone_server())?;
@@ -237,7 +240,7 @@ fn inverse_writes_arrive_in_both_directions_after_a_shard_has_lost_some() -> Che
 }
 
 #[test]
-fn a_follower_that_sleeps_through_a_recovery_does_not_keep_its_cache() -> Checked {
+fn a_follower_that_is_paused_throughout_a_recovery_does_not_keep_its_cache() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "unreadable");
@@ -246,7 +249,7 @@ fn a_follower_that_sleeps_through_a_recovery_does_not_keep_its_cache() -> Checke
 
     VOTERS.into_iter().for_each(|node| flip_bit_in_object(&mut cluster, node, id));
     cluster.run_for(5 * SECOND)?;
-    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Damaged).expect("it was set aside");
+    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Damaged).expect("the copy was quarantined");
     cluster.recover(SHARD, (HOME.leader, copy), &VOTERS)?;
     cluster.run_for(5 * SECOND)?;
 
@@ -266,7 +269,7 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
     flip_bit_in_object(&mut cluster, FAR.leader, id);
     assert_refuses(&mut cluster, id)?;
 
-    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Live).expect("it is intact");
+    let copy = find_copy(&cluster, HOME.leader, SHARD, CopyState::Live).expect("the copy is intact");
     cluster.recover(SHARD, (HOME.leader, copy), &VOTERS)?;
     cluster.run_for(10 * MS)?;
     let old_disk = back_up(&cluster, &[HOME.leader]);

@@ -1,6 +1,8 @@
+//! Seeds are reproducible, and the seeds that once found bugs still pass.
+
 use liana_sim::{Checked, simulate, simulate_damage};
 
-/// The tally holds a fingerprint of every packet's bytes and time.
+/// The totals include a fingerprint of every packet's bytes and time of arrival.
 #[test]
 fn a_seed_replays_exactly() -> Checked {
     for seed in 0..40 {
@@ -17,7 +19,8 @@ fn seeds_have_tickets_given_and_answered() -> Checked {
     Ok(())
 }
 
-/// The journal tells of each. A change to the simulator's traffic gives them other stories.
+/// `journal/bugs-found.md` describes these failures. Any change to the simulator's random draws gives the
+/// seeds different runs, which no longer reach the same bugs.
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {
     [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_131_148, 3_238_447]

@@ -1,4 +1,5 @@
-//! A replica that has restarted answers nothing until it has caught up, or a follower shows that its disk is not old.
+//! A replica that has restarted answers nothing until it has caught up, or until a follower confirms that its
+//! disk is not an old one.
 
 use liana_follower::Interest;
 use liana_model::Id;
@@ -8,7 +9,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-/// The far region has been down while "before" became "during".
+/// Kills the far region, and then changes an object from "before" to "during".
 fn far_region_down() -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
@@ -20,7 +21,7 @@ fn far_region_down() -> Checked<(Cluster, Id)> {
 }
 
 #[test]
-fn it_does_not_serve_the_old_copy_while_the_others_are_slow_to_speak() -> Checked {
+fn a_restarted_replica_does_not_serve_its_old_copy_while_the_other_voters_are_paused() -> Checked {
     let (mut cluster, id) = far_region_down()?;
     [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
     FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
@@ -37,7 +38,7 @@ fn it_does_not_serve_the_old_copy_while_the_others_are_slow_to_speak() -> Checke
 }
 
 #[test]
-fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
+fn a_restarted_region_that_is_cut_off_answers_nothing_however_many_reads_come() -> Checked {
     let (mut cluster, id) = far_region_down()?;
     cluster.world.isolate(&FAR.nodes());
     FAR.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
@@ -52,7 +53,8 @@ fn in_a_cut_it_answers_nothing_however_many_reads_come() -> Checked {
 }
 
 #[test]
-fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_come() -> Checked {
+fn a_follower_that_restarts_alone_in_a_network_partition_refuses_nothing_however_many_reads_come() -> Checked
+{
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, FAR.follower, put(id, "before"))?;
     cluster.world.isolate(&FAR.nodes());
@@ -69,7 +71,8 @@ fn a_follower_that_restarts_alone_in_a_cut_refuses_nothing_however_many_reads_co
 }
 
 #[test]
-fn a_leader_that_comes_back_in_a_cut_answers_from_its_own_disk_and_not_from_an_old_one() -> Checked {
+fn a_leader_that_comes_back_in_a_network_partition_answers_from_its_own_disk_and_not_from_an_old_one()
+-> Checked {
     let on_demand = Interest::OnDemand { linger: 5000 };
     for (interest, is_old) in
         [Interest::Everything, on_demand].into_iter().flat_map(|it| [(it, false), (it, true)])
@@ -101,7 +104,9 @@ fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checke
     let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
     let (mut cluster, id) =
         start_cluster(Setup { spec: ClusterSpec { shards: 3, ..spec }, ..three_regions() })?;
-    let [leader, restarted, _survivor] = cluster.world.region(2)[..] else { panic!("it has three nodes") };
+    let [leader, restarted, _survivor] = cluster.world.region(2)[..] else {
+        panic!("the region has three nodes")
+    };
     save(&mut cluster, restarted, put(id, "before"))?;
     cluster.run_for(SECOND)?;
 

@@ -1,4 +1,4 @@
-//! A region has two copies of each shard, and the one that a follower streams from is slow.
+//! A region has two copies of each shard, and the follower's source is slow.
 
 use liana_model::cluster::{ClusterSpec, Survive};
 use liana_model::command::{ObjectEdit, Operation};
@@ -10,12 +10,12 @@ use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 use crate::fixtures::{SHARD, data_or_error, get, put, save, start_cluster, three_regions};
 
 const HOME_FOLLOWER: NodeId = 2;
-/// The last region, whose follower is paired with its first leader for [`SHARD`].
+/// The nodes of the last region. Its follower prefers the first leader as its source for [`SHARD`].
 const PAIRED: NodeId = 6;
 const SECOND_COPY: NodeId = 7;
 const FOLLOWER: NodeId = 8;
 
-/// That many objects say "before". Neither the follower nor the leaders have them cached.
+/// Writes "before" to that many objects. Neither the follower nor the leaders have them cached.
 fn two_copies(objects: usize) -> Checked<(Cluster, Vec<Id>)> {
     let spec = ClusterSpec { copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
     let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
@@ -32,7 +32,7 @@ fn timed_read(cluster: &mut Cluster, id: Id) -> Checked<(String, Micros)> {
     Ok((answer, cluster.world.now() - began))
 }
 
-/// The leaders that have opened the shard's stream for the follower, since the last look.
+/// The leaders that have opened the shard's stream to the follower since the last call.
 fn new_sources(cluster: &mut Cluster) -> Vec<NodeId> {
     let opens = |message: &Message| {
         matches!(message, Message::Stream { shard: SHARD, event: StreamEvent::Opened { .. } })
@@ -87,7 +87,7 @@ fn a_second_copy_that_is_behind_the_follower_does_not_answer() -> Checked {
     let leaders: Vec<NodeId> = cluster.world.others(&[SECOND_COPY, FOLLOWER]);
     cluster.world.block_packets(&leaders, &[SECOND_COPY]);
     let client = cluster.connect(FOLLOWER);
-    let write = cluster.model.registry.register(put(ids[0], "during"), false).expect("its data is new");
+    let write = cluster.model.registry.register(put(ids[0], "during"), false).expect("the write is new");
     let write = cluster.send_write(client, write, None);
     assert_eq!(cluster.reply(write)?.code(), None);
 

@@ -1,3 +1,5 @@
+//! A snapshot comes from the nearest replica, and survives network partitions and restarts.
+
 use std::collections::BTreeSet;
 
 use liana_model::NodeId;
@@ -8,7 +10,8 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-/// The far leader has just returned, and needs a snapshot that takes about ten seconds. It is close to the near one.
+/// The far leader has just restarted, and needs a snapshot that takes about ten seconds. It is much closer to
+/// the near leader than to the primary.
 fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
     let mut setup = three_regions();
     setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
@@ -26,7 +29,7 @@ fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
     Ok(cluster)
 }
 
-/// The sender and the number of each chunk since the last look.
+/// The sender and the number of each chunk that has been delivered since the last call.
 fn chunks(cluster: &mut Cluster) -> Vec<(NodeId, u64)> {
     let chunk_in = |(from, _, message)| match message {
         Message::Group { shard: SHARD, message: GroupMessage::Snapshot(chunk) } => Some((from, chunk.number)),
@@ -40,7 +43,7 @@ fn senders(chunks: &[(NodeId, u64)]) -> BTreeSet<NodeId> {
 }
 
 #[test]
-fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_cut() -> Checked {
+fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_network_partition() -> Checked {
     let mut cluster = far_leader_needs_a_snapshot()?;
     cluster.run_for(5500 * MS)?;
     let before = chunks(&mut cluster);
@@ -91,7 +94,8 @@ fn a_snapshot_starts_again_if_either_end_restarts() -> Checked {
 
 /// Otherwise the replica would come back behind what it had reported, and its follower would take its disk for an old one.
 #[test]
-fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_a_cut() -> Checked {
+fn a_replica_that_loses_power_just_after_it_reports_a_snapshot_still_answers_in_a_network_partition()
+-> Checked {
     let mut cluster = far_leader_needs_a_snapshot()?;
     let id = cluster.ids_on(SHARD).nth(99).expect("ids do not run out");
     cluster.run_for(SECOND)?;

@@ -1,3 +1,5 @@
+//! A follower is sent only the changes that it has subscribed to.
+
 use liana_follower::{Interest, UnsubscribePolicy};
 use liana_model::Id;
 use liana_protocol::peer::{Message, StreamEvent};
@@ -20,8 +22,8 @@ fn is_sent_to_far_follower(cluster: &mut Cluster, id: Id, data: usize) -> Checke
 }
 
 #[test]
-fn a_follower_hears_of_an_item_only_while_it_is_read() -> Checked {
-    // With no room for single items, it is a whole slot that is held.
+fn a_follower_is_sent_an_item_s_changes_only_while_the_item_is_being_read() -> Checked {
+    // With no room for subscriptions to single items, the follower subscribes to a whole slot.
     for items_per_slot in [32, 0] {
         let unsubscribe_policy = UnsubscribePolicy { items_per_slot, grace: 500, few_followers: 0 };
         let (mut cluster, id) = start_cluster(Setup { unsubscribe_policy, ..three_regions() })?;
@@ -39,7 +41,7 @@ fn a_follower_hears_of_an_item_only_while_it_is_read() -> Checked {
 }
 
 #[test]
-fn in_a_region_that_is_cut_off_a_shard_wakes_at_once() -> Checked {
+fn in_a_region_that_is_cut_off_a_stream_opens_on_demand_at_once() -> Checked {
     let (mut cluster, id) =
         start_cluster(Setup { interest: Interest::OnDemand { linger: 5000 }, ..three_regions() })?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;

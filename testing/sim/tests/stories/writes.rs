@@ -1,3 +1,5 @@
+//! Writes take effect once and in order, through retries, failovers and overload.
+
 use liana_model::command::{LinkEdit, Operation, Outcome, Refusal};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
@@ -6,14 +8,16 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
-/// Keys are dropped an era of seven minutes at a time, so this one is written just before an era ends.
+/// `ONCE` keys are dropped in batches that each cover seven minutes, so this key is written just before such
+/// a period ends.
 #[test]
 fn a_retry_takes_effect_once_after_five_minutes_a_failover_and_a_jump_of_every_clock() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.run_for(415 * SECOND)?;
     let add =
         cluster.model.registry.register(Operation::Add { kind: "post".into(), data: "once".into() }, true);
-    let send = |cluster: &mut Cluster, client| cluster.send_write(client, add.expect("it is new"), None);
+    let send =
+        |cluster: &mut Cluster, client| cluster.send_write(client, add.expect("the write is new"), None);
     let first = cluster.call(HOME.follower, send)?;
 
     cluster.world.kill(HOME.leader);
@@ -30,12 +34,13 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     let (mut cluster, id) = start_cluster(three_regions())?;
     let client = cluster.connect(FAR.follower);
     let send = |cluster: &mut Cluster, data: &str| {
-        let write = cluster.model.registry.register(put(id, data), false).expect("it is new");
+        let write = cluster.model.registry.register(put(id, data), false).expect("the write is new");
         let command_id = cluster.send_write(client, write, None);
         cluster.keep_reply(command_id)
     };
 
-    // The first write fills the link to home, so the second is refused. The third leaves before that is known.
+    // The first write fills the connection to the primary, so the second is refused. The third is sent before
+    // the follower knows of that refusal.
     cluster.world.congest(FAR.leader, Some(0));
     cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
     cluster.world.pause(FAR.leader);
@@ -54,7 +59,7 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     Ok(())
 }
 
-/// Sends a write that [`SHARD`] orders, and that the shard homed in [`FAR`] must mirror.
+/// Sends a write that [`SHARD`] orders, and whose inverse is on the shard whose home is [`FAR`].
 fn unfriend(cluster: &mut Cluster) -> CommandId {
     unfriend_from(cluster, cluster.ids_on(SHARD).next().unwrap())
 }
@@ -69,12 +74,12 @@ fn unfriend_from(cluster: &mut Cluster, id1: Id) -> CommandId {
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
     let client = cluster.connect(NEAR.follower);
     let write = cluster.model.registry.register(operation, false);
-    let command_id = cluster.send_write(client, write.expect("it is new"), None);
+    let command_id = cluster.send_write(client, write.expect("the write is new"), None);
     cluster.keep_reply(command_id)
 }
 
 #[test]
-fn a_write_that_waits_for_its_mirror_outlasts_a_handover_and_holds_up_no_other() -> Checked {
+fn a_write_that_waits_for_its_inverse_outlasts_a_handover_and_holds_up_no_other() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.pause(FAR.leader);
     let slow = unfriend(&mut cluster);
@@ -89,7 +94,8 @@ fn a_write_that_waits_for_its_mirror_outlasts_a_handover_and_holds_up_no_other()
 }
 
 #[test]
-fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failover() -> Checked {
+fn a_write_outlasts_its_follower_s_move_to_a_nearer_replica_and_a_failover_of_its_inverse_s_shard() -> Checked
+{
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.world.block_packets(&[NEAR.leader], &[NEAR.follower]);
     cluster.run_for(4 * SECOND)?;
@@ -102,7 +108,7 @@ fn a_write_outlasts_its_followers_move_to_a_nearer_replica_and_its_mirrors_failo
 }
 
 #[test]
-fn a_write_is_given_up_as_soon_as_its_relay_loses_the_leader() -> Checked {
+fn a_write_is_given_up_as_soon_as_the_leader_that_forwarded_it_loses_the_primary() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.world.pause(HOME.leader);
     let write = send(&mut cluster, put(id, "stranded"));
@@ -119,7 +125,7 @@ fn two_shards_keep_no_backlog_between_their_inverse_writes_and_read_none_back() 
         assert_eq!(cluster.reply(write)?.code(), None);
         cluster.run_for(SECOND)?;
 
-        let store = cluster.world.store(HOME.leader).expect("it is running");
+        let store = cluster.world.store(HOME.leader).expect("the node is running");
         assert!(store.replicas().all(|replica| replica.outbox_backlogs().is_empty()));
         assert!(store.iter().all(|store| store.blocking_reads() == 0));
     }
@@ -149,7 +155,7 @@ fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_late
     let client = cluster.connect(HOME.follower);
     let ids = cluster.ids_on(SHARD).take(12_000);
     let send = |id| {
-        let write = cluster.model.registry.register(put(id, "x"), false).expect("it is new");
+        let write = cluster.model.registry.register(put(id, "x"), false).expect("the write is new");
         let command_id = cluster.send_write(client, write, None);
         cluster.keep_reply(command_id)
     };

@@ -1,19 +1,20 @@
-//! Makes commands from the protocol's grammar, and spoils them word by word.
+//! Generates commands from templates of the protocol's grammar, and mutates them word by word.
 
 use liana_model::cluster::{Edit, NodeSpec, Topology};
 use liana_model::token::Token;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::bytes::{damage, number, pick};
+use crate::mutation::{mutate_bytes, number, pick};
 
 pub type Words = Vec<Vec<u8>>;
 
-/// The types that [`word`] names, but for one that stays undefined.
-pub const TYPES: &[u8] = b"LINK.DEFINE a\nLINK.DEFINE b\nLINK.DEFINE f INVERSE f\nLINK.DEFINE l INVERSE m\n";
+/// Defines the link types that [`word`] draws.
+pub const DEFINE_TYPES: &[u8] =
+    b"LINK.DEFINE a\nLINK.DEFINE b\nLINK.DEFINE f INVERSE f\nLINK.DEFINE l INVERSE m\n";
 
-/// Words in lower case stand for something; see [`word`].
-pub const DATA: &[&str] = &[
+/// Templates of commands. A word in lower case is a placeholder, which [`command`] or [`word`] fills in.
+pub const GRAPH_COMMANDS: &[&str] = &[
     "OBJ.GET id read",
     "LINK.COUNT id type read",
     "LINK.RANGE id type n n read",
@@ -34,7 +35,7 @@ pub const DATA: &[&str] = &[
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
 ];
-pub const OTHERS: &[&str] = &[
+pub const OTHER_COMMANDS: &[&str] = &[
     "LINK.DEFINE name",
     "LINK.DEFINE name INVERSE type",
     "LINK.TYPES",
@@ -60,16 +61,16 @@ pub const OTHERS: &[&str] = &[
     "COMMAND INFO read",
     "LOCATE id",
     "CONFIG.GET",
-    "CONFIG.SET shape",
+    "CONFIG.SET config",
     "SHARD.ARRIVED n n",
     "SHARD.READVIEW n",
     "OUTBOX.DRAIN n n",
     "SHARD.RESERVE n id",
     "SHARD.REPLICAS n",
-    "SHARD.SCAN n pin cursor",
-    "SHARD.SCAN n pin cursor REPLICA r0-leader-1 DIGEST",
+    "SHARD.SCAN n view cursor",
+    "SHARD.SCAN n view cursor REPLICA r0-leader-1 DIGEST",
 ];
-const ITEMS: &[&str] = &[
+const READ_ITEMS: &[&str] = &[
     "OBJ id",
     "COUNT id type",
     "RANGE id type n n",
@@ -77,21 +78,24 @@ const ITEMS: &[&str] = &[
     "PAGE id type n id n",
     "LINK id type id",
 ];
-const READ: &[&str] =
+const READ_OPTIONS: &[&str] =
     &["", "", "", "SESSION token", "MAXAGE n", "PRIORITY n", "FRESH", "FRESH MAXAGE n SESSION token"];
-const WRITE: &[&str] = &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
+const WRITE_OPTIONS: &[&str] =
+    &["", "", "SESSION token", "ONCE name", "PRIORITY n", "ONCE data SESSION token"];
 const JSON: &[&str] =
     &["{}", "null", "[1,2]", r#"{"a":1e400}"#, r#"{"a":{"b":null},"a":2}"#, r#"{"\ud800":1}"#];
 
-pub fn command(random: &mut SmallRng, forms: &[&str], topology: &Topology) -> Words {
+/// Draws one of the templates, and fills in its placeholders.
+pub fn command(random: &mut SmallRng, templates: &[&str], topology: &Topology) -> Words {
     let mut words = Words::new();
-    for part in pick(random, forms).split_whitespace() {
+    for part in pick(random, templates).split_whitespace() {
         match part {
-            "read" => words.extend(command(random, READ, topology)),
-            "write" => words.extend(command(random, WRITE, topology)),
+            "read" => words.extend(command(random, READ_OPTIONS, topology)),
+            "write" => words.extend(command(random, WRITE_OPTIONS, topology)),
             "items" => {
                 let most = if random.random_ratio(1, 200) { 1100 } else { 8 };
-                (0..random.random_range(1..most)).for_each(|_| words.extend(command(random, ITEMS, topology)))
+                (0..random.random_range(1..most))
+                    .for_each(|_| words.extend(command(random, READ_ITEMS, topology)))
             }
             _ => words.push(word(random, part, topology)),
         }
@@ -106,8 +110,8 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "type" if random.random_ratio(1, 50) => "undefined".into(),
         "type" => pick(random, &["a", "b", "f", "l", "m"]).into(),
         "name" => format!("n{}", random.random_range(0..5)),
-        "shape" => return next_shape(random, topology),
-        "pin" => random.random_range(0..60).to_string(),
+        "config" => return next_config(random, topology),
+        "view" => random.random_range(0..60).to_string(),
         "cursor" if random.random() => "0".into(),
         "cursor" => [(); 4].map(|()| number(random).to_string()).join(":"),
         "token" => forged_token(random).encode(topology),
@@ -123,8 +127,8 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
     text.into_bytes()
 }
 
-/// With a node more or less, and perhaps with nonsense in its placement.
-fn next_shape(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
+/// Draws a cluster config with a node added or replaced, and sometimes with nonsense in its numbers.
+fn next_config(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
     let like = pick(random, topology.nodes());
     let own = |address: Option<String>| address.map(|_| "new:1".into());
     let new = NodeSpec {
@@ -136,18 +140,19 @@ fn next_shape(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
     };
     let edits = [Edit::Add(new), Edit::Remove(random.random_range(0..topology.nodes().len()) as u16)];
     let edited = topology.edited(&edits[..random.random_range(1..3)]).ok().flatten();
-    let mut shape = edited.as_ref().unwrap_or(topology).encode();
+    let mut config = edited.as_ref().unwrap_or(topology).encode();
     for _ in 0..random.random_range(0..3) {
-        let numbers: Vec<_> = (1..shape.len())
-            .filter(|&at| shape[at].is_ascii_digit() && b":[,".contains(&shape[at - 1]))
+        let numbers: Vec<_> = (1..config.len())
+            .filter(|&at| config[at].is_ascii_digit() && b":[,".contains(&config[at - 1]))
             .collect();
         let at = pick(random, &numbers);
-        shape.splice(at..=at, number(random).to_string().into_bytes());
+        config.splice(at..=at, number(random).to_string().into_bytes());
     }
-    shape
+    config
 }
 
-/// Anyone can make one with the right checksum, for shards and versions that never were.
+/// Draws a token for shards and versions that may never have existed. Anyone can give a token the right
+/// checksum.
 pub fn forged_token(random: &mut SmallRng) -> Token {
     let mut token = Token::default();
     let most = pick(random, &[3, 3, 3, 80]);
@@ -155,18 +160,21 @@ pub fn forged_token(random: &mut SmallRng) -> Token {
     token
 }
 
-pub fn spoil(random: &mut SmallRng, words: &mut Words, topology: &Topology) {
-    let (at, other) = (random.random_range(0..words.len()), random.random_range(0..words.len()));
+/// Drops, swaps, repeats or replaces words, or mutates the bytes of one word.
+pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topology) {
+    let at = random.random_range(0..words.len());
+    let other = random.random_range(0..words.len());
     match random.random_range(0..6) {
         0 => words.truncate(at + 1),
         1 if words.len() > 1 => _ = words.remove(at),
         2 => words.swap(at, other),
         3 => words.insert(at, words[other].clone()),
-        4 => _ = words.splice(at..=at, command(random, DATA, topology).into_iter().skip(1)),
-        _ => damage(random, &mut words[at]),
+        4 => _ = words.splice(at..=at, command(random, GRAPH_COMMANDS, topology).into_iter().skip(1)),
+        _ => mutate_bytes(random, &mut words[at]),
     }
 }
 
+/// Encodes the words as a well-formed RESP array.
 pub fn frame(words: &Words) -> Vec<u8> {
     let mut bytes = format!("*{}\r\n", words.len()).into_bytes();
     for word in words {

@@ -1,4 +1,5 @@
-//! Commands, through a session, a follower and a leader.
+//! Sends mutated commands through a session, a follower and a leader. Every command must get one well-formed
+//! reply.
 
 use liana_follower::Terms;
 use liana_model::cluster::Survive;
@@ -6,26 +7,27 @@ use liana_protocol::resp::{Access, User, Users};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::bytes::{damage, pick};
-use crate::commands::{DATA, OTHERS, command, frame, spoil};
-use crate::rig::Rig;
-use crate::watch::Round;
+use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, command, frame, mutate_command};
+use crate::harness::Harness;
+use crate::mutation::{mutate_bytes, pick};
+use crate::runner::Round;
 
 /// The five seconds within which every command is answered.
 const TICKS_TO_ANSWER: u64 = 5000 / liana_store::TICK;
 
-/// A longer command from one who has not logged in ends the connection.
-const STRANGERS_LIMIT: usize = 16 << 10;
+/// A longer command from a client that has not logged in ends the connection.
+const UNAUTHENTICATED_LIMIT: usize = 16 << 10;
 
-pub fn play(random: &mut SmallRng, round: &mut Round) {
-    let mut rig = Rig::new(Survive::Nothing, false);
+pub fn run_round(random: &mut SmallRng, round: &mut Round) {
+    let mut harness = Harness::new(Survive::Nothing, false);
     while !round.is_over() {
-        // Commands with sound framing, and then perhaps one without, which may end the connection.
-        let (sound, mut sent) = (random.random_range(0..12), 0);
-        while sent < sound && !round.is_over() {
-            let bytes = spoiled_command(random, &rig);
-            let is_last = rig.session.is_stranger() && bytes.len() > STRANGERS_LIMIT;
-            round.input(|| feed(random, &mut rig, &bytes));
+        // Send some well-framed commands, and then perhaps a badly framed one, which may end the connection.
+        let well_framed = random.random_range(0..12);
+        let mut sent = 0;
+        while sent < well_framed && !round.is_over() {
+            let bytes = mutated_command(random, &harness);
+            let is_last = harness.session.is_stranger() && bytes.len() > UNAUTHENTICATED_LIMIT;
+            round.input(|| send_input(random, &mut harness, &bytes));
             sent += 1;
             if is_last {
                 break;
@@ -33,60 +35,68 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
         }
         let broken = random.random() && !round.is_over();
         if broken {
-            let mut bytes = spoiled_command(random, &rig);
-            bytes.retain(|&byte| sound != 0 || !b"*$\r".contains(&byte));
-            (0..random.random_range(1..4)).for_each(|_| damage(random, &mut bytes));
-            round.input(|| feed(random, &mut rig, &bytes));
+            let mut bytes = mutated_command(random, &harness);
+            // As a connection's first command, it loses its framing altogether and so is read as inline commands.
+            bytes.retain(|&byte| well_framed != 0 || !b"*$\r".contains(&byte));
+            (0..random.random_range(1..4)).for_each(|_| mutate_bytes(random, &mut bytes));
+            round.input(|| send_input(random, &mut harness, &bytes));
         }
-        let replies = hang_up(&mut rig);
+        let replies = disconnect(&mut harness);
         assert!(replies == sent || (broken && replies > sent), "{sent} commands got {replies} replies");
-        rig.reconnect(if random.random_ratio(1, 5) { with_passwords() } else { Terms::default() });
+        harness.reconnect(if random.random_ratio(1, 5) { with_passwords() } else { Terms::default() });
     }
 }
 
-/// The passwords are among the names that commands are made of, so some connections do get in.
+/// Requires a login. The passwords are among the names that commands use, so some connections do log in.
 fn with_passwords() -> Terms {
     let all =
         (0..).zip(Access::ALL).map(|(n, role)| User::new(role.as_str(), role, &format!("n{n}"))).collect();
     Terms { users: Some(Users { all }), ..Terms::default() }
 }
 
-fn spoiled_command(random: &mut SmallRng, rig: &Rig) -> Vec<u8> {
-    let forms = pick(random, &[DATA, DATA, DATA, OTHERS]);
-    let mut words = command(random, forms, &rig.topology);
-    (0..pick(random, &[0, 0, 1, 1, 3])).for_each(|_| spoil(random, &mut words, &rig.topology));
+fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Vec<u8> {
+    let templates = pick(random, &[GRAPH_COMMANDS, GRAPH_COMMANDS, GRAPH_COMMANDS, OTHER_COMMANDS]);
+    let mut words = command(random, templates, &harness.topology);
+    (0..pick(random, &[0, 0, 1, 1, 3])).for_each(|_| mutate_command(random, &mut words, &harness.topology));
     frame(&words)
 }
 
 /// Sends the bytes in two pieces. Returns false if they were answered at once with `ERR`.
-fn feed(random: &mut SmallRng, rig: &mut Rig, bytes: &[u8]) -> bool {
-    let (before, (head, tail)) = (rig.replies.len(), bytes.split_at(random.random_range(0..=bytes.len())));
-    rig.send(head);
-    rig.send(tail);
-    !rig.replies[before..].starts_with(b"-ERR")
+fn send_input(random: &mut SmallRng, harness: &mut Harness, bytes: &[u8]) -> bool {
+    let before = harness.replies.len();
+    let (head, tail) = bytes.split_at(random.random_range(0..=bytes.len()));
+    harness.send(head);
+    harness.send(tail);
+    !harness.replies[before..].starts_with(b"-ERR")
 }
 
-/// Returns how many replies the connection got, each of which must be well formed.
-fn hang_up(rig: &mut Rig) -> usize {
-    rig.session.end_input();
+/// Ends the client's input, and returns how many replies it got. Each reply must be well formed.
+fn disconnect(harness: &mut Harness) -> usize {
+    harness.session.end_input();
     for _ in 0..TICKS_TO_ANSWER {
-        if !rig.session.is_finished() {
-            rig.tick();
+        if !harness.session.is_finished() {
+            harness.tick();
         }
     }
-    assert!(rig.session.is_finished(), "a command was not answered within five seconds");
-    let (mut rest, mut count) = (&rig.replies[..], 0);
+    assert!(harness.session.is_finished(), "a command was not answered within five seconds");
+    let mut rest = &harness.replies[..];
+    let mut count = 0;
     while !rest.is_empty() {
         // A push answers a ticket, whose command has been counted.
-        count += usize::from(!rest.starts_with(b">"));
+        if !rest.starts_with(b">") {
+            count += 1;
+        }
         rest = after_reply(rest).unwrap_or_else(|| panic!("a malformed reply: {}", rest.escape_ascii()));
     }
     count
 }
 
+/// Returns the bytes after the first reply, or `None` if that reply is malformed. This is stricter than the
+/// product's decoder, which accepts any push and a carriage return inside a line.
 fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
     let end = bytes.iter().position(|byte| b"\r\n".contains(byte))?;
-    let (line, rest) = (str::from_utf8(&bytes[..end]).ok()?, bytes[end..].strip_prefix(b"\r\n")?);
+    let line = str::from_utf8(&bytes[..end]).ok()?;
+    let rest = bytes[end..].strip_prefix(b"\r\n")?;
     let after = |count: usize| (0..count).try_fold(rest, |rest, _| after_reply(rest));
     match line.split_at_checked(1)? {
         ("+" | "-", _) | ("_", "") | ("$", "-1") => Some(rest),

@@ -1,4 +1,4 @@
-//! Each target plays one round.
+//! The fuzz targets. Each has a `run_round` function, which runs one round.
 
 pub mod clients;
 pub mod peers;

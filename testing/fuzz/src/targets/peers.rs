@@ -1,8 +1,8 @@
-//! Messages between nodes, handed to three leaders and a follower that are at work.
+//! Injects mutated peer messages into a working cluster of three leaders and a follower.
 //!
-//! Most are real messages of the same cluster with a few numbers changed, so that they carry terms,
-//! indexes and versions that the receiver nearly believes. A node that believes a lie may give wrong
-//! answers afterwards; that is what certificates are for. But it must not fall over.
+//! Most are real messages of the same cluster with a few numbers changed, so that they carry terms, indexes
+//! and versions which the receiver finds plausible. A node that believes a forged message may give wrong
+//! answers afterwards, and certificates are the defence against that. But the node must not panic or hang.
 
 use std::collections::BTreeMap;
 
@@ -13,34 +13,35 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use crate::bytes::{damage, number, pick};
-use crate::commands::{DATA, OTHERS, command, frame};
-use crate::rig::Rig;
-use crate::watch::Round;
+use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, command, frame};
+use crate::harness::Harness;
+use crate::mutation::{mutate_bytes, number, pick};
+use crate::runner::Round;
 
-/// Sender, receiver and body.
+/// A message's sender, its receiver and its encoded body.
 type Sample = (NodeId, NodeId, Vec<u8>);
 
-/// The latest few messages of each kind, so that a rare kind is spoiled as often as a common one.
+/// The latest few messages of each kind, so that a rare kind is mutated as often as a common one.
 #[derive(Default)]
 struct Samples(BTreeMap<Vec<u8>, Vec<Sample>>);
 
-pub fn play(random: &mut SmallRng, round: &mut Round) {
-    let (mut rig, mut samples) = (Rig::new(Survive::Node, true), Samples::default());
-    (0..40).for_each(|_| work(random, &mut rig));
-    rig.wipe(random.random_range(0..3));
-    (0..random.random_range(0..12)).for_each(|_| rig.tick());
-    greet(random, &rig);
+pub fn run_round(random: &mut SmallRng, round: &mut Round) {
+    let mut harness = Harness::new(Survive::Node, true);
+    let mut samples = Samples::default();
+    (0..40).for_each(|_| do_normal_work(random, &mut harness));
+    harness.wipe(random.random_range(0..3));
+    (0..random.random_range(0..12)).for_each(|_| harness.tick());
+    check_mutated_handshake(random, &harness);
     while !round.is_over() {
-        samples.gather(&mut rig);
+        samples.collect_from(&mut harness);
         let (mut from, mut to, mut body) = samples.draw(random);
         if random.random_ratio(1, 4) {
-            to = random.random_range(0..rig.nodes());
-            from = (to + random.random_range(1..rig.nodes())) % rig.nodes();
+            to = random.random_range(0..harness.nodes());
+            from = (to + random.random_range(1..harness.nodes())) % harness.nodes();
         }
         match random.random_range(0..10) {
-            0 => body = invent(random),
-            1 => damage(random, &mut body),
+            0 => body = random_message(random),
+            1 => mutate_bytes(random, &mut body),
             _ => {}
         }
         (0..random.random_range(0..3)).for_each(|_| change_a_number(random, &mut body));
@@ -48,38 +49,41 @@ pub fn play(random: &mut SmallRng, round: &mut Round) {
         let bytes = [&length.to_le_bytes()[..], &body].concat();
         round.input(|| {
             let Ok(Some(message)) = peer::decode(&mut &bytes[..]) else { return false };
-            rig.deliver(from, to, ConnectionEvent::Message(message));
-            // Several messages may meet in one turn.
+            harness.deliver(from, to, ConnectionEvent::Message(message));
+            // Half the time the nodes do not run yet, so that several forged messages arrive in one
+            // iteration.
             if random.random() {
-                work(random, &mut rig);
+                do_normal_work(random, &mut harness);
             }
             true
         });
     }
-    (0..30).for_each(|_| rig.tick());
+    (0..30).for_each(|_| harness.tick());
 }
 
-fn work(random: &mut SmallRng, rig: &mut Rig) {
-    let forms = pick(random, &[DATA, DATA, DATA, OTHERS]);
+fn do_normal_work(random: &mut SmallRng, harness: &mut Harness) {
+    let templates = pick(random, &[GRAPH_COMMANDS, GRAPH_COMMANDS, GRAPH_COMMANDS, OTHER_COMMANDS]);
     match random.random_range(0..4) {
-        0 => rig.tick(),
-        1 => rig.settle(),
-        _ => rig.send(&frame(&command(random, forms, &rig.topology))),
+        0 => harness.tick(),
+        1 => harness.run_until_idle(),
+        _ => harness.send(&frame(&command(random, templates, &harness.topology))),
     }
-    rig.replies.clear();
+    harness.replies.clear();
 }
 
-fn greet(random: &mut SmallRng, rig: &Rig) {
-    let mut line = Hello::new(&rig.topology, 0).line(&rig.topology, 1).into_bytes();
-    damage(random, &mut line);
-    assert_ne!(Hello::new(&rig.topology, 1).check(&rig.topology, &line), Ok(1));
+/// No mutated handshake may make a node believe that it is talking to itself.
+fn check_mutated_handshake(random: &mut SmallRng, harness: &Harness) {
+    let mut line = Hello::new(&harness.topology, 0).line(&harness.topology, 1).into_bytes();
+    mutate_bytes(random, &mut line);
+    assert_ne!(Hello::new(&harness.topology, 1).check(&harness.topology, &line), Ok(1));
 }
 
 impl Samples {
-    fn gather(&mut self, rig: &mut Rig) {
-        for (from, to, message) in rig.tap.replace(Vec::new()).into_iter().flatten() {
+    fn collect_from(&mut self, harness: &mut Harness) {
+        for (from, to, message) in harness.captured.replace(Vec::new()).into_iter().flatten() {
             let body = postcard::to_stdvec(&message).unwrap();
-            // The tags of the message, and of the variants within it. The shard comes between.
+            // A kind is the enum tag of the message, and the tags of the variants within it. The shard's byte
+            // is skipped.
             let kind = match message {
                 Message::Group { message: peer::raft::GroupMessage::Raft(_), .. } => {
                     vec![body[0], 0, body[3]]
@@ -99,8 +103,8 @@ impl Samples {
     }
 }
 
-/// Every tag, length and number in a message is a varint, so random varints soon make a message.
-fn invent(random: &mut SmallRng) -> Vec<u8> {
+/// Every tag, length and number in a message is a varint, so random varints soon decode as a message.
+fn random_message(random: &mut SmallRng) -> Vec<u8> {
     loop {
         let mut body = vec![random.random_range(0..24)];
         (0..40).for_each(|_| body.extend(varint(number(random))));
@@ -110,6 +114,7 @@ fn invent(random: &mut SmallRng) -> Vec<u8> {
     }
 }
 
+/// Replaces one varint with a nearby number, or with a random one.
 fn change_a_number(random: &mut SmallRng, body: &mut Vec<u8>) {
     let reach = body.len().min(pick(random, &[16, 64, 1024]));
     let Some(at) = (0..reach).filter(|&at| at == 0 || body[at - 1] < 0x80).choose(random) else { return };

@@ -1,4 +1,5 @@
-//! Leaders, a follower and one client in memory, on perfect links and disks. Only the input is bad.
+//! Leaders, a follower and one client, in memory. The network and the disks are perfect, and only the input
+//! is bad.
 
 use std::sync::Arc;
 
@@ -11,11 +12,12 @@ use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 use liana_store::WorkerAssignment;
 use liana_store::engine::{self, MemoryEngine};
 
-use crate::commands::TYPES;
+use crate::commands::DEFINE_TYPES;
 
-/// Nodes that are still talking after this many turns, with no time passing, will never stop.
-const MAX_TURNS: usize = 5000;
-/// Small, so that evictions, truncations and snapshots all happen within a round.
+/// Nodes that still have work after this many iterations, with no time passing, are taken to be in an endless
+/// loop.
+const MAX_ITERATIONS: usize = 5000;
+/// The caches and the logs are small, so that evictions, truncations and snapshots all happen within a round.
 const CACHE_BYTES: usize = 256 << 10;
 
 struct LeaderNode {
@@ -30,29 +32,31 @@ struct FollowerNode {
     partitions: Vec<Partition>,
 }
 
-pub struct Rig {
+/// A cluster of one region, in which time passes only when [`Harness::tick`] is called.
+pub struct Harness {
     pub topology: Arc<Topology>,
     leaders: Vec<LeaderNode>,
     follower: FollowerNode,
     desk: Desk,
     client: ClientId,
     pub session: Session,
-    /// What the client has been sent.
+    /// The bytes that the client has been sent.
     pub replies: Vec<u8>,
-    /// If set, gathers each message with its sender and receiver.
-    pub tap: Option<Vec<(NodeId, NodeId, Message)>>,
-    /// Names sessions and starts of leaders.
+    /// If this is set, it collects each message between nodes, as `(sender, receiver, message)`.
+    pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
+    /// The last number that was used as a client's id or as a restarted leader's nonce.
     serial: u64,
 }
 
-impl Rig {
-    /// Returns once the link types are defined. The follower's id comes after the leaders'.
-    pub fn new(survive: Survive, tap: bool) -> Rig {
+impl Harness {
+    /// Starts a cluster, and defines the link types. The follower's node id comes after those of the leaders.
+    pub fn new(survive: Survive, captures_messages: bool) -> Harness {
         let spec =
             ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, survive.leaders_needed(1), 1, survive) };
-        let (topology, now) = (Arc::new(Topology::new(spec).unwrap()), Now { steady: 0, wall_us: 1 << 50 });
+        let topology = Arc::new(Topology::new(spec).unwrap());
+        let now = Now { steady: 0, wall_us: 1 << 50 };
         let last = topology.nodes().len() as NodeId - 1;
-        let mut rig = Rig {
+        let mut harness = Harness {
             leaders: (0..last).map(|me| open(&topology, me, me.into())).collect(),
             follower: start_follower(&topology, last, now),
             topology,
@@ -60,35 +64,38 @@ impl Rig {
             client: 0,
             session: Session::new(0),
             replies: Vec::new(),
-            tap: tap.then(Vec::new),
+            captured: if captures_messages { Some(Vec::new()) } else { None },
             serial: last.into(),
         };
-        rig.desk.now = now;
-        for leader in &mut rig.leaders {
+        harness.desk.now = now;
+        for leader in &mut harness.leaders {
             operator::bootstrap(&mut Vec::from_iter(&mut leader.workers), HistoryId(2)).unwrap().unwrap();
         }
-        (0..last).for_each(|leader| rig.relink(leader));
-        while !rig.follower.shared.is_ready() {
-            rig.tick();
+        (0..last).for_each(|leader| harness.reconnect_peers(leader));
+        while !harness.follower.shared.is_ready() {
+            harness.tick();
         }
-        rig.send(TYPES);
-        assert_eq!(std::mem::take(&mut rig.replies), b"+OK\r\n".repeat(4));
-        rig
+        harness.send(DEFINE_TYPES);
+        assert_eq!(std::mem::take(&mut harness.replies), b"+OK\r\n".repeat(4));
+        harness
     }
 
     pub fn nodes(&self) -> NodeId {
         self.leaders.len() as NodeId + 1
     }
 
+    /// Replaces the client's connection with a new one.
     pub fn reconnect(&mut self, terms: Terms) {
         self.serial += 1;
-        (self.client, self.session, self.replies) =
-            (self.serial, Session::on_terms(self.serial, terms.into()), Vec::new());
+        self.client = self.serial;
+        self.session = Session::on_terms(self.serial, terms.into());
+        self.replies = Vec::new();
     }
 
+    /// Sends the client's bytes, and runs the nodes until they are idle.
     pub fn send(&mut self, bytes: &[u8]) {
         self.session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.desk);
-        self.settle();
+        self.run_until_idle();
     }
 
     /// Lets [`liana_store::TICK`] pass.
@@ -100,7 +107,7 @@ impl Rig {
             .flat_map(|leader| &mut leader.workers)
             .for_each(|worker| worker.tick(self.desk.now));
         self.follower.partitions.iter_mut().for_each(|partition| partition.tick(self.desk.now));
-        self.settle();
+        self.run_until_idle();
     }
 
     pub fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
@@ -110,35 +117,43 @@ impl Rig {
         }
     }
 
-    /// Starts a leader again with an empty disk, as an operator would after a lie has stopped it.
+    /// Restarts a leader with an empty disk, as an operator would after a forged message has stopped it.
     pub fn wipe(&mut self, leader: NodeId) {
         self.serial += 1;
         self.leaders[usize::from(leader)] = open(&self.topology, leader, self.serial);
-        self.relink(leader);
+        self.reconnect_peers(leader);
     }
 
-    /// Takes turns until there is nothing left to do.
-    pub fn settle(&mut self) {
-        assert!((0..MAX_TURNS).any(|_| !self.take_turn()), "the nodes never fall silent");
+    /// Runs iterations until no node has anything left to do.
+    pub fn run_until_idle(&mut self) {
+        assert!((0..MAX_ITERATIONS).any(|_| !self.iterate()), "the nodes never become idle");
     }
 
-    fn take_turn(&mut self) -> bool {
+    /// Runs one iteration of every node. Returns whether any node has more to do.
+    fn iterate(&mut self) -> bool {
         let mut busy = self.serve_client();
         for from in 0..self.nodes() {
             if let Some(leader) = self.leaders.get_mut(usize::from(from)) {
-                busy |= take_turn(leader, self.desk.now).map_err(|_| self.wipe(from)).unwrap_or(true);
+                match iterate_leader(leader, self.desk.now) {
+                    Ok(has_more) => busy |= has_more,
+                    Err(_) => {
+                        self.wipe(from);
+                        busy = true;
+                    }
+                }
             }
-            for to in self.links(from).take_unsent() {
+            for to in self.connections(from).take_unsent() {
                 busy = true;
-                self.carry(from, to);
+                self.transfer(from, to);
             }
         }
         busy
     }
 
     fn serve_client(&mut self) -> bool {
-        let Rig { follower: FollowerNode { shared, dispatcher, partitions }, desk, session, client, .. } =
-            self;
+        let Harness {
+            follower: FollowerNode { shared, dispatcher, partitions }, desk, session, client, ..
+        } = self;
         let now = desk.now;
         for (number, partition) in partitions.iter_mut().enumerate() {
             partition.handle(dispatcher.mux.inputs(number).drain(..), now);
@@ -163,17 +178,20 @@ impl Rig {
             || session.sendable().next().is_some()
     }
 
-    fn carry(&mut self, from: NodeId, to: NodeId) {
-        let bytes = self.links(from).pending(to).to_vec();
-        self.links(from).consume(to, bytes.len());
+    /// Delivers the messages that one node has queued for another.
+    fn transfer(&mut self, from: NodeId, to: NodeId) {
+        let bytes = self.connections(from).pending(to).to_vec();
+        self.connections(from).consume(to, bytes.len());
         let mut rest = &bytes[..];
         while let Some(message) = peer::decode(&mut rest).expect("a node's own messages decode") {
-            self.tap.iter_mut().for_each(|tap| tap.push((from, to, message.clone())));
+            if let Some(captured) = &mut self.captured {
+                captured.push((from, to, message.clone()));
+            }
             self.deliver(from, to, ConnectionEvent::Message(message));
         }
     }
 
-    fn relink(&mut self, node: NodeId) {
+    fn reconnect_peers(&mut self, node: NodeId) {
         for peer in (0..self.nodes()).filter(|&peer| peer != node) {
             self.deliver(node, peer, ConnectionEvent::Down);
             self.deliver(node, peer, ConnectionEvent::Up);
@@ -181,7 +199,7 @@ impl Rig {
         }
     }
 
-    fn links(&mut self, node: NodeId) -> &mut Connections {
+    fn connections(&mut self, node: NodeId) -> &mut Connections {
         self.leaders
             .get_mut(usize::from(node))
             .map_or(self.follower.dispatcher.mux.connections(), |leader| leader.dispatcher.mux.connections())
@@ -205,7 +223,8 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         store,
     };
     let disk = Arc::new(MemoryEngine::default());
-    let (assignment, mut workers) = (WorkerAssignment::from_table(&[0, 1, 0]), Vec::new());
+    let assignment = WorkerAssignment::from_table(&[0, 1, 0]);
+    let mut workers = Vec::new();
     for shards in assignment.sets() {
         let nonce = nonce.wrapping_add((shards.worker() as u64) << 32);
         workers.push(Leader::open(disk.clone(), topology.clone(), (me, shards), nonce, settings).unwrap());
@@ -214,7 +233,10 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
 }
 
 /// Returns whether the leader has more to do.
-fn take_turn(LeaderNode { dispatcher, workers, disk }: &mut LeaderNode, now: Now) -> engine::Result<bool> {
+fn iterate_leader(
+    LeaderNode { dispatcher, workers, disk }: &mut LeaderNode,
+    now: Now,
+) -> engine::Result<bool> {
     for (number, worker) in workers.iter_mut().enumerate() {
         dispatcher.mux.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
         for batch in worker.flush(now)? {

@@ -1,4 +1,4 @@
-//! Damage that knows nothing of a format.
+//! Random values and mutations that know nothing of any format.
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -8,7 +8,7 @@ pub fn pick<T: Clone>(random: &mut SmallRng, choices: &[T]) -> T {
     choices.choose(random).expect("there is a choice").clone()
 }
 
-/// Most often small, and else at the edge of some width.
+/// Draws a number. Most are small, and the others are of any size or next to the limit of an integer type.
 pub fn number(random: &mut SmallRng) -> u64 {
     match random.random_range(0..8) {
         0..4 => random.random_range(0..4),
@@ -20,7 +20,8 @@ pub fn number(random: &mut SmallRng) -> u64 {
     }
 }
 
-pub fn damage(random: &mut SmallRng, bytes: &mut Vec<u8>) {
+/// Applies one random mutation: it truncates, deletes, repeats, inserts or overwrites a few bytes.
+pub fn mutate_bytes(random: &mut SmallRng, bytes: &mut Vec<u8>) {
     let at = random.random_range(0..=bytes.len());
     let end = random.random_range(at..=bytes.len().min(at + 16));
     match random.random_range(0..7) {

@@ -118,7 +118,7 @@ impl Clients {
         waiting.for_each(|sent| sent.must_succeed = None);
     }
 
-    /// Sends a read, and fixes what its reply must satisfy.
+    /// Sends a read, and records what its reply must satisfy.
     pub fn read(&mut self, client: ClientId, read: Read, world: &mut World, model: &Model) -> CommandId {
         let token = read.options.session.map(|user| self.observations.sessions[user].token().0);
         let words = read.words(token.as_deref());
@@ -284,7 +284,7 @@ impl Clients {
         {
             violated!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.command_id);
         }
-        self.kept_replies.entry(sent.command_id).and_modify(|kept_replies| *kept_replies = Some(reply));
+        self.kept_replies.entry(sent.command_id).and_modify(|kept| *kept = Some(reply));
         Ok(())
     }
 }

@@ -22,7 +22,8 @@ pub struct SentRead {
     /// Whether `min_versions` includes the connection's own earlier writes yet.
     knows_own_writes: bool,
     sent_at: Micros,
-    /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when it was sent.
+    /// The shards of which the region had only [unproven](World::has_only_unproven_replicas) replicas when
+    /// the read was sent.
     pub unproven: Vec<ShardId>,
 }
 
@@ -141,7 +142,7 @@ impl SentRead {
     }
 
     /// Whether each refusal is an `UNAVAILABLE` for an item that the connection had written or read at a
-    /// version which no replica in the region has reached. Promises 2 and 8 forbid an answer from select
+    /// version which no replica in the region has reached. Promises 2 and 8 forbid an answer from those
     /// replicas.
     pub fn is_refused_only_where_ahead(&self, reply: &Reply, follower: NodeId, world: &World) -> bool {
         let region = world.region(world.topology().region_of(follower));
@@ -168,7 +169,7 @@ impl SentRead {
                 None => check!(
                     world.has_heard_from_caught_up_replica(follower, shard),
                     Promise::CatchesUpFirst,
-                    "{follower} answered {key:?}, though no replica that has caught up has spoken to it"
+                    "{follower} answered {key:?}, though no replica that has caught up has reported to it"
                 ),
                 Some(code) => {
                     is_excused &= code == "UNAVAILABLE"

@@ -18,7 +18,7 @@ use crate::violation::{Checked, Promise, check};
 impl Model {
     /// Whether every inverse write has been applied, so that every link agrees with its inverse.
     pub fn outboxes_are_empty(&self) -> bool {
-        self.outbox.values().all(|outbox| outbox.done.max(outbox.excused) >= outbox.last)
+        self.outboxes.values().all(|outbox| outbox.done.max(outbox.excused) >= outbox.last)
     }
 
     /// Executes a write on the near shard, and puts its inverse in the outbox for the `far` shard, if it has
@@ -62,7 +62,7 @@ impl Model {
 
     pub(super) fn enqueue_inverse(&mut self, from: ShardId, to: ShardId, pending: Pending) {
         let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
-        self.outbox.entry((from, to)).or_default().issue(pending, last_sequence);
+        self.outboxes.entry((from, to)).or_default().issue(pending, last_sequence);
     }
 
     /// Executes a batch of inverse writes that the shard `to` has committed. They are numbered from `first`,
@@ -73,7 +73,7 @@ impl Model {
         (confirmed, first): (u64, u64),
         sent: Vec<InverseWrite>,
     ) -> Checked {
-        let outbox = self.outbox.entry((from, to)).or_default();
+        let outbox = self.outboxes.entry((from, to)).or_default();
         let base = outbox.base;
         check!(
             (first..).take(sent.len()).all(|number| number <= base || outbox.issued.contains_key(&number)),
@@ -97,7 +97,7 @@ impl Model {
             let version = self.next_version(to);
             if number <= base {
                 self.apply_logged(logged, version)?;
-            } else if let Some((write, named, edits)) = self.outbox[&(from, to)].issued[&number].clone() {
+            } else if let Some((write, named, edits)) = self.outboxes[&(from, to)].issued[&number].clone() {
                 let effect = self.registry.writes[write].effect.take();
                 let mut effect = effect.expect("a write with an inverse has taken effect");
                 self.apply_edits(&edits, named, version, &mut effect);

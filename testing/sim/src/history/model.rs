@@ -47,7 +47,7 @@ pub struct Model {
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<ShardCounters>,
     /// By source shard and destination shard.
-    pub(super) outbox: BTreeMap<(ShardId, ShardId), Outbox>,
+    pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -66,7 +66,7 @@ impl Model {
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
             topology,
-            outbox: BTreeMap::new(),
+            outboxes: BTreeMap::new(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,
@@ -94,7 +94,7 @@ impl Model {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
                 }
                 Command::TrimOutbox { to, through } => {
-                    self.outbox.entry((shard, to)).or_default().trim(through)
+                    self.outboxes.entry((shard, to)).or_default().trim(through)
                 }
                 _ => {}
             }
@@ -118,7 +118,7 @@ impl Model {
     pub(super) fn fork(&mut self, shard: ShardId, index: u64) {
         self.data_loss.forked.insert(shard, index);
         for to in self.topology.shards() {
-            self.outbox.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
+            self.outboxes.entry((shard, to)).or_default().restart(u64::MAX, u64::MAX);
         }
     }
 
@@ -145,7 +145,7 @@ impl Model {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
-                unreachable!("it changes no item")
+                unreachable!("`apply` skips the operations that change no item")
             }
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {

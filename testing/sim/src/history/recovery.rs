@@ -149,9 +149,9 @@ impl Model {
         let had_forked = self.data_loss.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {
             let OutboxBacklog { settled, issued } = replica.outbox_backlog(other);
-            self.outbox.entry((shard, other)).or_default().restart(settled, issued);
+            self.outboxes.entry((shard, other)).or_default().restart(settled, issued);
             let cursor = replica.outbox_cursor(reader, other).expect("a recovered shard is readable");
-            let incoming = self.outbox.entry((other, shard)).or_default();
+            let incoming = self.outboxes.entry((other, shard)).or_default();
             // The lost history may have applied these, in which case their source no longer has them.
             let may_be_lost = if had_forked { incoming.last } else { incoming.done };
             incoming.excused = incoming.excused.max(may_be_lost);

@@ -108,6 +108,7 @@ impl Traffic {
         if !cluster.clients.is_open(*client, &cluster.world) || self.random.one_in(50) {
             cluster.clients.disconnect(*client, &mut cluster.world);
             *client = cluster.connect(*follower);
+            // A third of the connections take tickets.
             if client.is_multiple_of(3) {
                 cluster.clients.enable_tickets(*client, &mut cluster.world);
             }
@@ -169,6 +170,6 @@ impl Traffic {
     }
 
     fn user(&mut self) -> Option<usize> {
-        self.random.one_in(2).then(|| self.random.in_range(..USERS as u64) as usize)
+        if self.random.one_in(2) { Some(self.random.in_range(..USERS as u64) as usize) } else { None }
     }
 }

@@ -16,7 +16,7 @@ pub struct Setup {
     pub workers: u64,
     /// The size of each follower's cache.
     pub follower_cache_bytes: usize,
-    /// How many bytes of answers a follower may be waiting for from its leaders.
+    /// How much work a follower gives a nearby leader at once.
     pub follower_window_bytes: usize,
     /// The size of the pages in which a follower asks for a long answer.
     pub follower_page_bytes: usize,

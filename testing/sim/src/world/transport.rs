@@ -183,7 +183,8 @@ impl Transport {
             .as_ref()
             .is_some_and(|endpoint| wins(endpoint) || is_later(endpoint))
         {
-            return self.post(connection, peer, Payload::Close, environment);
+            self.post(connection, peer, Payload::Close, environment);
+            return;
         }
         self.close(peer, environment);
         self.endpoints[usize::from(peer)] = Some(Endpoint::new(connection, false, environment.now()));

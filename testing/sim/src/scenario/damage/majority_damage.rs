@@ -38,9 +38,9 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     scenario.traffic.retries_disabled = true;
     scenario.cluster.clients.allow_failures();
 
-    let shard = if scenario.random.one_in(6) { begin_moves(scenario)? } else { None };
-    let shard = shard
-        .unwrap_or(scenario.random.pick(&scenario.cluster.world.topology().shards().collect::<Vec<_>>()));
+    let moving_shard = if scenario.random.one_in(6) { begin_moves(scenario)? } else { None };
+    let any_shard = scenario.random.pick(&scenario.cluster.world.topology().shards().collect::<Vec<_>>());
+    let shard = moving_shard.unwrap_or(any_shard);
     let damages = draw_damages(shard, scenario);
     let away = cut_off_some(&damages, scenario)?;
     apply_damage(shard, &damages, &backups, scenario)?;
@@ -148,7 +148,9 @@ fn apply_damage(
             continue;
         }
         for _ in 0..random.pick(&[1, 1, 3]) {
-            draw_block_in(shard, node, world, random).into_iter().for_each(|block| world.damage(node, block));
+            if let Some(block) = draw_block_in(shard, node, world, random) {
+                world.damage(node, block);
+            }
         }
         if !random.one_in(4) {
             world.scrub(node);

@@ -16,8 +16,8 @@ use crate::time::{MS, Micros, SECOND};
 use crate::violation::Checked;
 use crate::world::BadBlock;
 
-/// A replica counts as damaged for at least this long, because a snapshot that it is receiving may have been
-/// hit.
+/// A replica counts as damaged for at least this long, in case the damage hit a snapshot that it is
+/// receiving.
 const MIN_REPAIR_TIME: Micros = 2 * SECOND;
 
 /// Background activity that damages, backs up and scrubs the leaders' disks.

@@ -50,16 +50,16 @@ pub fn recover_lost_shards(
         }
         heal_except(&away, scenario)?;
         scenario.run_for(REJOIN_WITHIN)?;
-        let ordered =
+        let recovered =
             std::mem::replace(&mut lost, scenario.cluster.lost_shards(&scenario.cluster.world.others(&away)));
-        let again = lost.iter().find(|shard| ordered.contains(shard));
+        let again = lost.iter().find(|shard| recovered.contains(shard));
         check!(
             had_faults || again.is_none(),
             Promise::NoSilentLoss,
             "shard {again:?} is lost despite a recovery"
         );
         if !had_faults {
-            ordered.into_iter().try_for_each(|shard| check_writable(shard, &away, scenario))?;
+            recovered.into_iter().try_for_each(|shard| check_writable(shard, &away, scenario))?;
         }
     }
     check_recovered(scenario)?;

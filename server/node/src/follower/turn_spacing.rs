@@ -2,7 +2,7 @@
 //!
 //! A thread that sleeps between packets wakes with cold caches, and a wake-up then costs as much as a dozen hits. Turns
 //! grow by themselves only when the thread is saturated, so at half its capacity a tenth of its CPU goes to waking.
-//! Pacer slows a client that waits for its replies. So it applies only where the [coalescer](super::coalescer) would
+//! Spacing slows a client that waits for its replies. So it applies only where the [coalescer](super::coalescer) would
 //! hold packets for clients with tickets, and only above a rate that spacing can therefore never push them below.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,11 +1,11 @@
-//! The machine's clocks.
+//! The machine's steady clock and wall clock. The logic in `core/` never reads a clock, and is given the time instead.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use liana_model::{Millis, Now};
 
-/// A loop that holds something back, such as a hot item's changes, sleeps no longer than this.
+/// The longest sleep of an event loop that has deferred some work, such as sending a hot item's changes.
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
 pub fn now() -> Now {
@@ -14,12 +14,12 @@ pub fn now() -> Now {
     Now { steady: START.elapsed().as_millis() as Millis, wall_us: wall.as_micros() as u64 }
 }
 
-/// When a sleep that begins now would end, by the steady clock.
+/// Returns the time on the steady clock at which a sleep that begins now would end.
 pub fn after(timeout: Duration) -> Millis {
     now().steady.saturating_add(timeout.as_millis().try_into().unwrap_or(Millis::MAX))
 }
 
-/// Fires once a period. Ticks that were missed, as in a pause, are not made up.
+/// Fires once in each period. Ticks that were missed, as when the process was paused, are skipped.
 pub struct Ticker {
     period: Millis,
     next: Millis,
@@ -30,6 +30,7 @@ impl Ticker {
         Ticker { period, next: 0 }
     }
 
+    /// Returns whether a tick is due, and if so schedules the next.
     pub fn fires(&mut self, now: Now) -> bool {
         let due = now.steady >= self.next;
         if due {
@@ -38,7 +39,7 @@ impl Ticker {
         due
     }
 
-    /// How long a loop may sleep.
+    /// Returns how long an event loop may sleep before the next tick. A loop that is `busy` must not sleep.
     pub fn timeout(&self, busy: bool) -> Duration {
         Duration::from_millis(if busy { 0 } else { self.next.saturating_sub(now().steady) })
     }

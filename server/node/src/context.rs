@@ -1,4 +1,4 @@
-//! What a node was asked to be.
+//! The options with which a process was started, and the state that its threads share.
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -15,58 +15,64 @@ use crate::descriptors::ConnectionLimits;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 
+/// The settings of `liana serve`, after its defaults have been applied.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// The data folder.
     pub data: PathBuf,
-    /// For a follower's cache, or for a leader's caches and buffers.
+    /// The bytes for a follower's cache, or for a leader's caches and buffers.
     pub memory: usize,
-    /// A follower's threads. A very low file limit allows fewer.
+    /// The number of a follower's threads. A very low file limit reduces it.
     pub threads: usize,
-    /// The most threads among which a leader divides its shards.
+    /// The maximum number of threads among which a leader divides its shards.
     pub workers: usize,
-    /// The most bytes a second that a leader reads to check its tables.
+    /// The maximum bytes a second that a leader reads to check its tables for damage.
     pub scrub_rate: u64,
-    /// The limits on the Raft log that a leader keeps for peers that lack it. The size defaults to what suits the disk.
+    /// How long a leader keeps Raft log entries for a replica that lacks them.
     pub log_age: Duration,
+    /// How many bytes of such entries a leader keeps. `None` derives the limit from the size of the disk.
     pub log_bytes: Option<usize>,
-    /// The most bytes a second that a leader sends in snapshots.
+    /// The maximum bytes a second that a leader sends in snapshots.
     pub snapshot_rate: usize,
-    /// Listen on this address, whatever hosts the cluster file names.
+    /// The address to listen on, in place of the hosts that the cluster file names.
     pub bind: Option<IpAddr>,
-    /// Vote at once, without first catching up.
+    /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
-    /// With it, every connection has TLS, and every client a password.
+    /// The node's keys. With them, every connection has TLS and every client needs a password.
     pub identity: Option<Arc<Identity>>,
-    /// Listen beyond loopback without an identity.
+    /// Whether the node may listen beyond loopback without keys.
     pub insecure: bool,
+    /// The limits on a follower's clients.
     pub limits: ClientLimits,
 }
 
-/// What a follower's clients may cost it.
+/// Bounds the connections and the memory that clients can take from a follower.
 #[derive(Clone, Copy, Debug)]
 pub struct ClientLimits {
-    /// The number of clients that the operator asked for. The file limit may allow fewer.
+    /// The maximum number of connections that the operator asked for. The file limit may allow fewer.
     pub clients: usize,
-    /// In bytes, as are the next two.
+    /// The maximum bytes in one command.
     pub request: usize,
-    /// Unsent, on one connection.
+    /// The maximum bytes of unsent replies on one connection.
     pub replies: usize,
-    /// For all connections together.
+    /// The maximum bytes of commands and replies on all connections together.
     pub memory: usize,
+    /// How long a connection may be idle before the follower closes it.
     pub idle: Duration,
 }
 
-/// All that the threads of one tier share.
+/// What the threads of one tier share. The two tiers of a standalone server have different values of `me`.
 #[derive(Clone)]
 pub struct NodeContext {
-    /// The shape that the node started with.
+    /// The cluster config with which the node started. Later configs arrive through the tier's logic.
     pub topology: Arc<Topology>,
     pub me: NodeId,
-    /// The process holds every tier, and bootstraps itself in an empty folder.
+    /// Whether the process runs both tiers, and bootstraps itself in an empty folder.
     pub is_standalone: bool,
     pub options: Options,
     pub connection_limits: ConnectionLimits,
     pub metrics: Arc<Metrics>,
+    /// Tells every thread to end now. A graceful shutdown sets it last.
     pub stop: Arc<AtomicBool>,
     pub lifecycle: Arc<Lifecycle>,
     pub admin: Arc<AdminChannel>,

@@ -1,4 +1,5 @@
-//! The node's HTTP address. Every node says how it is doing, and a follower serves the graph and the console.
+//! The node's HTTP server. Every node serves its metrics, probes and reports, and a follower also serves the graph
+//! and the console.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -17,34 +18,36 @@ use crate::context::NodeContext;
 use crate::follower::Door;
 use crate::reporter::Reporter;
 
-/// A loop that has not turned for this long is worth a restart.
-const HUNG: Millis = 30_000;
+/// A tier that has published no report for this long fails the liveness probe, so that it is restarted.
+const HUNG_AFTER: Millis = 30_000;
 
 type Node = State<Arc<Reporter>>;
 
-/// `door` leads to the process's follower, if it holds one.
+/// Serves until the listener fails. `acceptor` opens connections to the process's follower, if the process has one.
 pub async fn serve(
     listener: TcpListener,
     context: &NodeContext,
-    door: Option<Arc<Door>>,
+    acceptor: Option<Arc<Door>>,
 ) -> std::io::Result<()> {
     let address = context.topology.node(context.me).http.clone();
-    let site = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };
-    let connect = door.map(|door| Box::new(move || door.connect()) as FollowerConnector);
+    let endpoint = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };
+    let connect = acceptor.map(|acceptor| Box::new(move || acceptor.connect()) as FollowerConnector);
     let reporter = Reporter::start(context.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
     let has_leader = context.topology.node(context.me).role == Role::Leader;
-    let own = reports.with_state(reporter.clone()).merge(admin::routes(context.admin.clone(), has_leader));
-    let pass = context.options.identity.as_ref().map(|identity| identity.credentials()).unwrap_or_default();
-    let guarded = liana_http::router(site, own, connect, pass);
-    // These name no item, so any page may ask for them.
-    let life = context.lifecycle.clone();
-    let plain = Router::new()
+    let node_routes =
+        reports.with_state(reporter.clone()).merge(admin::routes(context.admin.clone(), has_leader));
+    let credentials =
+        context.options.identity.as_ref().map(|identity| identity.credentials()).unwrap_or_default();
+    let guarded = liana_http::router(endpoint, node_routes, connect, credentials);
+    // The probes and the metrics reveal no item, so they need no protection from other web pages.
+    let lifecycle = context.lifecycle.clone();
+    let probes = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
-        .route("/serving", get(move |node| serving(node, life.is_leaving())))
+        .route("/serving", get(move |node| serving(node, lifecycle.is_leaving())))
         .route("/ready", get(ready));
-    let mut router = plain.with_state(reporter).merge(guarded);
+    let mut router = probes.with_state(reporter).merge(guarded);
     if let Some(identity) = &context.options.identity {
         router = liana_http::require_login(router, identity.users.clone());
     }
@@ -55,24 +58,27 @@ async fn metrics(node: Node) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], node.metrics.render())
 }
 
+/// The liveness probe, which passes while every tier's event loop is running.
 async fn health(node: Node) -> impl IntoResponse {
-    verdict(node.metrics.reports.latest().all(|(_, report)| report.age_ms < HUNG), "healthy")
+    probe_response(node.metrics.reports.latest().all(|(_, report)| report.age_ms < HUNG_AFTER), "healthy")
 }
 
-/// For load balancers. Every follower stops being *ready* when any region is lost, and must go on serving.
+/// The probe for load balancers. They must not use `/ready`, because every follower stops being ready when any region
+/// is lost, and yet must go on serving.
 async fn serving(node: Node, leaving: bool) -> impl IntoResponse {
     let last = node.metrics.reports.latest().last();
-    verdict(!leaving && last.is_some_and(|(_, report)| report.is_serving()), "serving")
+    probe_response(!leaving && last.is_some_and(|(_, report)| report.is_serving()), "serving")
 }
 
+/// The readiness probe, which passes while every shard is current and has its primary in its home region.
 async fn ready(node: Node) -> impl IntoResponse {
-    verdict(node.metrics.is_ready(), "ready")
+    probe_response(node.metrics.is_ready(), "ready")
 }
 
-fn verdict(holds: bool, word: &str) -> (StatusCode, String) {
-    if holds {
-        (StatusCode::OK, format!("{word}\n"))
+fn probe_response(is_ok: bool, state: &str) -> (StatusCode, String) {
+    if is_ok {
+        (StatusCode::OK, format!("{state}\n"))
     } else {
-        (StatusCode::SERVICE_UNAVAILABLE, format!("not {word}\n"))
+        (StatusCode::SERVICE_UNAVAILABLE, format!("not {state}\n"))
     }
 }

@@ -1,18 +1,26 @@
-//! Runs the tiers' logic on real sockets, threads and disks. It decides nothing about the graph.
+//! Runs Liana's logic on real sockets, threads and disks.
+//!
+//! The crates under `core/` decide everything about the graph, and do no I/O: they take inputs and the time, and
+//! return outputs. This crate is the event loop around them. It reads sockets, calls the logic, and carries out the
+//! outputs. The simulator does the same job with a simulated network and disk.
+//!
+//! A process runs one *tier*, a leader or a follower ([`serve_node`]), or both ([`serve_standalone`]). Its main
+//! thread serves HTTP and waits for signals, and each tier has threads of its own. A module uses only those below it:
 //!
 //! ```text
-//! leader node                                         follower node
-//!   network thread: sockets, TLS, gossip, ticks         workers: clients, hits from all partitions,
-//!   workers: Raft, cache and streams of their shards      and one partition's streams, misses and writes
-//!   write threads: each worker's large batches          worker 0, the hub: also the links and gossip
-//!   sync thread: one fsync for all workers
-//!   reader threads: fills and prefetches
-//!   upkeep thread: compactions and flushes
-//!   supervisor: reports, orders and stopping
-//! main thread: HTTP and signals                       main thread: HTTP and signals
+//! serve                     checks the flags, opens the ports, starts the tiers and stops them
+//! http, reporter            /metrics, the probes, and the reports behind `liana status`
+//! leader, follower          the threads of each tier; start with the essay in each mod.rs
+//! net                       sockets, TLS, and the connections between nodes
+//! context                   the options and the state that all threads share
+//! admin, lifecycle          an operator's orders; new cluster configs and graceful shutdown
+//! disk                      the data folder, RocksDB, and the repair of damage
+//! metrics                   Prometheus metrics, and each tier's latest report
+//! memory, descriptors       how the memory and the file limit are divided
+//! clock, pacing, slow_steps time
 //! ```
-//!
-//! A leader that has only one worker runs it on the network thread.
+
+#![warn(missing_docs)]
 
 mod admin;
 mod clock;

@@ -1,4 +1,8 @@
-//! What the tiers and the main thread tell each other about the node's place in the cluster, and its leaving.
+//! What the tiers and the main thread tell each other about new cluster configs and about shutting down.
+//!
+//! A graceful shutdown has two phases. While the node is *leaving*, its leader hands its primaries over and its
+//! follower answers the commands that it has received. When both have finished, or the grace period is over, the main
+//! thread sets the *stop* flag, and every thread ends.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,63 +16,68 @@ use tokio::sync::watch;
 use crate::disk::DataFolder;
 use crate::metrics::Metrics;
 
-/// Every command is answered within this.
-const GRACE: Duration = Duration::from_secs(5);
-const GLANCE: Duration = Duration::from_millis(20);
+/// A follower answers every command within this time.
+const GRACE_PERIOD: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Lifecycle {
-    shape: watch::Sender<Arc<Topology>>,
+    /// The newest cluster config that any tier has adopted.
+    config: watch::Sender<Arc<Topology>>,
     leaving: AtomicBool,
-    /// The node has a leader, which is not ready to stop.
+    /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
 }
 
 impl Lifecycle {
-    pub fn new(shape: Arc<Topology>) -> Lifecycle {
-        Lifecycle { shape: watch::Sender::new(shape), leaving: false.into(), leader_is_busy: false.into() }
+    pub fn new(config: Arc<Topology>) -> Lifecycle {
+        Lifecycle { config: watch::Sender::new(config), leaving: false.into(), leader_is_busy: false.into() }
     }
 
-    pub fn observe_config(&self, shape: &Arc<Topology>) {
-        if shape.epoch() > self.shape.borrow().epoch() {
-            self.shape.send_replace(shape.clone());
+    /// Passes a config to the main thread, unless the main thread already has that epoch.
+    pub fn observe_config(&self, config: &Arc<Topology>) {
+        if config.epoch() > self.config.borrow().epoch() {
+            self.config.send_replace(config.clone());
         }
     }
 
-    pub fn note_leader(&self, has_parted: bool) {
-        self.leader_is_busy.store(!has_parted, Relaxed);
+    pub fn set_leader_ready_to_stop(&self, is_ready: bool) {
+        self.leader_is_busy.store(!is_ready, Relaxed);
     }
 
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Relaxed)
     }
 
-    /// Saves each new shape, so that the node's cluster file may grow old. Returns once one has removed the node.
-    pub async fn follow_shapes(&self, me: NodeId, folder: &DataFolder) {
-        let mut shapes = self.shape.subscribe();
-        let started_as = shapes.borrow().node(me).clone();
-        while shapes.changed().await.is_ok() {
-            let shape = shapes.borrow_and_update().clone();
-            tracing::info!(epoch = shape.epoch(), "the cluster has a new shape");
-            if let Err(error) = folder.save_shape(&shape) {
-                tracing::warn!("cannot save the shape: {error:#}");
+    /// Saves each new config in the data folder, so that the operator need not update the node's cluster file.
+    /// Returns once a config has removed this node.
+    pub async fn save_configs_until_removed(&self, me: NodeId, folder: &DataFolder) {
+        let mut configs = self.config.subscribe();
+        let started_as = configs.borrow().node(me).clone();
+        while configs.changed().await.is_ok() {
+            let config = configs.borrow_and_update().clone();
+            tracing::info!(epoch = config.epoch(), "the cluster has a new config");
+            if let Err(error) = folder.save_config(&config) {
+                tracing::warn!("cannot save the config: {error:#}");
             }
-            if *shape.node(me) != started_as {
+            if *config.node(me) != started_as {
                 tracing::warn!(
                     "this node has new addresses, and will not listen on them until it is restarted"
                 );
             }
-            if shape.is_removed(me) {
-                return tracing::info!("this node has been removed from the cluster");
+            if config.is_removed(me) {
+                tracing::info!("this node has been removed from the cluster");
+                return;
             }
         }
     }
 
-    /// Returns once the leader has handed over and the follower has answered its clients, or the time is up.
+    /// Begins a graceful shutdown. Returns once the leader has handed over its primaries and the follower has closed
+    /// its connections, or when the grace period is over.
     pub async fn leave(&self, metrics: &Metrics) {
         self.leaving.store(true, Relaxed);
         let began = Instant::now();
-        while began.elapsed() < GRACE {
-            tokio::time::sleep(GLANCE).await;
+        while began.elapsed() < GRACE_PERIOD {
+            tokio::time::sleep(POLL_INTERVAL).await;
             if !self.leader_is_busy.load(Relaxed) && metrics.client_connections.get() == 0 {
                 return;
             }
@@ -76,7 +85,7 @@ impl Lifecycle {
     }
 }
 
-/// SIGINT and SIGTERM, which mean the same.
+/// Listens for SIGINT and SIGTERM, either of which stops the node.
 pub struct StopSignals {
     interrupt: Signal,
     terminate: Signal,

@@ -1,16 +1,18 @@
 //! Finds how much memory the process may use, and divides a leader's `--memory` among its uses.
 //!
-//! A follower's setting is all for its cache. A leader's covers everything that grows with its data or its load: the
-//! cache of items, the buffer of recent changes, the writes in progress, and RocksDB's indexes, filters and write buffers. The indexes and
-//! filters grow with the store, and a get reads the disk two or three times once they do not fit. So they borrow what
-//! they need from the cache of items, which answers few misses when followers have caches of their own.
+//! A follower spends all of `--memory` on its cache. On a leader the setting covers everything that grows with the
+//! data or the load: the item cache, the replay buffer, the writes in progress, and RocksDB's indexes, Bloom filters
+//! and write buffers. The indexes and filters grow with the store, and once they no longer fit, a get reads the disk
+//! two or three times. They therefore borrow what they need from the item cache, which answers few misses anyway
+//! because followers have caches of their own.
 
 use std::fs::read_to_string;
 use std::path::Path;
 
 const MIB: usize = 1 << 20;
 
-/// The least of the machine's memory and the limits of the control groups that the process is in.
+/// Returns the bytes that the process may use: the machine's memory, or the limit of a control group if that is
+/// lower.
 pub fn available() -> usize {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
@@ -19,14 +21,16 @@ pub fn available() -> usize {
     limit.unwrap_or(usize::MAX).min(system.total_memory() as usize)
 }
 
-/// The default for what a follower's clients may hold. The least is room for one connection at its limits.
+/// Returns the default for `--client-memory`, given `--memory`. The lower bound leaves room for one connection at its
+/// limits.
 pub fn client_memory(setting: usize) -> usize {
     (setting / 4).clamp(128 * MIB, 512 * MIB).min(available() / 8)
 }
 
-/// A hit is mostly waiting for page tables and memory, so a follower's cache gains from huge pages. But they keep freed
-/// memory resident: a tenth more for a follower, and a third more for a small leader, which gains little. So a node has
-/// them only if it has a sizeable cache of a follower and plenty of room.
+/// Allows transparent huge pages only for a follower that has a sizeable cache and plenty of spare memory.
+///
+/// A cache hit mostly waits for page tables and memory, so huge pages make it faster. But they keep freed memory
+/// resident, which adds a tenth to a follower's memory and a third to that of a small leader.
 pub fn choose_page_size(is_follower: bool, setting: usize) {
     let is_wanted = is_follower && setting >= 64 * MIB && available() >= setting / 4 * 5 + 1024 * MIB;
     #[cfg(target_os = "linux")]
@@ -34,7 +38,8 @@ pub fn choose_page_size(is_follower: bool, setting: usize) {
     tracing::debug!(huge_pages = is_wanted, "chose the size of pages");
 }
 
-/// `sysinfo` looks only at the root group, and so misses a limit that systemd or an operator has set on a service.
+/// Returns the lowest memory limit among the process's control groups and their ancestors. `sysinfo` looks only at
+/// the root group, and so misses a limit that systemd or an operator has set on a service.
 fn control_group_limit(groups: &str, root: &Path) -> Option<usize> {
     let limit_of = |line: &str| {
         let (controller, group) = line.split_once(':')?.1.split_once(":/")?;
@@ -49,38 +54,43 @@ fn control_group_limit(groups: &str, root: &Path) -> Option<usize> {
     groups.lines().filter_map(limit_of).min()
 }
 
+/// The bytes that a leader gives to each use.
 #[derive(Clone, Copy, Debug)]
 pub struct LeaderBudget {
-    /// The store may borrow most of this.
+    /// The item cache. The store may borrow most of this.
     pub items: usize,
-    /// For recent changes, from which a follower resumes after a short gap.
+    /// The replay buffer, from which a follower resumes a broken stream.
     pub replay: usize,
-    /// For the writes that are undecided, and for those that are about to be applied with the rows that they need.
+    /// Writes that have been proposed to Raft and not yet committed.
     pub proposals: usize,
+    /// Committed writes that are about to be applied, with the rows that they need.
     pub prefetch: usize,
     pub store: StoreBudget,
 }
 
+/// The bytes that RocksDB may use.
 #[derive(Clone, Copy, Debug)]
 pub struct StoreBudget {
-    /// For indexes and filters, which take about 1% of the data's size, and for the most popular data blocks.
+    /// The block cache. It holds the indexes and filters, which take about 1% of the data's size, and the most
+    /// popular data blocks.
     pub blocks: usize,
-    /// How much more the indexes and filters may take, at the expense of the cache of items.
+    /// How much the block cache may grow, at the expense of the item cache.
     pub borrowable: usize,
     /// The size of one of the graph's write buffers. There are up to three.
     pub write_buffer: usize,
-    /// What the process's limit leaves over. A store that is larger than this is read with direct I/O.
+    /// The memory that is left for the kernel's page cache. A store that is larger than this is read with direct I/O.
     pub page_cache: usize,
 }
 
 impl LeaderBudget {
-    /// Every part has a least size, so a setting below 256 MiB is exceeded.
+    /// Divides `setting`. Every part has a minimum size, so the parts add up to more than a setting below 256 MiB.
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
         // A miss needs a second read of the disk if the indexes do not fit, so a small node serves them first.
         let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
         let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);
-        let (proposals, prefetch) = ((setting / 32).max(16 * MIB), (setting / 32).clamp(8 * MIB, 32 * MIB));
+        let proposals = (setting / 32).max(16 * MIB);
+        let prefetch = (setting / 32).clamp(8 * MIB, 32 * MIB);
         let items = setting
             .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch)
             .max(setting / 4);
@@ -109,7 +119,7 @@ mod tests {
     }
 
     #[test]
-    fn the_tightest_limit_of_the_processs_group_and_its_ancestors_counts() {
+    fn the_lowest_limit_of_a_control_group_and_its_ancestors_applies() {
         let root = tempfile::tempdir().unwrap();
         let set = |file: &str, limit: &str| {
             let path = root.path().join(file);

@@ -1,4 +1,5 @@
-//! Makes the node's reports from its metrics. It runs on the main thread, so no client waits for it.
+//! Completes the tiers' reports with traffic rates and hot items, for `liana status` and the console. It runs on the
+//! main thread, so no client waits for it.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
@@ -9,46 +10,48 @@ use liana_health::{HotItem, Report, Totals};
 use crate::clock;
 use crate::metrics::{Metrics, cpu_seconds, lock, resident_bytes};
 
-/// Rates are taken over about this many seconds.
-const WINDOW: usize = 3;
-const HOTTEST: usize = 32;
+/// Rates are averaged over about this many seconds.
+const RATE_WINDOW_SECONDS: usize = 3;
+const MAX_HOT_ITEMS: usize = 32;
 
 pub struct Reporter {
     pub metrics: Arc<Metrics>,
-    /// One for each of the last few seconds.
-    readings: Mutex<VecDeque<Totals>>,
+    /// The counters as they were at each of the last few seconds, oldest first.
+    samples: Mutex<VecDeque<Totals>>,
 }
 
 impl Reporter {
     pub fn start(metrics: Arc<Metrics>) -> Arc<Reporter> {
-        let reporter = Arc::new(Reporter { metrics, readings: Mutex::new([Totals::default()].into()) });
-        tokio::spawn(reporter.clone().keep_reading());
+        let reporter = Arc::new(Reporter { metrics, samples: Mutex::new([Totals::default()].into()) });
+        tokio::spawn(reporter.clone().sample_every_second());
         reporter
     }
 
-    /// One for each tier that has started. The last speaks for the whole process too.
+    /// Returns a report for each tier that has started. The last report also carries the figures for the whole
+    /// process.
     pub fn reports(&self) -> Vec<Report> {
-        let posted = self.metrics.reports.latest().map(|(_, report)| Report {
+        let published = self.metrics.reports.latest().map(|(_, report)| Report {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
             ..report
         });
-        let mut reports: Vec<_> = posted.collect();
+        let mut reports: Vec<_> = published.collect();
         if let Some(last) = reports.last_mut() {
-            let oldest = lock(&self.readings)[0];
-            (last.traffic, last.memory_bytes) = (self.totals().since(&oldest), resident_bytes());
+            let oldest = lock(&self.samples)[0];
+            last.traffic = self.totals().since(&oldest);
+            last.memory_bytes = resident_bytes();
             last.hot = self.hottest();
         }
         reports
     }
 
-    async fn keep_reading(self: Arc<Self>) {
+    async fn sample_every_second(self: Arc<Self>) {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let mut readings = lock(&self.readings);
-            readings.push_back(self.totals());
-            if readings.len() > WINDOW {
-                readings.pop_front();
+            let mut samples = lock(&self.samples);
+            samples.push_back(self.totals());
+            if samples.len() > RATE_WINDOW_SECONDS {
+                samples.pop_front();
             }
         }
     }
@@ -69,7 +72,7 @@ impl Reporter {
     }
 
     fn hottest(&self) -> Vec<HotItem> {
-        let hottest = lock(&self.metrics.requests.heat).hottest(clock::now().steady, HOTTEST);
+        let hottest = lock(&self.metrics.requests.read_samples).hottest(clock::now().steady, MAX_HOT_ITEMS);
         let types = lock(&self.metrics.requests.link_types);
         let named = hottest.into_iter().filter_map(|(key, reads_per_second)| {
             let list =

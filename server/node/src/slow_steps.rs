@@ -1,14 +1,15 @@
-//! Logs any one step that takes so long that renders wait for it. Percentiles hide a rare stall, and say nothing
-//! of where it was.
+//! Logs any single step that takes long enough to delay clients. Percentiles hide a rare stall, and do not say where
+//! it happened.
 
 use std::time::{Duration, Instant};
 
-/// Half of what a whole render may take.
-const HOLDS_UP_READS: Duration = Duration::from_millis(50);
-/// A sync holds up only writes, until followers take the silence for a failure.
-const HOLDS_UP_WRITES: Duration = Duration::from_millis(500);
+/// The limit for a step that reads wait for. It is half of a render's deadline.
+const LIMIT_FOR_READS: Duration = Duration::from_millis(50);
+/// The limit for a step that only writes wait for, such as a sync. After a longer stall, followers may take the
+/// leader for failed.
+const LIMIT_FOR_WRITES: Duration = Duration::from_millis(500);
 
-/// Times a step, from now until it is dropped.
+/// Times a step until the timer is dropped, and logs a warning if the step exceeded its limit.
 pub struct SlowStepTimer {
     step: &'static str,
     limit: Duration,
@@ -17,11 +18,11 @@ pub struct SlowStepTimer {
 
 impl SlowStepTimer {
     pub fn for_reads(step: &'static str) -> SlowStepTimer {
-        SlowStepTimer { step, limit: HOLDS_UP_READS, began: Instant::now() }
+        SlowStepTimer { step, limit: LIMIT_FOR_READS, began: Instant::now() }
     }
 
     pub fn for_writes(step: &'static str) -> SlowStepTimer {
-        SlowStepTimer { step, limit: HOLDS_UP_WRITES, began: Instant::now() }
+        SlowStepTimer { step, limit: LIMIT_FOR_WRITES, began: Instant::now() }
     }
 }
 

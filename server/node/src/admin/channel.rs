@@ -1,4 +1,4 @@
-//! Carries an operator's requests from the main thread to the tiers' loops.
+//! Carries an operator's requests from the main thread to the leader's supervisor.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -9,9 +9,10 @@ use tokio::sync::oneshot;
 
 use crate::metrics::lock;
 
-/// Requests that the leader's loop has not yet taken. More are refused.
+/// The maximum number of requests that wait for the supervisor. Further requests are refused.
 const CAPACITY: usize = 16;
 
+/// A request, with the channel for its reply.
 pub enum Request {
     Inventory(oneshot::Sender<Inventory>),
     Order(Order, oneshot::Sender<Outcome>),
@@ -24,7 +25,7 @@ pub struct Unanswered;
 pub struct AdminChannel {
     sender: Sender<Request>,
     receiver: Receiver<Request>,
-    /// A follower takes no orders, so it only posts its inventory now and then.
+    /// A follower takes no orders, so it publishes its inventory periodically instead of answering requests.
     follower: Mutex<Option<Inventory>>,
 }
 
@@ -42,7 +43,7 @@ impl AdminChannel {
         self.ask(|reply| Request::Order(order, reply)).await
     }
 
-    /// For the leader's supervisor.
+    /// Waits up to `timeout` for a request. Only the leader's supervisor calls this.
     pub fn next_request(&self, timeout: Duration) -> Option<Request> {
         self.receiver.recv_timeout(timeout).ok()
     }

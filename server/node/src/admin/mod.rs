@@ -1,16 +1,19 @@
 //! The node's side of `liana bootstrap` and `liana recover`.
 //!
+//! Both commands first fetch each node's *inventory*, which lists the copies on its disk, and then send *orders* to
+//! leaders: start a history, recover a shard from a copy, or discard a copy.
+//!
 //! ```text
-//! HTTP (admin role) ─► routes ─┬─► channel ─► the leader's loop, which answers an order after its sync
-//! a lone server's first start ─┘
+//! HTTP (admin role) ─► routes ─────────┬─► channel ─► the leader's supervisor, which answers after a sync
+//! a standalone server's auto_bootstrap ┘
 //! ```
 
+mod auto_bootstrap;
 mod channel;
-mod first_start;
 mod notices;
 mod routes;
 
+pub use auto_bootstrap::bootstrap_if_new;
 pub use channel::{AdminChannel, Request};
-pub use first_start::bootstrap_if_new;
-pub use notices::announce_losses;
+pub use notices::log_needed_actions;
 pub use routes::routes;

@@ -1,4 +1,4 @@
-//! The HTTP routes for inventories and orders. The guard and the login stand in front of them.
+//! The HTTP routes for inventories and orders. The caller wraps them in the origin check and the login.
 
 use std::sync::Arc;
 

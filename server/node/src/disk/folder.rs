@@ -35,7 +35,7 @@ pub struct DataFolder {
 }
 
 impl DataFolder {
-    pub fn cluster_of(path: &Path) -> Option<String> {
+    pub fn cluster_id(path: &Path) -> Option<String> {
         Identity::read(path).map(|identity| identity.cluster)
     }
 
@@ -95,12 +95,12 @@ impl DataFolder {
 
     /// The file with the last shape that the node has heard of, unless that is missing or damaged. The store has
     /// the shape too, so the node loses nothing by starting from its cluster file instead.
-    pub fn shape_in(path: &Path) -> Option<PathBuf> {
+    pub fn saved_config_file(path: &Path) -> Option<PathBuf> {
         let text = fs::read_to_string(path.join(SHAPE)).ok()?;
         (with_checksum(text.split_once('\n')?.1) == text).then(|| path.join(SHAPE))
     }
 
-    pub fn save_shape(&self, shape: &Topology) -> Result<()> {
+    pub fn save_config(&self, shape: &Topology) -> Result<()> {
         self.write_durably(NEW_SHAPE, with_checksum(&toml::to_string(shape.spec())?).as_bytes())?;
         Ok(fs::rename(self.path.join(NEW_SHAPE), self.path.join(SHAPE))?)
     }

@@ -263,7 +263,7 @@ impl<'a> Worker<'a> {
         requests.reads.add(&std::mem::take(&mut self.latencies));
         requests.add(&std::mem::take(&mut self.desk.refusals));
         // While a report is being made of it, the samples can wait.
-        if let Ok(mut heat) = requests.heat.try_lock() {
+        if let Ok(mut heat) = requests.read_samples.try_lock() {
             self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
         }
     }

@@ -60,7 +60,7 @@ pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Resul
 /// One sync covers everything that any worker wrote while the last was running: the group commit.
 fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<()> {
     let node = scheduler.node;
-    let mut spacing = Pacer::of_syncs(&node.context.topology, node.context.me);
+    let mut spacing = Pacer::for_syncs(&node.context.topology, node.context.me);
     for first in &requests {
         std::thread::sleep(Duration::from_millis(spacing.wait(clock::now().steady)));
         spacing.note(clock::now().steady);

@@ -60,7 +60,7 @@ impl<'a> Supervisor<'a> {
             leaders.iter().for_each(|leader| leader.lock().begin_stopping());
             self.disk.see_to(Upkeep::Flush);
         }
-        life.note_leader(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
+        life.set_leader_ready_to_stop(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
         life.observe_config(&self.node.topology());
     }
 
@@ -73,7 +73,7 @@ impl<'a> Supervisor<'a> {
         metrics.blocking_reads.inc_by(stats.blocking_reads.saturating_sub(before.blocking_reads));
         metrics.replicas.set(stats.replicas as i64);
         metrics.replicas_current.set(stats.replicas_current as i64);
-        metrics.replicas_leading.set(stats.replicas_primary as i64);
+        metrics.replicas_primary.set(stats.replicas_primary as i64);
         metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
         metrics.snapshots_sending.set(stats.snapshots_sending as i64);
         metrics.damage.update(&stats, &before);

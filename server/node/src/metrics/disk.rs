@@ -1,8 +1,8 @@
-//! What a leader's storage engine reports about its compactions, its scrub and its repairs.
+//! Metrics about RocksDB's compactions, the scrub and repairs.
 
 use prometheus::{IntCounter, IntGauge, Registry};
 
-use super::add;
+use super::register;
 
 #[derive(Clone)]
 pub struct DiskMetrics {
@@ -17,13 +17,13 @@ pub struct DiskMetrics {
 
 impl DiskMetrics {
     pub fn new(registry: &Registry) -> DiskMetrics {
-        let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
-        let gauge = |name: &str, help: &str| add(registry, IntGauge::new(name, help));
+        let counter = |name: &str, help: &str| register(registry, IntCounter::new(name, help));
+        let gauge = |name: &str, help: &str| register(registry, IntGauge::new(name, help));
         DiskMetrics {
-            table_bytes: gauge("liana_store_bytes", "The size of the store's table files"),
+            table_bytes: gauge("liana_store_bytes", "Total size of the store's table files in bytes"),
             compaction_backlog: gauge(
                 "liana_store_compaction_backlog_bytes",
-                "How much RocksDB expects to rewrite before its levels are within their sizes",
+                "Bytes that RocksDB expects to rewrite before every level is within its target size",
             ),
             write_stalls: counter(
                 "liana_store_write_stalls_total",
@@ -35,7 +35,7 @@ impl DiskMetrics {
             ),
             scrub_completed: gauge(
                 "liana_scrub_completed_timestamp_seconds",
-                "When the scrub last finished a pass over every table, or 0 if it has not since the start",
+                "Unix time at which the scrub last finished a pass over every table, or 0 before its first pass",
             ),
             unreadable_ranges: gauge(
                 "liana_store_unreadable_ranges",

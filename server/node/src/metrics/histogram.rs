@@ -1,5 +1,5 @@
-//! A histogram that takes many observations at once. Prometheus's own takes them one at a time, and each
-//! is a contended write.
+//! A histogram that takes many observations at once. The Prometheus library's histogram takes them one at a time,
+//! with a contended write for each.
 
 use std::sync::{Arc, Mutex};
 
@@ -36,11 +36,12 @@ impl Collector for Histogram {
     }
 
     fn collect(&self) -> Vec<MetricFamily> {
-        let (latencies, mut below) = (self.get(), 0);
+        let latencies = self.get();
+        let mut cumulative_count = 0;
         let buckets = latencies.counts.iter().zip(Latencies::BOUNDS_US).map(|(count, bound)| {
-            below += count;
+            cumulative_count += count;
             let mut bucket = proto::Bucket::default();
-            bucket.set_cumulative_count(below);
+            bucket.set_cumulative_count(cumulative_count);
             bucket.set_upper_bound(bound as f64 / 1e6);
             bucket
         });
@@ -48,8 +49,9 @@ impl Collector for Histogram {
         histogram.set_bucket(buckets.collect());
         histogram.set_sample_count(latencies.count());
         histogram.set_sample_sum(latencies.sum_us as f64 / 1e6);
-        let (mut metric, mut family) = (proto::Metric::default(), MetricFamily::default());
+        let mut metric = proto::Metric::default();
         metric.set_histogram(histogram);
+        let mut family = MetricFamily::default();
         family.set_name(self.description.fq_name.clone());
         family.set_help(self.description.help.clone());
         family.set_field_type(MetricType::HISTOGRAM);

@@ -1,4 +1,5 @@
-//! Where a tier's loop posts how it stands, for the thread that serves HTTP to read.
+//! The latest report of each tier. The tier's event loop publishes follower, and the main thread reads follower to answer HTTP
+//! requests, so neither waits for the other.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -9,59 +10,66 @@ use liana_model::{Millis, NodeId};
 use liana_protocol::peer::Connections;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 
-use super::{add, lock};
+use super::{lock, register};
 use crate::clock;
 
+/// How often a tier publishes its report.
 pub const REPORT_INTERVAL: Millis = 500;
 
 pub struct LatestReports {
-    /// Each tier's last report, and when it was posted.
-    posts: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
+    /// The last report of each tier, by the name of its role, with the time at which it was published.
+    reports: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
     lag: GaugeVec,
-    troubled: IntGaugeVec,
+    degraded_shards: IntGaugeVec,
     sent: IntCounterVec,
 }
 
 impl LatestReports {
     pub fn new(registry: &Registry) -> LatestReports {
-        let lag = Opts::new("liana_lag_seconds", "The age of the oldest watermark among one home's shards");
-        let troubled = Opts::new("liana_degraded_shards", "Shards that this follower cannot serve fully");
+        let lag =
+            Opts::new("liana_lag_seconds", "Age of the oldest watermark among the shards of one home region");
+        let degraded_shards = Opts::new(
+            "liana_degraded_shards",
+            "Shards that this follower cannot read, cannot write, or reads from another region",
+        );
         let sent = Opts::new("liana_peer_sent_bytes_total", "Bytes sent to other nodes, by their region");
         LatestReports {
-            posts: Mutex::default(),
-            lag: add(registry, GaugeVec::new(lag, &["tier", "home"])),
-            troubled: add(registry, IntGaugeVec::new(troubled, &["reason"])),
-            sent: add(registry, IntCounterVec::new(sent, &["to_region"])),
+            reports: Mutex::default(),
+            lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
+            degraded_shards: register(registry, IntGaugeVec::new(degraded_shards, &["reason"])),
+            sent: register(registry, IntCounterVec::new(sent, &["to_region"])),
         }
     }
 
-    /// `report` holds what only the tier's logic knows.
-    pub fn publish(&self, topology: &Topology, me: NodeId, report: Report, links: &mut Connections) {
-        self.count_sent(topology, links);
+    /// Publishes a tier's report, and counts the bytes that its connections have sent since the last call.
+    pub fn publish(&self, topology: &Topology, me: NodeId, report: Report, connections: &mut Connections) {
+        self.count_sent(topology, connections);
         self.publish_report(topology, me, report);
     }
 
-    pub fn count_sent(&self, topology: &Topology, links: &mut Connections) {
-        for (peer, bytes) in links.take_bytes_sent() {
+    pub fn count_sent(&self, topology: &Topology, connections: &mut Connections) {
+        for (peer, bytes) in connections.take_bytes_sent() {
             self.sent.with_label_values(&[&topology.node(peer).region]).inc_by(bytes);
         }
     }
 
+    /// Adds the node's name and the number of shards to what the tier's logic has reported, and publishes the result.
     pub fn publish_report(&self, topology: &Topology, me: NodeId, report: Report) {
         let node = topology.node(me);
         let report = Report { node: node.name.clone(), shards: topology.shards().len(), ..report };
-        lock(&self.posts).insert(node.role.as_str(), (clock::now().steady, report));
+        lock(&self.reports).insert(node.role.as_str(), (clock::now().steady, report));
     }
 
-    /// Of the tiers that have started, the leader first.
+    /// Returns the report of each tier that has started, with the leader's first.
     pub fn latest(&self) -> impl Iterator<Item = (Role, Report)> {
         [Role::Leader, Role::Follower].into_iter().filter_map(|role| {
-            let (at, report) = lock(&self.posts).get(role.as_str())?.clone();
+            let (at, report) = lock(&self.reports).get(role.as_str())?.clone();
             Some((role, Report { age_ms: clock::now().since(at), ..report }))
         })
     }
 
-    /// Sets the gauges. A loop that has stopped posting falls further behind all the same.
+    /// Sets the gauges from the reports. The lag includes the age of an overdue report, so that it goes on rising
+    /// while an event loop is stuck.
     pub fn refresh(&self) {
         self.lag.reset();
         for (role, report) in self.latest() {
@@ -70,11 +78,13 @@ impl LatestReports {
                 let gauge = self.lag.with_label_values(&[role.as_str(), home]);
                 gauge.set(gauge.get().max((lag + stalled) as f64 / 1e3));
             }
-            let Some(it) = report.follower else { continue };
-            for (trouble, shards) in
-                [("unreadable", it.unreadable), ("unwritable", it.unwritable), ("remote", it.remote)]
-            {
-                self.troubled.with_label_values(&[trouble]).set(shards as i64);
+            let Some(follower) = report.follower else { continue };
+            for (reason, shards) in [
+                ("unreadable", follower.unreadable),
+                ("unwritable", follower.unwritable),
+                ("remote", follower.remote),
+            ] {
+                self.degraded_shards.with_label_values(&[reason]).set(shards as i64);
             }
         }
     }

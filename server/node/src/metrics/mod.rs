@@ -1,4 +1,7 @@
-//! What a node tells Prometheus.
+//! The node's Prometheus metrics. `docs/monitoring.md` explains them to operators.
+//!
+//! The logic in `core/` keeps plain counters, which cost nothing to update. Each tier's event loop copies them here
+//! periodically, and `/metrics` renders them.
 
 mod damage;
 mod disk;
@@ -13,13 +16,14 @@ use prometheus::core::Collector;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 
-use self::damage::Damage;
+use self::damage::DamageMetrics;
 use self::latest_reports::LatestReports;
-use self::requests::Requests;
+use self::requests::RequestMetrics;
 
 pub use self::disk::DiskMetrics;
 pub use self::latest_reports::REPORT_INTERVAL;
 
+/// Every metric of the process. The help texts in [`Metrics::new`] say what each field counts.
 pub struct Metrics {
     registry: Registry,
     cpu: Counter,
@@ -32,44 +36,45 @@ pub struct Metrics {
     pub client_connections: IntGauge,
     pub replicas: IntGauge,
     pub replicas_current: IntGauge,
-    pub replicas_leading: IntGauge,
+    pub replicas_primary: IntGauge,
     pub disk_failed: IntGauge,
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
-    pub damage: Damage,
+    pub damage: DamageMetrics,
     pub disk: DiskMetrics,
-    pub requests: Requests,
+    pub requests: RequestMetrics,
     pub reports: LatestReports,
-    /// One for each tier that the process holds.
-    tiers: Vec<(Role, Tier)>,
+    /// The gauges of each tier that the process runs.
+    tiers: Vec<(Role, TierMetrics)>,
 }
 
-pub struct Tier {
+/// The gauges that have a `tier` label, because a standalone server has two of each.
+pub struct TierMetrics {
     pub cache_bytes: IntGauge,
     pub cache_entries: IntGauge,
     pub peer_connections: IntGauge,
     pub ready: IntGauge,
 }
 
-impl Tier {
-    fn of_each(roles: &[Role], registry: &Registry) -> Vec<(Role, Tier)> {
+impl TierMetrics {
+    fn for_roles(roles: &[Role], registry: &Registry) -> Vec<(Role, TierMetrics)> {
         let gauges = [
-            ("liana_cache_bytes", "Memory that the cache uses, its index included"),
+            ("liana_cache_bytes", "Bytes of memory that the item cache uses, including its index"),
             ("liana_cache_entries", "Items in the cache"),
-            ("liana_peer_connections", "Open peer_connections to other nodes"),
-            ("liana_ready", "1 while every shard is current, and led from its home"),
+            ("liana_peer_connections", "Open connections to other nodes"),
+            ("liana_ready", "1 while every shard is current, and has its primary in its home region"),
         ]
-        .map(|(name, help)| add(registry, IntGaugeVec::new(Opts::new(name, help), &["tier"])));
+        .map(|(name, help)| register(registry, IntGaugeVec::new(Opts::new(name, help), &["tier"])));
         let tier = |&role: &Role| {
             let [cache_bytes, cache_entries, peer_connections, ready] =
                 gauges.each_ref().map(|gauge| gauge.with_label_values(&[role.as_str()]));
-            (role, Tier { cache_bytes, cache_entries, peer_connections, ready })
+            (role, TierMetrics { cache_bytes, cache_entries, peer_connections, ready })
         };
         roles.iter().map(tier).collect()
     }
 }
 
-fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<T>) -> T {
+fn register<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<T>) -> T {
     let metric = metric.expect("the name is valid");
     registry.register(Box::new(metric.clone())).expect("the name is new");
     metric
@@ -78,51 +83,54 @@ fn add<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::
 impl Metrics {
     pub fn new(roles: &[Role]) -> Metrics {
         let registry = Registry::new();
-        let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help));
-        let gauge = |name: &str, help: &str| add(&registry, IntGauge::new(name, help));
+        let counter = |name: &str, help: &str| register(&registry, IntCounter::new(name, help));
+        let gauge = |name: &str, help: &str| register(&registry, IntGauge::new(name, help));
         let reads =
             Opts::new("liana_reads_total", "Items read by clients, by whether the follower's cache had them");
-        let reads = add(&registry, IntCounterVec::new(reads, &["result"]));
+        let reads = register(&registry, IntCounterVec::new(reads, &["result"]));
         Metrics {
-            cpu: add(&registry, Counter::new("process_cpu_seconds_total", "User and system time")),
-            resident: gauge("process_resident_memory_bytes", "Resident memory"),
+            cpu: register(
+                &registry,
+                Counter::new("process_cpu_seconds_total", "User and system CPU time in seconds"),
+            ),
+            resident: gauge("process_resident_memory_bytes", "Resident memory in bytes"),
             hits: reads.with_label_values(&["hit"]),
             misses: reads.with_label_values(&["miss"]),
-            fills: counter("liana_fills_total", "Fills and queries that followers asked of this leader"),
+            fills: counter(
+                "liana_fills_total",
+                "Cache misses and queries that followers sent to this leader",
+            ),
             store_reads: counter(
                 "liana_store_reads_total",
-                "Fills and queries that this leader had to read from its store",
+                "Cache misses and queries that this leader had to read from its store",
             ),
             blocking_reads: counter(
                 "liana_store_blocking_reads_total",
-                "Rows that this leader's workers read for themselves, because no prefetch had supplied them",
+                "Rows that this leader's workers waited for the store to read, because they had not been prefetched",
             ),
-            client_connections: gauge("liana_client_connections", "Open connections of clients"),
+            client_connections: gauge("liana_client_connections", "Open client connections"),
             replicas: gauge("liana_replicas", "Replicas that this leader holds"),
             replicas_current: gauge(
                 "liana_replicas_current",
-                "Those that have what their group committed a moment ago",
+                "Replicas that have recently confirmed that they lack no committed write",
             ),
-            replicas_leading: gauge("liana_replicas_primary", "Those that order their shard's writes"),
+            replicas_primary: gauge("liana_replicas_primary", "Replicas that are their shard's primary"),
             disk_failed: gauge("liana_disk_failed", "1 while this leader cannot write to its disk"),
             snapshots_installed: counter(
                 "liana_snapshots_installed_total",
-                "Replicas rebuilt from another node",
+                "Snapshots that this leader has received and installed",
             ),
-            snapshots_sending: gauge(
-                "liana_snapshots_sending",
-                "Shards that this leader is copying to another",
-            ),
-            damage: Damage::new(&registry),
+            snapshots_sending: gauge("liana_snapshots_sending", "Snapshots that this leader is sending now"),
+            damage: DamageMetrics::new(&registry),
             disk: DiskMetrics::new(&registry),
-            requests: Requests::new(&registry),
+            requests: RequestMetrics::new(&registry),
             reports: LatestReports::new(&registry),
-            tiers: Tier::of_each(roles, &registry),
+            tiers: TierMetrics::for_roles(roles, &registry),
             registry,
         }
     }
 
-    pub fn tier(&self, role: Role) -> &Tier {
+    pub fn tier(&self, role: Role) -> &TierMetrics {
         &self.tiers.iter().find(|tier| tier.0 == role).expect("the process holds that tier").1
     }
 
@@ -130,6 +138,7 @@ impl Metrics {
         self.tiers.iter().all(|(_, tier)| tier.ready.get() == 1)
     }
 
+    /// Returns all metrics in Prometheus's text format.
     pub fn render(&self) -> String {
         self.cpu.inc_by((cpu_seconds() - self.cpu.get()).max(0.0));
         self.resident.set(resident_bytes() as i64);
@@ -138,6 +147,7 @@ impl Metrics {
     }
 }
 
+/// Locks a mutex. No mutex can be poisoned, because a panic ends the process.
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
 }

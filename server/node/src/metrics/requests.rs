@@ -1,4 +1,4 @@
-//! What a follower's clients ask, and how it goes.
+//! Metrics about the reads and writes of a follower's clients.
 
 use std::sync::Mutex;
 
@@ -9,16 +9,16 @@ use liana_protocol::resp::Code;
 use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
 
 use super::histogram::Histogram;
-use super::{add, lock};
+use super::{lock, register};
 
 const OPERATIONS: [&str; 2] = ["read", "write"];
-/// The errors that are no fault of the client's.
-const FAILURES: [Code; 3] = [Code::Unavailable, Code::Overloaded, Code::Unknown];
+/// The error codes that are the server's fault, and not the client's.
+const SERVER_ERRORS: [Code; 3] = [Code::Unavailable, Code::Overloaded, Code::Unknown];
 
-pub struct Requests {
+pub struct RequestMetrics {
     pub reads: Histogram,
     pub writes: Histogram,
-    written: IntCounter,
+    writes_answered: IntCounter,
     errors: IntCounterVec,
     changes: IntCounter,
     watermarks: IntCounter,
@@ -27,44 +27,65 @@ pub struct Requests {
     fallbacks: IntCounter,
     hedges: IntCounterVec,
     slow_leaders: IntCounter,
-    pub heat: Mutex<ReadSamples>,
-    /// In the order of their ids.
+    /// A sample of recent reads, from which the reporter finds the hot items.
+    pub read_samples: Mutex<ReadSamples>,
+    /// The names of the link types, in the order of their ids, for naming hot lists.
     pub link_types: Mutex<Vec<String>>,
 }
 
-impl Requests {
-    pub fn new(registry: &Registry) -> Requests {
-        let counter = |name: &str, help: &str| add(registry, IntCounter::new(name, help));
-        let histogram = |name: &str, help: &str| add(registry, Histogram::new(name, help));
-        let errors = Opts::new("liana_errors_total", "Items read and writes that ended in an error");
-        let hedges = Opts::new("liana_hedged_misses_total", "Misses for which the second copy was wanted");
-        let requests = Requests {
+impl RequestMetrics {
+    pub fn new(registry: &Registry) -> RequestMetrics {
+        let counter = |name: &str, help: &str| register(registry, IntCounter::new(name, help));
+        let histogram = |name: &str, help: &str| register(registry, Histogram::new(name, help));
+        let errors = Opts::new("liana_errors_total", "Reads of items, and writes, that ended in an error");
+        let hedges = Opts::new(
+            "liana_hedged_misses_total",
+            "Events in the hedging of cache misses to a second leader",
+        );
+        let requests = RequestMetrics {
             reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
-            written: counter("liana_writes_total", "Writes answered, with an error or without"),
-            errors: add(registry, IntCounterVec::new(errors, &["operation", "code"])),
-            changes: counter("liana_changes_total", "Changes that this follower was sent"),
-            watermarks: counter("liana_watermarks_total", "Watermarks that this follower was sent"),
-            audits: counter("liana_audits_total", "Cached entries compared with the leader's"),
-            mismatches: counter("liana_audit_mismatches_total", "Those that differed, and were replaced"),
-            fallbacks: counter("liana_fallbacks_total", "Times that a shard fell back on an older replica"),
-            hedges: add(registry, IntCounterVec::new(hedges, &["event"])),
+            writes_answered: counter("liana_writes_total", "Writes answered, including those that failed"),
+            errors: register(registry, IntCounterVec::new(errors, &["operation", "code"])),
+            changes: counter(
+                "liana_changes_total",
+                "Changes to items that this follower received from leaders",
+            ),
+            watermarks: counter(
+                "liana_watermarks_total",
+                "Watermarks that this follower received from leaders",
+            ),
+            audits: counter(
+                "liana_audits_total",
+                "Cached items that the auditor compared with a leader's store",
+            ),
+            mismatches: counter(
+                "liana_audit_mismatches_total",
+                "Audited items that differed from the store, and were replaced",
+            ),
+            fallbacks: counter(
+                "liana_fallbacks_total",
+                "Times that a shard fell back on a replica that was behind this follower",
+            ),
+            hedges: register(registry, IntCounterVec::new(hedges, &["event"])),
             slow_leaders: counter(
                 "liana_slow_leader_failovers_total",
-                "Times that streams left a leader that stayed slow",
+                "Times that this follower moved its streams away from a persistently slow leader",
             ),
-            heat: Mutex::default(),
+            read_samples: Mutex::default(),
             link_types: Mutex::default(),
         };
-        // This starts their series at zero. Prometheus sees no increase in one that starts at one.
+        // Reading the error counters creates their series at zero. Prometheus sees no increase in a series that
+        // starts at one.
         requests.failures();
         requests
     }
 
+    /// Adds what a follower's thread has counted since its last call.
     pub fn add(&self, activity: &Activity) {
         self.reads.add(&activity.reads);
         self.writes.add(&activity.writes);
-        self.written.inc_by(activity.writes.count());
+        self.writes_answered.inc_by(activity.writes.count());
         for (operation, errors) in OPERATIONS.into_iter().zip([&activity.read_errors, &activity.write_errors])
         {
             for (&code, &count) in errors {
@@ -90,17 +111,17 @@ impl Requests {
         }
     }
 
-    /// The catalog only grows.
+    /// Records the names of new link types. Types are never removed, so the known names stay valid.
     pub fn learn_types(&self, catalog: &Catalog) {
         let mut known = lock(&self.link_types);
         let count = known.len();
         known.extend(catalog.names().skip(count).map(|(name, _)| name.to_owned()));
     }
 
-    /// Of reads, and of writes.
+    /// Returns how many reads, and how many writes, have failed through the server's fault.
     pub fn failures(&self) -> [u64; 2] {
         let errors =
             |operation, code: &Code| self.errors.with_label_values(&[operation, code.as_str()]).get();
-        OPERATIONS.map(|operation| FAILURES.iter().map(|code| errors(operation, code)).sum())
+        OPERATIONS.map(|operation| SERVER_ERRORS.iter().map(|code| errors(operation, code)).sum())
     }
 }

@@ -90,7 +90,7 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     options.set_env(&env);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(3);
-    options.set_max_open_files(crate::descriptors::open_tables());
+    options.set_max_open_files(crate::descriptors::max_open_tables());
     Ok(options)
 }
 

@@ -1,8 +1,8 @@
-//! A lone server bootstraps itself, but only in a folder that it found missing or empty.
+//! A standalone server bootstraps itself, but only in a data folder that it found missing or empty.
 //!
-//! The server marks such a folder before it writes anything else there, and removes the mark once the history is
-//! synced and before it serves a client. A crash in between therefore leads to a second attempt, while a folder
-//! that has ever held a write is never taken for a new one.
+//! The server writes a marker file in such a folder before anything else, and removes the marker after the history
+//! has been synced and before the first client is served. A crash in between therefore leads to a second order_bootstrap,
+//! while a folder that has ever held a write is never mistaken for a new folder.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::clock;
 use crate::context::NodeContext;
 use crate::disk::DataFolder;
 
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns when the folder has a history, or the node is stopping.
 pub async fn bootstrap_if_new(context: &NodeContext, folder: &DataFolder) -> Result<()> {
@@ -28,24 +28,24 @@ pub async fn bootstrap_if_new(context: &NodeContext, folder: &DataFolder) -> Res
     let history = HistoryId::NONE.successor(clock::now().wall_us);
     loop {
         let outcome = tokio::select! {
-            outcome = attempt(&context.admin, history) => outcome,
+            outcome = order_bootstrap(&context.admin, history) => outcome,
             () = until_stopping(context) => return Ok(()),
         };
-        // The node has another history if the last start crashed just before it removed the mark.
+        // The node already has a history if its last run crashed just before removing the marker.
         if matches!(outcome, Ok(Outcome::Done | Outcome::Declined(Declined::HasHistory))) {
             return folder.finish_bootstrap();
         }
-        sleep(RETRY_AFTER).await;
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
 async fn until_stopping(context: &NodeContext) {
     while !context.is_stopping() {
-        sleep(RETRY_AFTER).await;
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
-async fn attempt(channel: &AdminChannel, history: HistoryId) -> Result<Outcome, Unanswered> {
+async fn order_bootstrap(channel: &AdminChannel, history: HistoryId) -> Result<Outcome, Unanswered> {
     let boot_nonce = channel.leader_inventory().await?.boot_nonce;
     channel.order(Order { boot_nonce, action: Action::Bootstrap(history) }).await
 }

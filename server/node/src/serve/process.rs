@@ -1,0 +1,155 @@
+//! The main thread, which starts the process's tiers, serves HTTP, and stops the tiers on a signal or a failure.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use liana_model::NodeId;
+use liana_model::cluster::{Role, Topology};
+use tokio::task::JoinSet;
+
+use crate::admin::{self, AdminChannel};
+use crate::context::{NodeContext, Options};
+use crate::descriptors::{self, ConnectionLimits};
+use crate::disk::DataFolder;
+use crate::follower::Door;
+use crate::lifecycle::{Lifecycle, StopSignals};
+use crate::metrics::Metrics;
+use crate::net::Ports;
+use crate::{follower, http, leader, memory};
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A leader or a follower that this process runs.
+pub struct Tier {
+    pub node: NodeId,
+    pub ports: Ports,
+}
+
+/// The addresses that a standalone server prints once it is ready.
+pub struct StandaloneAddresses {
+    pub clients: String,
+    pub http: String,
+}
+
+/// Refuses a listener beyond loopback, unless the node has keys or the operator has accepted the risk.
+pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
+    let address = listener.local_addr()?;
+    ensure!(
+        options.identity.is_some() || options.insecure || address.ip().is_loopback(),
+        "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
+    );
+    Ok(())
+}
+
+/// Runs the tiers until the process stops. The data folder and the HTTP address belong to the first tier.
+pub fn run(
+    topology: Topology,
+    tiers: Vec<Tier>,
+    http: TcpListener,
+    mut options: Options,
+    standalone: Option<StandaloneAddresses>,
+) -> Result<()> {
+    let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
+    descriptors::raise_file_limit();
+    memory::choose_page_size(roles == [Role::Follower], options.memory);
+    options.threads = options.threads.min(descriptors::max_threads());
+    let connection_limits =
+        ConnectionLimits::for_this_process(&roles, options.threads, options.limits.clients)?;
+    descriptors::reserve_file_table(&http, connection_limits);
+
+    let me = tiers[0].node;
+    let is_standalone = standalone.is_some();
+    let folder = Arc::new(DataFolder::claim(&options.data, &topology, me, is_standalone)?);
+    tracing::info!(threads = options.threads, memory_mib = (options.memory * tiers.len()) >> 20, "starting");
+    connection_limits.log_if_fewer_than(options.limits.clients);
+
+    let topology = Arc::new(topology);
+    let context = NodeContext {
+        topology: topology.clone(),
+        me,
+        is_standalone,
+        options,
+        connection_limits,
+        metrics: Arc::new(Metrics::new(&roles)),
+        stop: Arc::new(AtomicBool::new(false)),
+        lifecycle: Arc::new(Lifecycle::new(topology)),
+        admin: Arc::new(AdminChannel::new()),
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
+}
+
+/// Starts the tiers, and stops them all as soon as the node has left, HTTP has failed, or any tier has ended.
+async fn supervise(
+    context: &NodeContext,
+    tiers: Vec<Tier>,
+    folder: &Arc<DataFolder>,
+    http: TcpListener,
+    standalone: Option<StandaloneAddresses>,
+) -> Result<()> {
+    let signals = StopSignals::listen()?;
+    let acceptor = Arc::new(Door::default());
+    let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
+    let mut running = JoinSet::new();
+    for tier in tiers {
+        let context = NodeContext { me: tier.node, ..context.clone() };
+        running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone()));
+    }
+    let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
+    tokio::spawn(admin::log_needed_actions(context.metrics.clone(), client_address));
+    tokio::spawn(announce_when_ready(context.metrics.clone(), standalone));
+
+    let result = tokio::select! {
+        () = wait_for_shutdown(context, folder, signals) => Ok(()),
+        failed = http::serve(http, context, has_follower.then_some(acceptor)) => failed.context("serving HTTP"),
+        Some(ended) = running.join_next() => ended?,
+    };
+    context.stop.store(true, Ordering::Relaxed);
+    running.join_all().await.into_iter().fold(result, Result::and)
+}
+
+async fn run_tier(
+    context: NodeContext,
+    ports: Ports,
+    folder: Arc<DataFolder>,
+    acceptor: Arc<Door>,
+) -> Result<()> {
+    let role = context.topology.node(context.me).role;
+    if context.is_standalone && role == Role::Follower {
+        admin::bootstrap_if_new(&context, &folder).await?;
+    }
+    let tier = tokio::task::spawn_blocking(move || match role {
+        Role::Leader => leader::run(&context, &folder, &ports.main),
+        Role::Follower => follower::run(&context, ports, &acceptor),
+    });
+    tier.await?
+}
+
+/// Waits for a signal or for the node's removal from the cluster, and then for a graceful shutdown. A further signal
+/// cuts the shutdown short.
+async fn wait_for_shutdown(context: &NodeContext, folder: &DataFolder, mut signals: StopSignals) {
+    tokio::select! {
+        () = signals.next() => {}
+        () = context.lifecycle.save_configs_until_removed(context.me, folder) => {}
+    }
+    tracing::info!("stopping; a further signal stops the node at once");
+    tokio::select! {
+        () = context.lifecycle.leave(&context.metrics) => {}
+        () = signals.next() => {}
+    }
+}
+
+async fn announce_when_ready(metrics: Arc<Metrics>, standalone: Option<StandaloneAddresses>) {
+    while !metrics.is_ready() {
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
+    match standalone {
+        Some(StandaloneAddresses { clients, http }) => {
+            println!("ready: clients on {clients}, console at http://{http}/")
+        }
+        None => tracing::info!("ready"),
+    }
+}

@@ -169,6 +169,8 @@ fn a_home_moves_and_a_region_is_drained_and_a_retry_still_meets_its_first_attemp
 fn a_secure_cluster_takes_a_new_leader_from_an_admin_alone() {
     let site = Site::new();
     let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 1 --secure");
+    let bootstrap_notices = || dev.log("a-leader-1").matches("liana bootstrap").count();
+    let notices_at_start = bootstrap_notices();
     dev.fault("add a leader --replace a-leader-1");
     let settings = fs::read_to_string(site.path(Dev::DIR).join("client.env")).unwrap();
     let [_, authority, _, admin, _] = settings.split('\'').collect::<Vec<_>>()[..] else {
@@ -189,6 +191,7 @@ fn a_secure_cluster_takes_a_new_leader_from_an_admin_alone() {
     );
     assert!(resume(admin).0);
     eventually("the old leader stops", || !exists(dev.pid("a-leader-1")));
+    assert_eq!(bootstrap_notices(), notices_at_start, "a removed leader must not advise a bootstrap");
 }
 
 #[test]

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use liana_health::{Report, explain_loss, name_shards};
+use liana_model::cluster::Role;
 use liana_model::recovery::Loss;
 
 use crate::metrics::Metrics;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 enum Need {
     #[default]
     Nothing,
@@ -26,8 +27,8 @@ pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Optio
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let Some((_, report)) = metrics.reports.latest().next() else { continue };
-        let need = need_of(&report, standalone_address.is_some());
+        let Some((role, report)) = metrics.reports.latest().next() else { continue };
+        let need = need_of(role, &report, standalone_address.is_some());
         // A report may be older than the last order, so a need counts once two reports in a row show it.
         if need == previous && need != announced {
             announce(&need, &announced, standalone_address.as_deref());
@@ -37,8 +38,11 @@ pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Optio
     }
 }
 
-fn need_of(report: &Report, is_standalone: bool) -> Need {
-    if !report.has_history {
+fn need_of(role: Role, report: &Report, is_standalone: bool) -> Need {
+    // A leader keeps its histories in its replicas. A leader that is being removed gives them all away, and must not
+    // then advise the operator to bootstrap.
+    let needs_history = role == Role::Follower || !report.replicas.is_empty();
+    if needs_history && !report.has_history {
         return Need::History;
     }
     let mut losses = Vec::new();
@@ -65,5 +69,35 @@ fn announce(need: &Need, before: &Need, standalone_address: Option<&str>) {
         ),
         (Need::Nothing, Need::History) => tracing::info!("this node now has a history"),
         (Need::Nothing, _) => tracing::info!("no shard on this node is lost any more"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_health::{Condition, ReplicaReport};
+
+    use super::*;
+
+    #[test]
+    fn a_leader_that_has_given_away_its_replicas_does_not_ask_for_a_bootstrap() {
+        let removed = Report { has_history: false, replicas: Vec::new(), ..Report::default() };
+        assert_eq!(need_of(Role::Leader, &removed, false), Need::Nothing);
+    }
+
+    #[test]
+    fn the_nodes_of_a_new_cluster_ask_for_a_bootstrap() {
+        let replica = ReplicaReport {
+            shard: 0,
+            home: "a".into(),
+            group: 1,
+            condition: Condition::CatchingUp,
+            may_answer: false,
+            primary_term: None,
+            awaits_voters: false,
+            lag_ms: 0,
+        };
+        let leader = Report { replicas: vec![replica], ..Report::default() };
+        assert_eq!(need_of(Role::Leader, &leader, false), Need::History);
+        assert_eq!(need_of(Role::Follower, &Report::default(), false), Need::History);
     }
 }

@@ -32,8 +32,9 @@ pub struct Args {
     /// a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     cluster_port: Option<u16>,
-    /// Listen on this address, such as 0.0.0.0, instead of the node's host in the cluster file
-    #[arg(long, value_name = "IP", requires = "cluster")]
+    /// Listen on this address, such as 0.0.0.0, instead of 127.0.0.1 or the node's host in the cluster file. Beyond
+    /// loopback, this needs --keys or --insecure
+    #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
     /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
@@ -65,11 +66,11 @@ pub struct Args {
     trust_disk: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
     /// client needs a password
-    #[arg(long, value_name = "DIR", requires = "cluster")]
+    #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
     /// Allow listening on addresses other than loopback without --keys. Anyone who can reach the node then has full
     /// access
-    #[arg(long, requires = "cluster", conflicts_with = "keys")]
+    #[arg(long, conflicts_with = "keys")]
     insecure: bool,
     #[command(flatten)]
     limits: LimitArgs,
@@ -156,8 +157,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         default_hook(panic);
         std::process::abort();
     }));
-    let identity =
-        args.keys.zip(args.node.as_ref()).map(|(keys, node)| Identity::load(&KeyFolder(keys), node));
+    let keys = args.keys.map(KeyFolder);
+    let identity = keys.as_ref().zip(args.node.as_ref()).map(|(keys, node)| Identity::load(keys, node));
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
@@ -177,6 +178,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),
-        None => liana_node::serve_standalone(args.port, args.http_port, args.cluster_port, options),
+        None => {
+            liana_node::serve_standalone(args.port, args.http_port, args.cluster_port, keys.as_ref(), options)
+        }
     }
 }

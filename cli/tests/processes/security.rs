@@ -268,6 +268,39 @@ fn a_node_listens_beyond_loopback_only_with_its_keys_or_when_told_to() {
 }
 
 #[test]
+fn a_standalone_server_listens_beyond_loopback_only_when_told_that_it_is_insecure() {
+    let site = Site::new();
+    let refusal = site.fail(&format!("serve --data data --port {} --bind 0.0.0.0", site.port));
+    assert!(refusal.contains("give --keys, or else --insecure") && !site.path("data").exists());
+
+    let server = site.serve("--bind 0.0.0.0 --insecure");
+    assert!(server.output().contains(&format!("clients on {}", site.address())));
+    Client::connect(&site.address()).write("OBJ.PUT 1 post hello");
+    site.run(&format!("status --connect {}", site.address()));
+    // Linux has other addresses on its loopback interface, which a listener on 127.0.0.1 would refuse.
+    if cfg!(target_os = "linux") {
+        assert_eq!(Client::connect(&format!("127.0.0.2:{}", site.port)).data(1).unwrap(), "hello");
+    }
+}
+
+#[test]
+fn a_standalone_server_with_keys_needs_tls_and_a_password() {
+    let site = Site::new();
+    site.run("init --survive nothing --leader local=127.0.0.1 --follower local=127.0.0.1");
+    let password = site.run("keys user app --role write");
+    let server = site.serve("--bind 0.0.0.0 --keys cluster.keys");
+    assert!(server.output().contains("console at https://"));
+
+    let mut client = Client::connect_securely(&site.address(), &site.path("cluster.keys/ca.pem"));
+    assert_eq!(client.refusal("OBJ.GET 1"), "NOAUTH");
+    client.call::<()>(&format!("AUTH app {}", password.trim()));
+    client.write("OBJ.PUT 1 post hello");
+
+    let environment = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", password.trim())];
+    assert!(site.spawn_with(&format!("status --connect {}", site.address()), &environment).wait().success());
+}
+
+#[test]
 fn a_user_and_a_certificate_that_are_made_later_work() {
     let site = Site::new();
     init(&site, "cluster.toml");

@@ -32,7 +32,8 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     for listener in [&main, &http].into_iter().chain(&cluster) {
         process::check_exposure(listener, &options)?;
     }
-    process::run(topology, vec![Tier { node: me, ports: Ports { main, cluster } }], http, options, None)
+    let tier = Tier { node: me, ports: Ports { main, cluster }, identity: options.identity.clone() };
+    process::run(topology, vec![tier], http, options, None)
 }
 
 /// Prefers the config that the node saved in its data folder, if that config is a later epoch of the same cluster.

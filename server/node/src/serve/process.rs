@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
+use liana_security::Identity;
 use tokio::task::JoinSet;
 
 use crate::admin::{self, AdminChannel};
@@ -26,6 +27,8 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct Tier {
     pub node: NodeId,
     pub ports: Ports,
+    /// The keys with which this tier proves its own name.
+    pub identity: Option<Arc<Identity>>,
 }
 
 /// The addresses that a standalone server prints once it is ready.
@@ -95,12 +98,13 @@ async fn supervise(
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let mut running = JoinSet::new();
     for tier in tiers {
-        let context = NodeContext { me: tier.node, ..context.clone() };
+        let mut context = NodeContext { me: tier.node, ..context.clone() };
+        context.options.identity = tier.identity;
         running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone()));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
     tokio::spawn(admin::log_needed_actions(context.metrics.clone(), client_address));
-    tokio::spawn(announce_when_ready(context.metrics.clone(), standalone));
+    tokio::spawn(announce_when_ready(context.clone(), standalone));
 
     let result = tokio::select! {
         () = wait_for_shutdown(context, folder, signals) => Ok(()),
@@ -142,13 +146,14 @@ async fn wait_for_shutdown(context: &NodeContext, folder: &DataFolder, mut signa
     }
 }
 
-async fn announce_when_ready(metrics: Arc<Metrics>, standalone: Option<StandaloneAddresses>) {
-    while !metrics.is_ready() {
+async fn announce_when_ready(context: NodeContext, standalone: Option<StandaloneAddresses>) {
+    while !context.metrics.is_ready() {
         tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
     match standalone {
         Some(StandaloneAddresses { clients, http }) => {
-            println!("ready: clients on {clients}, console at http://{http}/")
+            let scheme = if context.options.identity.is_some() { "https" } else { "http" };
+            println!("ready: clients on {clients}, console at {scheme}://{http}/")
         }
         None => tracing::info!("ready"),
     }

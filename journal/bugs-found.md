@@ -1,565 +1,492 @@
-# Bugs that the simulator found
+# Bugs that were found, with their causes and fixes
 
-A seed stands for a different run whenever the server or the simulator changes, so each seed here is only a record. The
-stories in `testing/sim/tests/stories` keep the first three fixed; each was seen to fail with its fix taken out.
+The bugs are grouped by how we found them:
 
-None of them lost a write. One left two replicas that differed (350125), one was a panic (127312), and the rest were about time. Those
-found by [reading](#bugs-that-a-second-reading-found), by [bad input](#bugs-that-bad-input-bad-disks-and-bad-clients-found), by
-[the audit](#bugs-that-the-audit-found), by [following the runbook](#bugs-that-following-the-runbook-found) and on
-[real machines](#bugs-that-real-machines-found) come after, and then [the latest](#bugs-that-were-found-later).
+- [by the simulator's first runs](#bugs-that-the-simulators-first-runs-found);
+- [by reviewing the code](#bugs-that-code-reviews-found);
+- [by bad input, bad disks and bad clients](#bugs-that-bad-input-bad-disks-and-bad-clients-found);
+- [by the audit](#bugs-that-the-audit-found);
+- [by following the runbook](#bugs-that-following-the-runbook-found);
+- [on real machines](#bugs-that-real-machines-found);
+- and [later, by any of these means](#bugs-that-were-found-later).
+
+A seed gives a different run whenever the server or the simulator changes, so each seed here is only a record, and will not reproduce its bug today. A *damage seed* is a seed of `liana-sim --damage`.
+
+Each fix is described as it was made. Many concern how a follower chose its source, which has since been [replaced by a single rule](source-selection-rule.md). In [the design of that time](choosing-a-source.md), a follower *probed* replicas to ask how far they had come.
+A *near* replica is in the follower's own region, and a *far* replica is in another. In a cluster with many shards, a follower opens a shard's stream only *on demand*, when a command needs it. Each voter has a *rank*, which sets its election timeout.
+
+# Bugs that the simulator's first runs found
+
+None of these lost a write. One left two replicas that differed (seed 350125), one was a panic (seed 127312), and the rest were about time limits. Stories in `testing/sim/tests/stories` keep the first three fixed, and we saw each of those stories fail with its fix taken out.
 
 ## A command could wait longer than five seconds
 
-- **Seed** 60, and 7 more of the first 500.
-- **Symptom.** A follower restarts and cannot reach the catalog. Commands pipelined on one connection are answered late.
-- **Cause.** A session that met an unknown link type stopped reading its socket while it checked the catalog, for up to
-  4.6 s. The commands behind it started their own 4.6 s only when they were read.
-- **Fix.** While it waits for the catalog, a session reads up to 1 MiB ahead ([now 8](#a-pipeline-waited-uncounted-at-a-follower-that-had-just-started)), and remembers when that came.
+- **Seeds.** 60, and 7 more of the first 500.
+- **Symptom.** A follower restarted and could not reach the catalog. Commands that were pipelined on one connection were answered late.
+- **Cause.** A session that met an unknown link type stopped reading its socket while it checked the catalog, for up to 4.6 s. The commands behind that one started their own deadline of 4.6 s only when they were read.
+- **Fix.** While a session waits for the catalog, it reads up to 1 MiB ahead ([later 8 MiB](#commands-waited-with-no-deadline-at-a-follower-that-had-just-started)), and remembers when those bytes arrived.
 
-## A deaf leader put off its own replacement
+## A primary that could not receive delayed its own replacement
 
-- **Seed** 3665. With single losses only, 7 of 6,000 seeds; after the fix, none of 6,000.
-- **Symptom.** The home region can send but not hear. Writes do not resume within 5 s.
-- **Cause.** raft-rs checks for a majority once a lease, so it may go on sending for two, and each message restarts the
-  voters' timers. Two seconds, a rank's 2.2 s and four round trips of 250 ms are too many.
-- **Fix.** A leader that has heard no majority for 0.7 s says nothing until it does. Stepping down that early would have
-  been simpler, but would turn every short stall of the disks into an election.
+- **Seeds.** 3665. When only failover scenarios were run, 7 of 6,000 seeds failed; after the fix, none of 6,000 did.
+- **Symptom.** The home region could send messages but could not receive them. Writes did not resume within 5 s.
+- **Cause.** raft-rs checks only once in each lease period that its primary still hears from a majority. So the primary may go on sending for two such periods, and each of its messages restarts the other voters' election timers. Those two seconds, a voter's election timeout of 2.2 s, and four
+  round trips of 250 ms add up to too much.
+- **Fix.** A primary that has heard from no majority for 0.7 s sends nothing until it does. Stepping down that early would have been simpler, but it would turn every short stall of the disks into an election.
 
 ## Recovering voters split the vote again and again
 
-- **Seeds** 4546 and 5164.
-- **Symptom.** After most voters restart, a shard has no leader 5 s later, and followers serve what an old disk holds.
-- **Cause.** With recovering voters a winner needs every vote, so two candidates at once both lose. Timeouts are fixed by
-  rank, and a lost round took just the half second between two ranks, so the same two met every time.
-- **Fix.** While any voter is recovering, a candidate gives way for half a second to one with a longer log or a better
-  rank. A voter with a longer log than a candidate's stands soon, and does not wait for its rank's turn.
+- **Seeds.** 4546 and 5164.
+- **Symptom.** After most voters restarted, a shard had no primary 5 s later, and followers served what an old disk held.
+- **Cause.** With recovering voters, a winner needs every vote, so two simultaneous candidates both lose. Election timeouts are fixed by rank, and a lost round took exactly the half second that separates two ranks. So the same two candidates collided every time.
+- **Fix.** While any voter is recovering, a candidate yields for half a second to a candidate with a longer log or a better rank. A voter whose log is longer than a candidate's campaigns soon, and does not wait for its own timeout.
 
-The fix took three tries. The first gave way only within one round, and the story that sweeps the voters' starting times
-found the gap at once: a voter that grants first, and stands a moment later. The second is the next bug.
+The fix took three attempts. In the first, a candidate yielded only within one round of votes. A story that tries a range of starting times for the voters found the gap at once: a voter that first grants its vote, and campaigns a moment later. The second attempt caused the next bug.
 
-## That fix could keep a shard leaderless
+## That fix could leave a shard without a primary
 
-- **Seed** 398, once the simulator had learnt to wake deposed leaders among forgetful voters. With restarts and
-  partitions only, 4 of 5,000 seeds; after the fix, none of 5,000.
-- **Symptom.** No leader 20 s after the last fault, at term 17.
-- **Cause.** Two of five voters had old disks. Their requests made the sound voters stand together, and those gave way
-  only in a vote that needed all five. But this one needed just the three of them, and they split it each time.
-- **Fix.** Candidates give way whenever they have seen any recovering voter since they last had a leader.
+- **Seeds.** 398, once the simulator had learned to resume deposed primaries among voters with old disks. With restarts and network partitions as the only faults, 4 of 5,000 seeds failed; after the fix, none of 5,000 did.
+- **Symptom.** A shard had no primary 20 s after the last fault, and had reached term 17.
+- **Cause.** Two of five voters had old disks. Their requests for votes made the intact voters campaign at the same time, and those voters yielded only in an election that needed all five votes. But this election needed just the three intact voters, and they split the vote each time.
+- **Fix.** Candidates yield whenever they have seen any recovering voter since they last had a primary.
 
-## A sleeping shard waited for a replica that was known to be lost
+## A stream that opened on demand waited for a replica that was known to be down
 
-- **Seed** 21242, the only such in 25,000.
-- **Symptom.** With streams opened on demand, a follower's first write to a shard, 3 s after it lost its region's leader,
-  is not acknowledged by 5 s.
-- **Cause.** A shard that wakes asks only near replicas for half a second, even if their links broke long before.
-- **Fix.** The follower remembers the links that broke under a stream, and such replicas get no head start.
+- **Seed.** 21242, the only such failure in 25,000.
+- **Symptom.** With streams opened on demand, a follower sent its first write to a shard 3 s after it had lost its region's leader. The write was not acknowledged by 5 s after the loss.
+- **Cause.** A follower that needs a stream asked only near replicas for the first half second, even if its connections to them had broken long before.
+- **Fix.** The follower remembers the connections that broke while they carried a stream, and gives those replicas no head start.
 
 ## Moving to a nearer replica gave up on a healthy write
 
-- **Seed** 2674, the only such in 10,000.
-- **Symptom.** While a node is added to a healthy cluster, a write with an inverse ends in `UNKNOWN`.
-- **Cause.** A write on a route that the follower has left is waited for 1.2 s, to free the lane in a failover. This
-  route was sound, and the write just needed several round trips of 270 ms.
-- **Fix.** A route that was working when it was left got 2.4 s, until [all such waits went](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
+- **Seed.** 2674, the only such failure in 10,000.
+- **Symptom.** While a node was being added to a healthy cluster, a write with an inverse ended in `UNKNOWN`.
+- **Cause.** After a follower changed the route of a shard's writes, it waited only 1.2 s for a write on the old route, so that a failover would not block the shard's write queue. This route was healthy, and the write just needed several round trips of 270 ms.
+- **Fix.** The follower waited 2.4 s if the route had been working when it was left. Later, [all such timeouts were removed](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
 
 ## The end of the first 100,000 seeds
 
-Two failed, at a71dec3.
+Two seeds failed, at a71dec3.
 
-- **84531, writes resume.** A follower that opens streams on demand first wanted a shard 3 s after its region's leader died. It dialled a
-  far replica, and then waited for the next round of probes; its write was not done by 5 s. It now probes when that link comes up.
-- **82961, `MAXAGE`.** The follower's clock jumped back 18 s while a read was on its way. The contract allows for skew, but the simulator
-  took the skew from the moment of sending. That was the test's error. It now takes the skew up to the reply, and is otherwise the same.
+- **Seed 84531: writes did not resume in time.** A follower that opens streams on demand first needed a shard 3 s after its region's leader had died. It dialled a far replica, and then waited for its next round of probes, so its write was not done by 5 s. We made it probe as soon as that connection came up.
+- **Seed 82961: `MAXAGE` seemed to be violated.** The follower's clock jumped back 18 s while a read was on its way. The promise allows for clock skew, but the simulator took the skew at the moment of sending. That was the test's error. The simulator now allows for the skew up to the reply, and is otherwise the same.
 
 ## The second 100,000 seeds
 
-- **127312, a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter stood for election with entries
-  not yet synced. It won at once, and raft-rs asserts that a new leader's log is on disk. It now waits for the sync.
-- **168290, a needless `UNKNOWN`.** During a handover, a later inverse write's answer overtook an earlier one's, which went by a relay. The earlier
-  writer was given up 2 ms before its report came. It now waits for it.
+- **Seed 127312: a panic.** With `survive = "nothing"`, a replica that had just become its shard's sole voter campaigned while some of its entries were not yet synced. It won at once, and raft-rs asserts that a new primary's log is on disk. The replica now waits for the sync.
+- **Seed 168290: a needless `UNKNOWN`.** During a handover, the answer to a later inverse write overtook the answer to an earlier one, which another leader was forwarding. The primary gave up on the earlier write 2 ms before the answer with its version arrived. It now waits for that answer.
 
 ## The third 100,000 seeds
 
-- **210397, writes resume.** As in 84531, a sleeping shard's first write after its region lost its leader needed three far round trips, and
-  missed 5 s by about 20 ms. The near replica's head start is now 350 ms, not 500.
-- **225007, a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before its next tick asked
-  for the catalog. It now asks as the stream opens.
+- **Seed 210397: writes did not resume in time.** As in seed 84531, a region had lost its leader, and a follower sent its first write to a shard whose stream was closed. That needed three round trips to another region, and missed the 5 s by about 20 ms. We cut the near replica's head start from 500 ms to 350 ms.
+- **Seed 225007: a needless `UNAVAILABLE`.** A restarted follower opened the catalog's stream, and lost that leader before the next tick, on which it would have asked for the catalog. It now asks as soon as the stream opens.
 
 ## The fourth 100,000 seeds
 
-- **350125, two replicas that differed.** This is the only wrong state that the simulator has found. With `survive = "nothing"`, a sole voter
-  leads as soon as it starts, and raft-rs sends a leader's entries without waiting for its disk. It sent entries of term 2 to a learner,
-  lost power before that term was synced, and led term 2 again with other entries. It now sends nothing until its term is on disk. With
-  more voters, the request for votes has always waited for that.
-- **397380, writes resume.** A lane changed its route, and waited 2.4 s for writes on the old one whose mirror's shard had lost its leader.
-  Such writes were then given 1.2 s, until the next two seeds did away with all such waits.
+- **Seed 350125: two replicas differed.** This was the only wrong state that the simulator had found. With `survive = "nothing"`, a sole voter becomes primary as soon as it starts, and raft-rs sends a primary's entries without waiting for its disk. The voter sent entries of term 2 to a learner,
+  lost power before it had synced that term, and then became primary in term 2 again, with other entries. It now sends nothing until its term is on disk. With more voters, the request for votes had always waited for that sync.
+- **Seed 397380: writes did not resume in time.** A follower changed the route of a shard's writes, and waited 2.4 s for writes on the old route. Those writes were stuck, because the shard of their inverses had lost its primary. We gave such writes only 1.2 s, until the next two seeds made us remove all such timeouts.
 
 ## The fifth 100,000 seeds, and after
 
-- **439843 and 443260, a needless `UNKNOWN`.** A lane gave up a sound write 1.2 s after sending it, because its route had been left. A write is now
-  [waited for as long as its outcome can come](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
-- **439843, a handover that stalled writes for a second.** The order to stand reached the heir together with a change of the group that it
-  had yet to apply, so raft-rs ignored it. It is now sent again on each tick.
-- **583285, a stale read 5 s after a heal.** A deposed leader woke, and called itself current, though it was behind its region's follower and
-  could not catch up. The follower asked it for a stream three times, for 1.5 s each, while a far replica offered a level one. Having no stream,
-  it then let the stale replica answer a miss, as in a region that is cut off. After one stream that never opened, it now asks only
-  replicas that have caught up with it. The test is in `source/offers.rs`.
-- **503009, an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower
-  knew no link types. Nothing could have answered, so that was the test's error. It now excuses a follower that has no catalog, and only
+- **Seeds 439843 and 443260: a needless `UNKNOWN`.** A follower gave up on a healthy write 1.2 s after sending it, because it had left the write's route. It now
+  [waits for a write as long as the outcome can still arrive](order-of-writes.md#from-one-route-for-each-shard-to-one-for-each-item).
+- **Seed 439843 again: a handover stalled writes for a second.** The primary's request to campaign reached its successor together with a membership change that the successor had yet to apply, so raft-rs ignored the request. The primary now repeats it on each tick.
+- **Seed 583285: a stale read 5 s after a fault healed.** A deposed primary resumed from a pause and reported itself current, although it was behind its region's follower and could not catch up. The follower asked it for a stream three times, and waited 1.5 s each time, while a far replica offered a stream that was level with the follower. Since the follower had no stream,
+  it then let the stale replica answer a miss, as it would in a partitioned region. We changed the follower so that, after one stream had failed to open, it asked only replicas that had caught up with it. The test was in `source/offers.rs`.
+- **Seed 503009: an `UNAVAILABLE`.** With `survive = "nothing"`, the catalog's only copy was lost 0.2 s after a follower had started, so that follower knew no link types. No node could have answered, so this was the test's error. The simulator now excuses a follower that has no catalog, but only
   while every copy of the catalog is lost.
 
-## Four that were blamed on the simulator
+## Four failures that we blamed on the simulator
 
-Four times a failure was judged to be the test's fault, and the test was changed. Each change was then checked by someone
-who had written neither the simulator nor the server. Two stood. The other two had hidden bugs, and are undone.
+Four times we judged a failure to be the test's fault, and changed the test. Each change was then checked by someone who had written neither the simulator nor the server. Two changes were upheld. The other two had hidden real bugs, and we undid them.
 
-| Seed | Failure, and the change | Verdict |
+| Seed | The failure, and our change to the test | The reviewer's verdict |
 |---|---|---|
-| 5821 | Two ranks stood together because one node ticked twice as fast. It had crashed with a tick due, and came back with two timers. Now it comes back with one. | The test was wrong. No timer outlives a real process, and no check was touched. |
-| 2457, 8203 | A leader woke from a pause, and its region was cut off 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had taken the replica's word that it was current; it was made to ask the true history too. | The server was wrong. The check first agreed that promise 8 demands that refusal, until [the audit](#bugs-that-the-audit-found) met it on real processes: it does so only for items that a client has seen newer. The second loss again comes as soon as the replicas say that they are current. The true history is asked only where that is stricter, in judging that a cluster has recovered. |
-| 17849 | A greeting that was lost again and again arrived 5.6 s after the loss had ended, and displaced a good link. The delay from loss was capped at 3 s. | The server was wrong; see below. The cap is gone. |
-| 82961 | `MAXAGE` allows for the skew up to the reply, and not only up to the sending. | The test was wrong. The contract allows for skew, and the follower reads its clock after the read is sent. The age is still counted from the sending. |
+| 5821 | Two voters of different ranks campaigned together, because one simulated node ticked twice as fast. It had crashed while a tick was due, and had come back with two timers. Now it comes back with one. | The test was wrong. No timer outlives a real process, and the change touched no check. |
+| 2457, 8203 | A leader resumed from a pause, and its region was partitioned 0.3 s later. Its follower was ahead of it, and could not answer misses. The simulator had injected the second fault once the replica said that it was current. We made the simulator also compare the replica with the true history first. | The server was wrong. At first the reviewer agreed that promise 8 requires that refusal. Then [the audit](#bugs-that-the-audit-found) met it on real processes, and showed that the promise requires it only for items of which a client has seen a newer version. The second fault again comes as soon as the replicas say that they are current. The simulator consults the true history only where that is stricter, which is in deciding that a cluster has recovered. |
+| 17849 | A handshake that was lost again and again arrived 5.6 s after the packet loss had ended, and displaced a working connection. We capped the delay from packet loss at 3 s. | The server was wrong, as [explained below](#a-late-handshake-displaced-a-working-connection). The cap is gone. |
+| 82961 | We made the check of `MAXAGE` allow for the clock skew up to the reply, and not only up to the sending. | The test was wrong. The promise allows for skew, and the follower reads its clock after the client has sent the read. The age is still counted from the sending. |
 
-The same check went through every other change to the simulator, to `liana verify` and to the process tests. No limit, timing,
-workload or seed had been loosened. A storm has at most 14 faults where it once had 16, but that came with harder faults,
-and no failure is on record behind it.
+The same reviewer went through every other change to the simulator, to `liana verify` and to the process tests. No limit, timing, workload or seed had been loosened. A scenario of random faults has at most 14 faults, where it once had 16. But that change came together with harder faults,
+and no failure is on record as its motive.
 
-With both changes undone, and every trial made a loss of that kind, 24,999 of 25,000 seeds passed. In the other, a region was
-lost 0.7 s after a heal, and a read in another was refused: its own connection had written that list, and its region's replica
-lacked the write. Promise 2 demands that. The simulator allows no such refusal, so here it is stricter than the contract; it was
-left so, and a long run may fail in this way.
+With both wrong changes undone, and with every scenario made a failover of that kind, 24,999 of 25,000 seeds passed. In the remaining seed, a region was lost 0.7 s after a fault had healed, and a read in another region was refused. The read's own connection had written that list, and its region's replica
+lacked the write, so promise 2 requires the refusal. The simulator allowed no such refusal, so here it was stricter than the promises. We left it so, knowing that a long run might fail in this way.
 
-# Bugs that a second reading found
+# Bugs that code reviews found
 
-The code for recovering voters, changes of membership, streams, Bloom filters, fills, sources and lanes was read again by someone who had not
-written it. That turned up the second of these. The third came from a later reading, of the commit path, lanes, subscriptions and shedding.
-The rest came from a reading of the whole repository; each has a test that failed before its fix, but for the refused flags.
+Someone who had not written it reviewed the code for recovering voters, membership changes, streams, Bloom filters, fills, sources and write queues. That review found the second bug below. The third came from a later review, of the commit path, write queues, subscriptions and shedding.
+The rest came from a review of the whole repository. Each of those has a test that failed before its fix, except for the command-line flags that are now refused.
 
-## A late greeting displaced a good link
+## A late handshake displaced a working connection
 
-- **Seed** 17849, which fails again with the cap taken off, and passes with the fix.
-- **Symptom.** Seconds after the network has healed, a link breaks, and a write ends in `UNKNOWN`.
-- **Cause.** A node that gives up a dial closes the socket, but TCP goes on trying to deliver its greeting. The other end
-  waits 4.8 s for one, and took any as proof that the peer had dialled again. So 5.6 s was more than a real node can meet,
-  but 3 s was less.
-- **Fix.** A greeting cannot displace a link that was opened after its own connection. `processes/links.rs` shows that on
-  real sockets.
+- **Seed.** 17849, which failed again once the cap on delays was removed, and passed with the fix.
+- **Symptom.** Seconds after the network had healed, a connection between nodes broke, and a write ended in `UNKNOWN`.
+- **Cause.** A node that gives up on dialling a peer closes the socket, but TCP goes on trying to deliver the handshake line. The other end waits 4.8 s for a handshake, and it took any handshake as proof that the peer had dialled again. So the simulator's delay of 5.6 s was more than a real node can meet,
+  but our cap of 3 s was less.
+- **Fix.** A handshake cannot displace a connection that was opened after the handshake's own connection. `cli/tests/processes/links.rs` shows that on real sockets.
 
-## A shard that woke could serve a stale copy long after a heal
+## A stream that opened on demand could serve stale data long after a fault healed
 
-- **Found** by reading, and then shown by a story in `logs.rs`. No seed had met it: it takes a shard that nobody reads
-  while its near replica spends more than 5 s catching up.
-- **Symptom.** In a cluster large enough to open streams on demand, a read 6 s after a heal returns what was there before
-  the cut. That breaks promise 4.
-- **Cause.** A follower with no stream takes any replica that has reached its own watermark. That is a fair measure for a
-  follower that has just lost a stream, and none for one that has slept.
-- **Fix.** A shard that wakes takes only a current replica, and asks a far one as soon as the near one says that it is not.
-  After 2.5 s it takes what there is, so a region that is cut off still answers, though its first read of such a shard is slow.
-- **That fix broke promise 7** in 5 of 10,000 seeds of single losses, after 12,000 ordinary seeds had passed. A read that had
-  waited 4 s behind its connection's write woke its shard, and had no 2.5 s left. They now count from the read's arrival.
+- **Found** by review, and then shown by a story in `logs.rs`. No seed had met it, because it takes a shard that nobody reads while the shard's near replica spends more than 5 s catching up.
+- **Symptom.** In a cluster that was large enough to open streams on demand, a read 6 s after a network partition healed returned the data from before the partition. That broke promise 4.
+- **Cause.** A follower with no stream accepted any replica that had reached the follower's own watermark. That is a fair test for a follower that has just lost its stream. It means nothing for a follower whose stream has been closed for a long time.
+- **Fix.** A follower that opened a stream on demand accepted only a current replica, and asked a far one as soon as the near one said that it was not current. After 2.5 s it accepted any replica. So a partitioned region still answered, although its first read of such a shard was slow.
+- **That fix broke promise 7** in 5 of 10,000 seeds that ran only failover scenarios, after 12,000 ordinary seeds had passed. A read had waited 4 s behind its connection's write before it asked for its shard's stream, so it did not have 2.5 s left. We made the 2.5 s count from the read's arrival.
 
-## One long pipeline had its neighbours' pages refused
+## One long pipeline caused other connections' reads to be shed
 
-Every read that named a priority was shed for another connection's backlog, which did not hold it up. See [when to shed](overload.md).
+Every read that named a priority was shed because of another connection's backlog, although that backlog did not delay the read. See [the entry on overload](overload.md).
 
-## A merge read its object again at every level
+## A merge parsed its object again at every level
 
-- **Symptom.** One `OBJ.MERGE` of 400 bytes, into a megabyte nested 62 deep, took 0.66 s, against 0.02 s at the top. Seventeen
-  held the leader for about 9 s, and its follower dropped the link. Every replica would have done the same work.
-- **Cause.** Each level was parsed from its text and written back to text, and a write's effort counts the object's size only once.
-- **Fix.** Patch and object are each taken apart once, and written once (`graph/src/json.rs`). That merge now takes 0.014 s,
-  and the seventeen 0.18 s. The worst that was found is an object of 100,000 members: 0.5 s for seventeen, at any depth.
+- **Symptom.** One `OBJ.MERGE` of 400 bytes, into an object of a megabyte that was nested 62 deep, took 0.66 s. At the top level, it took 0.02 s. Seventeen such merges occupied the leader for about 9 s, and its follower dropped the connection. Every replica would have done the same work.
+- **Cause.** Each level was parsed from its text and written back to text, while the limit on a write's work counts the object's size only once.
+- **Fix.** The patch and the object are each parsed once, and the result is written once (`core/model/src/json.rs`). That merge now takes 0.014 s, and the seventeen take 0.18 s. The worst case that we found is an object of 100,000 members, for which seventeen merges take 0.5 s at any depth.
 
-## Two small wrong answers, and checks that checked nothing
+## Two small wrong answers, and tests that could pass without testing
 
-- **`LINK.TYPES` was empty** at a follower that had started and not yet had the catalog. An empty catalog is now read
-  afresh, as it is for an unknown type.
-- **Commands after `QUIT` were carried out** if the client hung up while its connection was paused. One flag meant both "no more
-  will come" and "look at no more".
-- **`liana-sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer with no threads. These are refused.
+- **`LINK.TYPES` was empty** at a follower that had started and had not yet received the catalog. A follower with an empty catalog now reads the catalog afresh, as it does for an unknown type.
+- **Commands after `QUIT` were carried out** if the client hung up while the follower had paused its connection. One flag meant both "no more input will come" and "process no more input".
+- **`liana-sim` passed with no seeds** (`--seeds 5..3`, or `--failures 0`), and the fuzzer passed with no threads. These flags are now refused.
 
-## One follower's coming or going moved up to 26 shares of the slots
+## Adding or removing one follower moved up to 26 followers' shares of the slots
 
-Its test had a single shard, and so could not tell. See [fan-out](fan-out.md#moving-only-one-followers-share).
+Its test had only a single shard, and so could not show this. See [the entry on fan-out](fan-out.md#moving-only-one-followers-share).
 
 # Bugs that bad input, bad disks and bad clients found
 
-`make fuzz` hands mutated commands to a real session, follower and leader, and mutated copies of a cluster's own messages
-to three leaders and a follower at work. It fails on a panic, a hang, a malformed or missing reply, or an input that
-allocates over 32 MiB. It is not guided by coverage. Its last run:
+`make fuzz` sends mutated commands to a real session, follower and leader. It also sends mutated copies of a cluster's own messages to three leaders and a follower while they work. It fails on a panic, a hang, a malformed or missing reply, or an input that makes a node
+allocate over 32 MiB. It is not guided by coverage. Its last run at the time gave these figures:
 
-| Target | Inputs | Past the parser | Most allocated for one |
+| Target | Inputs | Inputs that got past the parser | Most memory allocated for one input |
 |---|---|---|---|
 | commands | 10,000,000 | 4,991,724 | 3,217 KiB |
 | peer messages | 10,000,000 | 6,033,085 | 7,616 KiB |
 | tokens | 10,000,000 | 3,693,019 | 9 KiB |
 
-Each takes a minute or two. Some of the peer fuzzer's finds took millions of inputs, so more seeds may well find more.
+Each target takes a minute or two. The fuzzers of commands and tokens found nothing. The fuzzer of peer messages needed millions of inputs for some of its bugs, so more seeds may well find more.
 
-The command and token fuzzers found nothing. The tests in `cli/tests/processes` break disks and clocks from
-outside, with a preloaded library and a small tmpfs.
+The tests in `cli/tests/processes` break disks and clocks from outside the server, with a preloaded library and a small tmpfs.
 
-## Every snapshot killed its receiver
+## Every snapshot crashed its receiver
 
-- **Found** by the peer fuzzer's first rounds. The snapshot was an honest one: each round wipes a leader, to get samples.
-- **Cause.** A snapshot is applied before it is synced, and raft-rs panics when told of that. No replica that had
-  fallen behind the log could ever have been rebuilt.
-- **Fix.** The applied index is set directly until the sync has caught up with it.
+- **Found** by the first rounds of the fuzzer of peer messages. The snapshot had not even been mutated. Each round wipes a leader's disk, in order to collect sample messages of a rebuild.
+- **Cause.** Our store applies a snapshot before it is synced, and raft-rs panics when it is told of that. So no replica that had fallen behind the start of the log could ever have been rebuilt.
+- **Fix.** The store sets the applied index in raft-rs directly, until the sync has caught up with that index.
 
-## Five that took a peer's false message
+## Five bugs that needed a false message from a peer
 
-- An `OBJ.ADD` sent to the catalog's shard looked for an id there for ever, on every replica, and being in the log would
-  have done so after every restart. It is now refused as sent to the wrong shard.
-- A snapshot that claimed term 0 matched an entry that the log lacked, and raft-rs panicked. It is dropped.
-- So is one with the index 2^64-1, which took 4.6 million inputs to find.
-- A snapshot of the catalog that named a later epoch than its shape's had that shape adopted, and announced, on every turn
-  for ever. It now counts as damage. That took 8.1 million.
-- A snapshot with more inverse writes settled than issued panicked a `clamp`.
+- An `OBJ.ADD` that was sent to the catalog's shard searched that shard for a free id for ever, on every replica. Since it was in the log, it would have done so again after every restart. It is now refused as having been sent to the wrong shard.
+- A snapshot that claimed term 0 matched an entry that the log lacked, and raft-rs panicked. Such a snapshot is now dropped.
+- So is a snapshot with the index 2^64-1, which took 4.6 million inputs to find.
+- A snapshot of the catalog named a later epoch than the cluster config inside it had. The node then adopted and announced that config in every event-loop iteration, for ever. Such a snapshot now counts as damage. This took 8.1 million inputs to find.
+- A snapshot whose outbox had more inverse writes confirmed than issued caused a panic in a call of `clamp`.
 
-## Small commands that rewrite a megabyte
+## Small commands that rewrite a megabyte exhausted a node
 
-- **Found** by reading, and then shown: 3,000 pipelined merges into one 1 MB object, or 8,000 retypes of a 64 KiB link.
-- **Symptom.** One message outgrew the wire's limit and broke the link. Every write was `UNKNOWN`, another client's too,
-  and the process reached 1.5 GB.
-- **Cause.** Every queue counted a command by its own size, and a merge is 70 bytes.
-- **Fix.** The state machine counts the stored bytes that an entry goes through, and refuses its other writes past 16 MiB;
-  that depends on the log alone, so replicas agree. A replica applies about that much in a turn. The other client's write
-  now takes 0.06 to 0.22 s. Such a pipeline sees some `OVERLOADED`, and `UNAVAILABLE` where a later write went ahead.
+- **Found** by review, and then shown with 3,000 pipelined merges into one object of 1 MB, or with 8,000 retypes of a link of 64 KiB.
+- **Symptom.** One message outgrew the peer protocol's limit, and broke the connection between two nodes. Every write ended in `UNKNOWN`, including another client's, and the process reached 1.5 GB.
+- **Cause.** Every queue counted a command by its own size, and a merge is only 70 bytes.
+- **Fix.** The state machine counts the stored bytes that each log entry's writes process, and past 16 MiB it refuses that entry's remaining writes. This depends on the log alone, so all replicas agree. A replica also applies only about that much in one event-loop iteration. The other client's write
+  now takes 0.06 to 0.22 s. Such a pipeline gets some `OVERLOADED` replies, and `UNAVAILABLE` for a write that a later write has overtaken.
 
-## One `READ` could hold a thread for seconds
+## One `READ` could occupy a thread for seconds
 
-- **Found** by reading. When an entry proves too short for a second item, the reply is begun again. With 300 such lists
-  behind 90 large objects that took 2.2 to 3.6 s, in which the follower answered nobody and lost its link.
-- **Fix.** The second attempt defers every list that is named twice, so there is no third. It takes 0.3 s.
+- **Found** by review.
+- **Cause.** When a `READ` names a list twice, and the cached entry proves too short for the second item, the follower begins the reply again. With 300 such lists behind 90 large objects, that took 2.2 to 3.6 s. In that time the follower answered nobody, and lost its connection to the leader.
+- **Fix.** The second attempt defers every list that is named twice, so there is no third attempt. The `READ` now takes 0.3 s.
 
-## A new disk that was full was "damaged", again and again
+## A new disk that was full was reported as damaged, again and again
 
-- **Symptom.** A store that could not be created looked damaged when opened read-only, was set aside, and was tried anew:
-  487 lines about damage, and a new folder each time, within the moment that the test lasted.
-- **Fix.** The node waits until the disk takes writes.
+- **Symptom.** A store could not be created, because its disk was full. It then looked damaged when it was opened read-only, so the node quarantined it and tried again. In the moment that the test lasted, that gave 487 log lines about damage, and a new folder each time.
+- **Fix.** The node waits until the disk accepts writes.
 
-Two more were fixed from reading, before their tests first ran: a log line that could not be written, as on a full disk,
-would have panicked; and a lone server now reads its tables for a second before it starts, so that it refuses to start on a
-small damaged store. In a large one, and in a cluster, damage in a table is noticed only when that block is read or compacted.
+We fixed two more bugs by review, before their tests first ran. A log line that could not be written, as on a full disk, would have caused a panic. And we made a standalone server read its tables for a second before it started, so that it refused to start on a
+small damaged store. In a large store, and in a cluster, damage in a table was at that time noticed only when the block was read or compacted.
 
 ## Clients that did not read delayed those that did
 
-- **Found** when the test of such clients failed on a very busy machine: the follower's thread stood still for 4.4 s, in
-  which it made 48 MiB of replies for a client that never read. The disk was blamed first, but the leader's log showed that it
+- **Found** when the test of clients that do not read their replies failed on a very busy machine. The follower's thread served nobody else for 4.4 s, in which it made 48 MiB of replies for a client that never read. We blamed the disk first, but the leader's log showed that it
   was the follower that had fallen silent.
-- **Cause.** A session made 32 MiB of replies ahead, so that a client which sends a whole pipeline before it reads is not
-  left stuck. Even 11 KB of commands got that much.
-- **Fix.** With under 64 KiB of commands waiting, the client is not stuck sending, so only 1 MiB is made ahead; and large
-  items are not batched. Behind each of 50 such clients, another's `PING` took a median of 24 to 30 ms (worst 403); now 0.9
-  (worst 15). Peak memory fell from 750 MB to 130.
+- **Cause.** A session made up to 32 MiB of replies ahead of what its client had read, so that a client which sends a whole pipeline before it reads does not get stuck. Even 11 KB of commands got that much.
+- **Fix.** If under 64 KiB of commands are waiting, the client cannot be stuck in sending, so the session makes only 1 MiB of replies ahead. Large items are also no longer batched. Behind each of 50 such clients, another client's `PING` took a median of 24 to 30 ms, and 403 ms at worst. It now takes 0.9 ms,
+  and 15 ms at worst. Peak memory fell from 750 MB to 130 MB.
 
 # Bugs that the audit found
 
-These came from attacks on real processes. None gave a wrong answer.
+These came from [attacks on real processes](audit.md). None of them gave a wrong answer.
 
 ## A region that lost the WAN in two steps stopped answering misses
 
-- **Symptom.** Cut Singapore from Virginia, and 3 to 6 s later from everyone. Until the heal, a fifth to a quarter of
-  cold reads there failed, on new connections, of objects that had not changed. All of them failed if the region was
-  cut off within 0.3 s of its leader's return from a crash or a pause. That breaks promise 7.
-- **Cause.** While its own replica was stalled, the follower had streamed from another region, and so got ahead. A
-  watermark never falls, so it would take nothing from its replica. `liana verify` and the simulator judge promise 7
-  only for a single loss after a calm.
-- **Options.** Letting the watermark fall breaks promise 8 for every open connection. Staying with a stalled replica
-  breaks promise 4.
-- **Fix.** While it streams from afar, the follower notes in a Bloom filter the ids that it shows or writes at newer
-  versions. If it then has no stream for 1.1 s, it asks its own replica about any other id, and does not cache the answer.
-  No such read fails now. The first ones wait up to 2.6 s, until the far link is given up.
-- **Left.** An id in the filter that is not cached is `UNAVAILABLE`, even to a connection that never read it.
+- **Symptom.** We partitioned Singapore from Virginia, and 3 to 6 s later from all other regions. Until the partition healed, a fifth to a quarter of the reads of uncached objects failed in Singapore, even on new connections and for objects that had not changed. All such reads failed if the region was
+  partitioned within 0.3 s of its leader's return from a crash or a pause. That broke promise 7.
+- **Cause.** While its own region's replica was stalled, the follower had streamed from another region, and so had got ahead of that replica. A follower's watermark could never fall, so the follower would take nothing from its near replica. `liana verify` and the simulator had missed this, because they checked promise 7
+  only for a single fault after a period without faults.
+- **Options.** Letting the watermark fall would break promise 8 for every open connection. Staying with a stalled replica would break promise 4.
+- **Fix.** While the follower streamed from a far replica, it recorded in a Bloom filter the ids that it showed or wrote at newer versions. If it then had no stream for 1.1 s, it asked its near replica about any other id, and did not cache the answer.
+  No such read failed after that. The first reads waited up to 2.6 s, until the follower gave up on its connection to the far replica.
+- **What was left.** An id that was in the filter and not in the cache got `UNAVAILABLE`, even on a connection that had never read it.
 
 ## One read could occupy a leader for over a minute
 
-- **Symptom.** A `READ` of 1,000 offsets in a list of a million links failed. For the next minute `liana check` could
-  read no page from that leader. Ordinary misses, which have their own threads, were not touched.
-- **Cause.** Each offset was counted from the top of the list, and the work went on after the follower had given up.
-- **Fix.** One walk finds all of a read's offsets, and that `READ` takes 0.2 s. Slow reads begin four at a time, and
-  one that has waited 4.6 s is dropped.
+- **Symptom.** A `READ` of 1,000 offsets in a list of a million links failed. For the next minute, `liana check` could read no page from that leader. Ordinary misses, which have their own threads, were not affected.
+- **Cause.** The leader counted its way to each offset from the top of the list, and it went on with that work after the follower had given up.
+- **Fix.** One walk through the list finds all of a read's offsets, and that `READ` now takes 0.2 s. A leader also begins only four slow reads at a time, and drops a slow read that has waited 4.6 s.
 
-## A pipeline of large writes was refused by an idle cluster
+## An idle cluster refused a pipeline of large writes
 
-- **Symptom.** Of 2,000 links of 64 KiB, pipelined from Singapore to one list, 1,680 got `OVERLOADED`. So did 20 of 200
-  objects of 1 MiB.
-- **Cause.** A connection was held back by the count of its unanswered commands, and not by their size. They expired in
-  the shard's lane, which carries 2 MiB a round trip.
-- **Fix.** A connection with 8 MiB of unanswered writes is not read. All are acknowledged now, but the 200 objects take
-  7.8 s, against 4.3 s for 180.
+- **Symptom.** Of 2,000 links of 64 KiB that were pipelined from Singapore to one list, 1,680 got `OVERLOADED`. So did 20 of 200 objects of 1 MiB.
+- **Cause.** The follower limited a connection by the number of its unanswered commands, and not by their size. So the writes ran out of time in the shard's write queue, which sends 2 MiB in each round trip.
+- **Fix.** The follower stops reading a connection that has 8 MiB of unanswered writes. All of the writes are now acknowledged, but the 200 objects take 7.8 s, where 180 of them had taken 4.3 s.
 
 ## An idle follower went on shedding long after a stall
 
-- **Symptom.** Pause a leader for 4 s, while 500 misses wait for it. A follower with 100 reads a second, two of them misses, then
-  refused 15% of them, for 35 s. Promise 4 allows 30. It first showed as 12 s of refusals after a heal, among 54 nodes.
-- **Cause.** The mean wait for leaders was ignored after 100 ms with no answer, but kept. Each new miss brought it back, and took only
-  a 32nd off it. A busy follower wears it down in a moment, which is why no test under load saw it.
-- **Fix.** A mean that has lapsed starts from nothing. No read is refused now. Offered 90,000 renders a second, one core had 51% and 58%
-  on time, against 49% and 40% before, so shedding is no worse.
+- **Symptom.** We paused a leader for 4 s, while 500 misses waited for it. Its follower had only 100 reads a second, two of which were misses, and yet it then refused 15% of the reads for 35 s. Promise 4 allows 30 s. The bug first showed as 12 s of refusals after a fault healed, in a cluster of 54 nodes.
+- **Cause.** The follower sheds reads by a moving average of how long its leaders take to answer. After 100 ms with no answer, it ignored that average, but kept its value. Each new miss made the old value count again, and took only a 32nd off it. On a busy follower the average falls in a moment, which is why no test under load saw the bug.
+- **Fix.** An average that has expired starts again from nothing. No read is refused now. To check that shedding still works, we offered one core 90,000 renders a second. It had 51% and 58% on time, against 49% and 40% before, so shedding is no worse.
 
 # Bugs that following the runbook found
 
-- **Export failed, and check gave up, when a replica moved or restarted under them.** See [the trial](backup-and-check.md).
-- **Four traps in `liana reconfigure` and its runbook.** See [changing shape](reconfiguration.md).
+- **`liana export` failed, and `liana check` gave up, when a replica moved or restarted while they were reading it.** See [the entry on backups and checks](backup-and-check.md).
+- **`liana reconfigure` and its runbook had four traps.** See [the entry on reconfiguration](reconfiguration.md#what-someone-else-found-by-following-the-runbook).
 
 # Bugs that real machines found
 
-[Their own entry](real-machines.md) tells of each.
+[The entry on real machines](real-machines.md) describes each of these.
 
-- **Stale copies for 5.7 s after a power cut on slow disks**, against promise 4. A needless wait, and a log that was sent twice.
-- **One region's fast clock made renders late everywhere.** Tokens folded fresh writes.
-- **A leader's packets grew with its region**, so that 100 nodes carried less than 25.
+- **Followers served stale data for 5.7 s after a power cut on slow disks,** which broke promise 4. The causes were a needless wait, and a log that was sent twice.
+- **One region's fast clock made renders late everywhere.** Tokens merged recent writes into the floors that are meant for old ones, and a read can meet such a floor only by a round trip to the shard's home.
+- **The number of packets that a leader sent grew with the size of its region,** so that 100 nodes carried less load than 25.
 
 # Bugs that were found later
 
-## A read lost its time to the commands ahead of it
+## A read's deadline counted from the arrival of the commands ahead of it
 
-- **Symptom.** Seed 1194275: a read was refused that promise 7 should have answered. A follower restarted, and its region's leader was
-  cut off just as that came back. The read arrived at 28.58 s, and was refused at 32.11, a tenth of a second after a stream had opened.
-- **Cause.** Its connection was waiting for the catalog, and all that a paused session read ahead shared the first byte's time of arrival.
-- **Fix.** It is kept in pieces of 20 ms, each with its own time (`session/ahead.rs`). One check of the catalog still serves every piece
-  that had come when it began, or a long pipeline would fall ever further behind.
-- **Seen on the way,** by reading only: a check that was overtaken by the catalog itself could have its answer taken for a later check's,
-  and so call a new type undefined. Such an answer is now dropped.
+- **Symptom.** In seed 1194275, a read was refused although promise 7 required an answer. A follower restarted, and its region's leader was partitioned just as that leader came back. The read arrived at 28.58 s, and was refused at 32.11 s, a tenth of a second after a stream had opened.
+- **Cause.** The read's connection was waiting for the catalog. Everything that such a paused session read ahead was given the arrival time of its first byte.
+- **Fix.** The session keeps what it reads ahead in pieces of 20 ms, each with its own arrival time (`session/ahead.rs`). One check of the catalog still serves every piece that had arrived when the check began. Otherwise a long pipeline would fall ever further behind.
+- **A second bug,** which we saw only by reading the code. If the catalog itself arrived before the answer to a check, that answer could be taken for the answer to a later check, and a new link type would then be reported as undefined. Such an answer is now dropped.
 
 ## Two suspicions that proved right
 
-- **A flood of reads delayed changes** by up to 2.2 s, against promise 4. [Misses starved the leader's log](changes-under-a-flood.md).
-- **A replica that was 20 s behind answered a miss** while a far stream was opening, with round trips of 450 ms.
-  [It now waits](choosing-a-source.md#stale-answers-while-a-follower-moved-between-far-replicas).
+- **A flood of reads delayed changes** by up to 2.2 s, which broke promise 4. [The misses starved the leader's work on its log](changes-under-a-flood.md).
+- **A replica that was 20 s behind answered a miss** while a far stream was opening, when round trips took 450 ms.
+  [We made the follower wait for the far stream](choosing-a-source.md#stale-answers-while-a-follower-moved-between-far-replicas).
 
-## A cut-off region refused a miss that its replica could answer
+## A partitioned region refused a miss that its replica could answer
 
-- **Symptom.** Seed 1659415, against promise 7. A follower took a far stream for a tenth of a second, and then the WAN failed. Its own region's
-  replica was 0.3 s behind, and was not allowed to answer for a list that had not changed in nine seconds.
-- **Cause.** A detour forbade every id that it had noted, however far the replica had come since.
-- **Wrong guesses,** two. Keeping the newest version for each group of ids did not fix the seed, and nor did noting items in place of ids. Both
-  are kept, since they forbid less. The id had been noted as the far end of a link with no inverse, where a write changes nothing.
-- **Fix.** A write is noted only on the shards that its token covers, and at that version.
+- **Symptom.** Seed 1659415 broke promise 7. A follower used a far stream for a tenth of a second, and then the WAN failed. Its own region's replica was 0.3 s behind, and was not allowed to answer for a list that had not changed in nine seconds.
+- **Cause.** The follower forbade the near replica to answer for any id that it had recorded during the far stream, however far that replica had come since.
+- **Two wrong guesses.** Keeping the newest version for each group of ids did not fix the seed, and nor did recording items in place of ids. We kept both changes, since they forbid less. In fact the id had been recorded as the destination of a link with no inverse, where a write changes nothing.
+- **Fix.** The follower recorded a write only on the shards that the write's token covers, and at the token's version.
 
 ## Two handovers in a row outlasted a write
 
-- **Symptom.** Seed 1689798: with no fault, a write was refused after 2.8 s.
-- **Cause.** As a shard moved, its lead went home to one voter, and 0.15 s later the first voter at home claimed it. Each handover pauses writes
-  for over a second when regions are 250 ms apart, and a far follower never saw the gap between them.
-- **Fix.** A new leader hears no claim for 1.5 s.
+- **Symptom.** In seed 1689798, a write was refused after 2.8 s, with no fault.
+- **Cause.** While a shard moved, its primary handed over to a voter in the home region. Only 0.15 s later, the home region's first-ranked voter requested a handover to itself. Each handover pauses writes for over a second when regions are 250 ms apart, and a follower in another region never saw the gap between the two.
+- **Fix.** A new primary ignores requests for a handover for 1.5 s.
 
-## Patience after a cut began again after an election
+## The wait for a near replica started again after an election
 
-- **Symptom.** Seed 1794327, against promise 4: a follower served an old copy just over 5 s after heavy packet loss had ended.
-- **Cause.** Its region's replica was stuck behind retransmissions, and the shard took 3 s to elect a leader. The follower then gave the near replica
-  the long patience that is meant for the first seconds after a heal, counted from when the far replicas became current. Those seconds were gone.
-- **Fix.** It counts from when the far replica was first heard again, in whatever health.
+- **Symptom.** Seed 1794327 broke promise 4: a follower served stale data just over 5 s after heavy packet loss had ended.
+- **Cause.** Its region's replica was stuck behind retransmissions, and the shard took 3 s to elect a primary. The follower then gave the near replica the long time to catch up that is meant for the first seconds after a fault heals. It counted that time from when the far replicas became current, and by then those first seconds had passed.
+- **Fix.** The follower counted from when it first heard the far replica again, whether or not that replica was current.
 
-## A write did not outlast its mirror's change of source
+## A write was refused while the shard of its inverse changed its source
 
-- **Symptom.** Seed 1924598: with no fault, a link with an inverse was refused while a region's only leader was being removed.
-- **Cause.** A write waits at most a second for the shard of its mirror to have a route. In a large cluster, with regions 200 ms apart, finding a far stream takes 1.2 s.
-- **Fix.** It goes on waiting while the next stream can still be expected.
+- **Symptom.** In seed 1924598, a link with an inverse was refused while a region's only leader was being removed, with no fault.
+- **Cause.** A write waited at most a second for the follower to have a route to the shard of its inverse. In a large cluster with regions 200 ms apart, finding a far stream took 1.2 s.
+- **Fix.** The write goes on waiting for as long as the next stream can still be expected.
 
-## A follower waited for its turn to ask a replica that it was linked to
+## A follower delayed asking a replica to which it was already connected
 
-- **Symptom.** Seed 2010531, against promise 4: one write was still missing 5.04 s after the last heal. It showed up with the change above.
-- **Cause.** One voter had been deposed without knowing it, and another came back with an old disk, so the election took 4.6 s. The third had the write all along. But a follower of a large
-  cluster asked one far replica at a time, and reached that one last.
-- **Fix.** Turns exist to spare dials, so a replica that is already linked is asked at once. [The turns later went too](real-machines.md#a-follower-and-its-leader-came-back-together).
+- **Symptom.** Seed 2010531 broke promise 4: one write was still missing 5.04 s after the last fault had healed. The failure appeared with the fix above.
+- **Cause.** One voter had been deposed without knowing it, and another came back with an old disk, so the election took 4.6 s. The third voter had the write all along. But a follower of a large cluster asked one far replica at a time, and reached that voter last.
+- **Fix.** Asking one replica at a time only served to avoid dialling many. So we made the follower ask at once any replica to which it was already connected. [Later it stopped asking one at a time altogether](real-machines.md#a-follower-and-its-leader-came-back-together).
 
 ## Two regions that restarted together were stale for 9 s
 
-An independent check found this, against promise 4, in clusters of over 50 nodes. [Real machines](real-machines.md#a-follower-and-its-leader-came-back-together) tells of it, and of the fix that made it worse.
-Some 300,000 seeds had not: the simulator's clusters have little to catch up with.
+An independent check found this breach of promise 4, in clusters of over 50 nodes. [The entry on real machines](real-machines.md#a-follower-and-its-leader-came-back-together) describes it, and the earlier fix that had made it worse.
+Some 300,000 seeds had not found it, because the replicas of a simulated cluster have little to catch up with.
 
-## A pipeline waited uncounted at a follower that had just started
+## Commands waited with no deadline at a follower that had just started
 
-- **Symptom.** In the same check, 1,109 commands took up to 6.2 s.
-- **Cause.** While a connection waited for the catalog, only 1 MiB more was taken from its socket, though the documents allow 8 MiB of writes.
-- **Fix.** It takes as much as that.
+- **Symptom.** In the same independent check, 1,109 commands took up to 6.2 s.
+- **Cause.** While a connection waited for the catalog, the follower read only 1 MiB more from its socket, although the documents allow 8 MiB of writes. No deadline runs for a command that is still in the socket.
+- **Fix.** The follower reads as much as the documents allow.
 
 ## `liana verify --tickets` blamed a command that it had never sent
 
-Its own handshake had timed out on a paused follower, and the next command was recorded as unanswered. The first fix took a handshake with no reply
-for a failure to connect, which would have hidden a follower that hung only there. It is now recorded as a call of its own, and judged like any other.
+The checker's own handshake had timed out on a paused follower, and it recorded the next command as unanswered. Our first fix treated a handshake with no reply as a failure to connect. That would have hidden a follower that hung only in the handshake. The handshake is now recorded as an operation of its own, and is checked like any other.
 
 ## A replica that returned stalled the healthy leaders
 
-[It was sent the whole log at once](catching-up.md), again and again. [Old copies](serving-stale-data.md) has three more lapses against promises 4 and 7.
+[The primaries sent it the whole log at once](catching-up.md), again and again. [The entry on stale data](serving-stale-data.md) has three more breaches of promises 4 and 7.
 
 ## Unfinished HTTP requests took memory without a limit
 
-- **Symptom.** Found by reading. With `--client-memory 48MiB`, 200 bodies that stalled took a node from 54 MiB to 1,416 MiB.
-- **Cause.** Only answers were rationed, and the idle timeout covered only a request's head.
-- **Fix.** A body takes room as its route reads it, and is given up when it stalls. The first fix counted in units of 256 KiB, and 2,000 bodies just under that still took 800 MiB; now it is 16 KiB.
+- **Symptom.** A review found this. With `--client-memory 48MiB`, 200 request bodies that stalled took a node from 54 MiB to 1,416 MiB.
+- **Cause.** Only responses counted against the memory budget, and the idle timeout covered only a request's headers.
+- **Fix.** A body reserves memory as its handler reads it, and the server gives up on a body that stalls. Our first fix counted memory in units of 256 KiB, rounded down, so 2,000 bodies just under that size still took 800 MiB. The unit is now 16 KiB.
 
-## A stream that opened again seemed younger than it was
+## Reopening a stalled stream restarted the wait before asking far replicas
 
-- **Symptom.** Seed 2975227, against promise 4: a read was stale 5.0 s after heavy packet loss had ended, and 23 ms before its follower had a current stream. Older commits fail it too.
-- **Cause.** The near replica was stuck behind retransmissions. The follower's link to it broke and came back, which restarted the 2.3 s that a follower of a large cluster waits before it asks far replicas.
-- **Fix.** It asks them as soon as the stream has stalled and a near replica says that it is behind, and in that seed moves 0.6 s sooner.
+- **Symptom.** Seed 2975227 broke promise 4: a read was stale 5.0 s after heavy packet loss had ended, and 23 ms before its follower had a current stream. Older commits fail that seed too.
+- **Cause.** The near replica was stuck behind retransmissions. The follower's connection to it broke and came back, which restarted the 2.3 s that a follower of a large cluster waited before it asked far replicas.
+- **Fix.** The follower asked far replicas as soon as the stream had stalled and a near replica said that it was behind. In that seed, it then moved 0.6 s sooner.
 
-## A region that was cut off just after a fault refused reads
+## A region that was partitioned just after a fault refused reads
 
-Five causes, in [an entry of their own](partition-after-a-fault.md).
+This had five causes, which have [an entry of their own](partition-after-a-fault.md).
 
 ## The recorder made answers seem late
 
-- **Symptom.** `liana verify` at 55 nodes found five commands that took up to 5.7 s.
-- **Cause.** It sent and heard nothing, in any region, for 1.1 s. Its three million calls were in one vector, behind one lock, and the vector had doubled. Smaller gaps fell at each earlier doubling.
-- **Fix.** They are in a list until the recording ends. No limit changed.
+- **Symptom.** With 55 nodes, `liana verify` found five commands that took up to 5.7 s.
+- **Cause.** The checker itself sent and received nothing, in any region, for 1.1 s. It kept its three million operations in one vector behind one lock, and the vector had just doubled its capacity. Smaller gaps coincided with each earlier doubling.
+- **Fix.** The operations are kept in a list until the recording ends. We changed no limit.
 
 ## A recovery declined a copy that the node had listed
 
-Damage seed 21431 moved a shard away from a node, which kept its damaged copy because it might be the last one. The node listed that copy,
-but answered an order to recover from it with "no such copy". It now obeys, and leaves the group once the other voters are rebuilt.
+Damage seed 21431 moved a shard away from a node, and the node kept its damaged copy because that might be the last one. The node listed that copy, but when it was asked to recover the shard from it, it answered "no such copy". It now carries out the recovery, and leaves the group once the other voters have been rebuilt.
 
 ## Prefetching was too slow when its memory was used up
 
-Three damage seeds combine no prefetch memory with disk reads of up to 60 ms, and none gave a wrong answer. In 24189 and 23644 the damage was
-a coincidence: a large entry was read one batch at a time although no values were held, and its replicas fell behind. In 23248 a rebuilding
-replica applied one entry for each read, about 40 a second, and was still 187 behind at the deadline. Reads are now throttled only while values
-are held, and each replica may always prepare 4 KiB of entries. These fixes change the seeds' schedules, so their passing is weak evidence.
+A replica [prefetches](applying-writes.md) the rows that a log entry needs before it applies the entry. Three damage seeds that failed combined no memory for prefetching with disk reads of up to 60 ms. None of them gave a wrong answer.
 
-## The simulator took a handover for a shard without a primary
+- In seeds 24189 and 23644, the damage was a coincidence. The rows for a large entry were read one batch at a time, although no prefetched values were taking memory, and so its replicas fell behind.
+- In seed 23248, a rebuilding replica applied one entry for each disk read, which is about 40 a second. It was still 187 entries behind at the deadline.
 
-Damage seed 24308 read the status while a moving shard's successor was collecting its votes. The check now gives such a handover 700 ms,
-which is less than an election after a failure takes, and then makes the same demand.
+Reads are now throttled only while prefetched values are held, and each replica may always prefetch for 4 KiB of entries. These fixes change the seeds' schedules, so the fact that the seeds now pass is weak evidence.
+
+## The simulator mistook a handover for a shard without a primary
+
+Damage seed 24308 read the cluster's status while a moving shard's next primary was collecting its votes. The check now gives such a handover 700 ms, which is less than an election after a failure takes, and then makes the same demand as before.
 
 ## A snapshot waited for ever for an acknowledgment
 
-- **Symptom.** Seed 3016599: a shard's move never finished.
-- **Cause.** A restarted receiver dropped the last chunk. The primary then gave the source a new order, which cleared the source's timeout but did not send the chunk again.
-- **Fix.** A new order sends every unacknowledged chunk again, which starts the timeout again.
+- **Symptom.** In seed 3016599, a shard's move never finished.
+- **Cause.** A restarted receiver dropped the snapshot's last chunk. The primary then sent the sender a new request for the snapshot, which cleared the sender's timeout but did not make it send the chunk again.
+- **Fix.** On a new request, the sender sends every unacknowledged chunk again, which starts the timeout again.
 
-## A handover to a voter that could not hear held up writes
+## A handover to a voter that could not receive held up writes
 
-- **Symptom.** Seed 3089337: writes had not resumed 5 s after a voter in the shard's home region stopped receiving messages.
-- **Cause.** The voter still asked to become the primary 1.6 s later. The primary refused writes for 2.5 s while it waited for that voter, and then began a second handover.
-- **Fix.** A handover begins, and goes on, only while the chosen voter has what was committed a second ago.
+- **Symptom.** In seed 3089337, writes had not resumed 5 s after a voter in the shard's home region stopped receiving messages.
+- **Cause.** That voter could still send, and 1.6 s later it asked to become the primary. The primary refused writes for 2.5 s while it waited for that voter, and then began a second handover.
+- **Fix.** A handover begins, and continues, only while the chosen voter has everything that was committed a second ago.
 
 ## A replica stayed on a node after its shard had moved away
 
-- **Symptom.** Damage seeds 23252, 25434, 26295 and 26844. No answer was wrong.
-- **Cause.** A node decided whether to delete a replica only when a shape arrived, and the reason for keeping one, such as a damaged copy, could end later. In seed 23252 the rule that keeps the only voter of a recovery also kept a learner.
-- **Fix.** The node decides again on each beat for replicas that do not vote, and the rule for a recovery covers only its voter.
+- **Symptom.** Damage seeds 23252, 25434, 26295 and 26844 left such a replica behind. No answer was wrong.
+- **Cause.** A node decided whether to delete a replica only when a cluster config arrived. But the reason for keeping a replica, such as a damaged copy, could end later. In seed 23252, the rule that keeps the only voter of a recovery also kept a learner.
+- **Fix.** For replicas that do not vote, the node decides again on each heartbeat tick. The rule for a recovery now covers only its voter.
 
 ## One large entry held up the other shards' prefetches
 
-- **Symptom.** Damage seeds 24368 and 24978, against promise 4: with no fault, a read was over a second old.
-- **Cause.** With no memory for prefetches, reads go one batch at a time, and they went in order of arrival. One entry with 1,300 lookups, at up to 60 ms a batch, kept the worker's other shards from applying anything for over a second.
-- **Fix.** The queue serves the shards round-robin.
+- **Symptom.** Damage seeds 24368 and 24978 broke promise 4: with no fault, a read was over a second old.
+- **Cause.** With no memory for prefetching, reads go one batch at a time, and they went in the order of their arrival. One entry needed 1,300 lookups, at up to 60 ms for each batch. It kept the worker's other shards from applying anything for over a second.
+- **Fix.** The queue of prefetches serves the shards round-robin.
 
-## The simulator took a fork for the true history
+## The simulator mistook a fork for the true history
 
-Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected the same term again, and the
-empty entry that opens it had the index and term of the last true entry. The witness now compares the nonce that the next entry follows.
+Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected a primary for the same term again, and the empty entry that opens that term had the same index and term as the last true entry. The simulator's checker of replicas now also compares the nonce of the
+previous entry, which the next entry will carry.
 
 ## A token from a lost history was ahead of the recovered shard
 
-- **Symptom.** Damage seeds 27159, 51951, 111536, 121479 and 122663: a read with a session token got `UNAVAILABLE` from a healthy shard.
-- **Cause.** The token covered a write that was lost, and that no survivor had seen. A wrong clock then made the new history start below that write's version, so the
-  read waited for a version that was minutes away.
-- **Fix.** A barrier covers every acknowledged write that the shard has, so it meets any token. A read whose version has not come in half a second asks for one.
-  We had thought that the token would have to name the history. That would have made every token longer, and a token's floors stand for many shards, each with its own history.
-  Asking for a barrier at once would have needed no timeout, but would add a commit to most token reads in another region.
+- **Symptom.** In damage seeds 27159, 51951, 111536, 121479 and 122663, a read with a session token got `UNAVAILABLE` from a healthy shard.
+- **Cause.** The token covered a write that was lost, and that no surviving node had seen. A wrong clock then made the new history start below that write's version. So the read waited for a version that was minutes away.
+- **Fix.** [A barrier](fresh-reads.md) covers every acknowledged write that the shard has, so it satisfies any token. A read whose version has not arrived within half a second now asks for a barrier.
+- **Options that we rejected.** We had thought that the token would have to name the history. That would have made every token longer, and each of a token's floors stands for many shards, each with its own history. Asking for a barrier at once would have needed no timeout, but it would add a commit to most reads with a token in another region.
 
-## The simulator demanded an answer that promise 8 forbids
+## The simulator required an answer that promise 8 forbids
 
-In seed 4021819 a region was cut off a second after it restarted, while a follower still streamed from another region, and the simulator demanded an item that the connection had already read at a newer version than the region's replica held. The follower was right to refuse, so after a second loss the simulator now accepts `UNAVAILABLE` in the lost region, only for an item that the connection wrote or read at a version that no replica there has reached.
+In seed 4021819, a region was partitioned a second after it had restarted, while a follower was still streaming from another region. The simulator required an answer for an item that the connection had already read at a newer version than the region's replica held. The follower was right to refuse.
+So after a second fault, the simulator now accepts `UNAVAILABLE` in the partitioned region, but only for an item that the connection wrote or read at a version that no replica in that region has reached.
 
-## Half a snapshot came back as a copy
+## Half of a snapshot came back as a copy
 
-- **Symptom.** Damage seeds 53311 and 127657: long after a recovery, a node had a superseded copy that nobody had set aside. No answer was wrong.
-- **Cause.** A snapshot that was never installed left its rows in the spare area, and a recovery did not clear it. When the node later lost its inventory, it took
-  every area with a row for a copy. One of an earlier history is kept until an operator deletes it.
-- **Fix.** A replica clears its spare area whenever it starts again empty, or is promoted.
+- **Symptom.** In damage seeds 53311 and 127657, long after a recovery, a node had a superseded copy that had never been quarantined. No answer was wrong.
+- **Cause.** A snapshot that was never installed left its rows under the spare key prefix, and a recovery did not clear them. The node later lost its inventory, the row that lists its copies of the shard, and so took every key prefix with any row for a copy. A copy from an earlier history is kept until an operator deletes it.
+- **Fix.** A replica clears its spare key prefix whenever it starts again empty, or is promoted by a recovery.
 
 ## The simulator damaged a majority by mistake
 
-In damage seed 55399 the catalog's shard was lost in a scenario that promises to spare a majority. The server was right. One voter had a bad block in an old log entry,
-and the scenario took it for intact once the log had been cut. That deletion was not synced yet, so a power cut brought the block back, and the scenario then
-damaged a second voter. A bad block now counts until its deletion is synced, which also makes the check for repairs stricter.
+In damage seed 55399, the catalog's shard was lost in a scenario that is meant to spare a majority of the voters. The server was right. One voter had a bad block in an old log entry, and the scenario counted that voter as intact once its log had been truncated. But that deletion was not synced yet, so a power cut brought the bad block back, and the scenario then
+damaged a second voter. A bad block now counts until its deletion is synced, which also makes the check of repairs stricter.
 
 ## A repair could hide a report of a rollback
 
-- **Symptom.** None was seen. [A reviewer](audit.md#the-changes-for-speed-and-the-last-fixes) traced it in the code, and a test on real RocksDB then reproduced it.
-- **Cause.** A leader's workers open one after another, and each reads the engine's report. A repair in between could list a range that covered the report's key,
-  and the later workers took the report for absent. Their replicas then voted as if they had lost nothing.
-- **Fix.** A repair writes each pending report again, and leaves its key out of the unreadable ranges. Taking every unreadable report for a present one would have let
-  one bad block cost a healthy node all of its shards.
+- **Symptom.** We never saw one. [A reviewer](audit.md#the-changes-for-speed-and-the-last-fixes) traced the bug in the code, and a test on real RocksDB then reproduced it.
+- **Cause.** A leader's workers open the store one after another, and each reads the engine's report of a rollback. A repair in between could mark a range of keys as unreadable that covered the report's key. The later workers then concluded that there was no report, and their replicas voted as if they had lost nothing.
+- **Fix.** A repair writes each pending report again, and leaves the report's key out of the unreadable ranges. We did not treat every unreadable report as if a report were there, because one bad block could then cost a healthy node all of its shards.
 
 ## `liana recover` waited for a follower that was cut off
 
-The command took a shard for recovered when a write through the operator's follower succeeded. Now the leaders' status decides, the follower gets ten more seconds, and the
-command ends with a warning that names it.
+The command considered a shard recovered only when a write through the operator's follower succeeded. Now the leaders' status decides. The follower gets ten more seconds, and if it still cannot write, the command ends with a warning that names it.
 
-## The simulator judged an excused election twice
+## The simulator reported an election that it had already excused
 
-Voters with old disks may elect a term again, and the witness allows that while a shard may fork. But it kept the first winner. So when a story ended the allowance, the second
-winner, which was still the primary, was reported. The story had passed only as long as its timing let the same node win both times.
-The witness now records the second winner, and holds the term to it.
+Voters with old disks may elect a primary for the same term again, and the simulator's checker of replicas allows that while a shard is allowed to fork. But the checker remembered only the first winner. So when a story ended that allowance, the checker reported the second
+winner, which was still the primary. The story had passed only as long as its timing let the same node win both times. The checker now records the second winner, and requires that no other node wins that term.
 
-## A split vote after a heal kept a follower on a replica that was behind
+## A split vote after a fault kept a follower on a replica that was behind
 
-- **Symptom.** Seeds 5063238 and 5072135, against promise 4: five seconds after a heal, a read missed an acknowledged write. The copy was late, not stale for good.
-- **Cause.** Two of five voters had restarted, and two of the others stood at once and split the vote, so the election took nearly five seconds. No replica was current, so the follower stayed on its own region's, though it heard from others that had the write.
-- **Fix.** Once the region's replica has had its two seconds, and while every replica answers promptly, the follower takes the furthest. The split vote [was fixed later](slow-syncs.md#split-votes).
+- **Symptom.** Seeds 5063238 and 5072135 broke promise 4: five seconds after a fault healed, a read missed an acknowledged write. The follower's data was late, but did not stay stale.
+- **Cause.** Two of five voters had restarted, and two of the others campaigned at once and split the vote, so the election took nearly five seconds. No replica was current in that time. So the follower stayed on its own region's replica, although it heard from other replicas that had the write.
+- **Fix.** Once the region's replica has had its two seconds to become current, and as long as every replica answers promptly, the follower takes the replica that has come furthest. The split vote [was fixed later](slow-syncs.md#split-votes).
 
 ## A read went back to before an object's creation
 
-In seeds 7071366 and 7096353 a connection saw an object, its follower fell back to a replica from before the object's creation, and the next read gave nil.
-A connection that has found an object absent may find it absent again, and its record kept only the newest sighting. In both traces an absent answer arrived just
-before the advance that created the object, and it was recorded with the later watermark, which hid the sighting of the object.
-The record now counts an object as absent only if every sighting was. A late absent answer is also refused if the connection has seen the object.
-The price is that after a fallback, a connection is refused an object that it saw and then saw deleted. The 250,000 earlier seeds had not shown this.
-
-That made the record safe, and left the cause. A follower answers a turn's fills after it has handled all of the turn's messages, and it took the
-watermark at that later moment. A special case answered fills at once after a fallback, which treated one symptom of the same mistake. Now every state
-travels with the version at which it is true, the special case is gone, and a unit test sends a fill and an advance in one turn.
+- **Symptom.** In seeds 7071366 and 7096353, a connection saw an object, and its follower then fell back to a replica from before the object's creation. The next read gave nil. The 250,000 earlier seeds had not shown this.
+- **Cause.** A connection that has found an object absent is allowed to find it absent again, and the connection's record kept only the newest observation of each item. In both traces, an answer of "absent" arrived just before the message that created the object and advanced the watermark. The absence was recorded with the later
+  watermark, and so it hid the observation of the object.
+- **First fix.** The record now counts an object as absent only if every observation found it absent. A late answer of "absent" is also refused if the connection has seen the object. The price is that after a fallback, a connection is refused an object that it saw and then saw deleted.
+- **Second fix.** The first fix made the record safe, but left the root cause. A follower answers the reads that an event-loop iteration's fills complete only after it has handled all of that iteration's messages, and it took the watermark at that later moment. A special case answered fills at once after a fallback, which had treated one symptom of the same mistake. Now every state
+  is passed along with the version at which it is true. The special case is gone, and a unit test sends a fill and a new watermark in one iteration.
 
 ## A replica reported a snapshot before it was synced
 
-- **Symptom.** Seed 7006419, against promise 7: a region that was cut off refused reads, although its follower had known the replica before it restarted.
-- **Cause.** The replica installed a snapshot, reported the new position, and lost power 6 ms later, before the sync. It came back five entries behind its own report, which is just what an old disk looks like, so the follower was right to refuse it.
-- **Fix.** The class of the bug is any report of more than the disk would keep. A replica now may not answer while it has applied more than it has synced, for whatever reason. A leader also looks at its waiting subscribers on each tick, since a sync can now make a replica ready.
+- **Symptom.** Seed 7006419 broke promise 7: a partitioned region refused reads, although its follower had known the replica before the replica restarted.
+- **Cause.** The replica installed a snapshot, reported its new position, and lost power 6 ms later, before the sync. It came back five entries behind its own report. That is just what an old disk looks like, so the follower was right to refuse it.
+- **Fix.** We fixed the whole class of bug, which is any report of more than the disk would keep. A replica now may not answer while it has applied more than it has synced, for whatever reason. A leader also checks its waiting subscribers on each tick, since a sync can now make a replica ready to serve them.
 
 ## A diverted miss was never sent to its source
 
-- **Symptom.** Seed 9236320 at the first version of [the second copy](second-copy.md): a read got `OVERLOADED` after 4.6 s, with no fault.
-- **Cause.** The miss was diverted to a replica that was moving away, and was deleted before it answered. The search that gives up on a diversion ran only while the region had a second copy, and the same shape had ended that.
-- **Fix.** Every tick ends the overdue diversions, whatever the shape. A read's progress must not depend on a condition that exists only to save work.
+- **Symptom.** In seed 9236320, with the first version of [hedging to a second copy](second-copy.md), a read got `OVERLOADED` after 4.6 s, with no fault.
+- **Cause.** The follower diverted the miss from its source to the region's second replica. That replica was moving away, and was deleted before it answered. The search for overdue diverted misses ran only while the region had a second copy, and the cluster config that deleted the replica had also ended that.
+- **Fix.** On every tick, the follower sends the overdue diverted misses to their source, whatever the cluster config says. The lesson is that a read's progress must not depend on a condition that exists only to save work.
 
 ## A replica that had diverged still delivered inverse writes
 
-- **Symptom.** A damage seed, against the promise of inverses: a shard was sent an inverse write that its source's true history never had.
-- **Cause.** A primary on an old disk applied a forked entry and noticed the divergence in the same turn. It answered the client `UNKNOWN`, but its outbox was still delivered.
+- **Symptom.** A damage seed broke the promise that links and their inverses agree. A shard was sent an inverse write that the sending shard's true history never had.
+- **Cause.** A primary on an old disk applied an entry of a fork, and noticed the divergence in the same event-loop iteration. It answered the client with `UNKNOWN`, but it still delivered its outbox.
 - **Fix.** A replica that has diverged delivers nothing.
 
-## A repaired replica of an idle shard never heard of the last commit
+## A repaired replica of an idle shard never learned of the last commit
 
 - **Symptom.** At 439e131, damage seed 178300 left one replica not current 15 s after the last fault. No answer was wrong.
-- **Cause.** The replica had the last entry, but the message that carried its commit index was a repeat, which Raft answers without reading.
-  Raft's next heartbeat would have repeated the index. But an idle shard dropped its heartbeats to any member that had acknowledged the whole log.
-- **Fix.** The heartbeats go on until the member has also reported that commit index.
+- **Cause.** The replica had the last entry. But the message that carried the commit index for that entry was a repeated append, which Raft acknowledges without reading its commit index. Raft's next heartbeat would have repeated the commit index, but an idle shard sent no heartbeats to a member that had acknowledged the whole log.
+- **Fix.** The heartbeats continue until the member has also reported that commit index.
 
-## After a large reply, a pipeline waited twice for its errors
+## After a large reply, a pipeline waited twice as long for its errors
 
-- **Symptom.** In a region that was cut off, 20,000 pipelined `FRESH` reads took 9.3 s to fail, if the connection's last reply had been large. Otherwise they took 4.7 s.
-- **Cause.** Since 26f9c48, a connection with large replies has only a few reads open at once. The rest of its pipeline stayed in the socket, where no deadline runs.
-- **Fix.** While only that limit holds a connection back, the follower goes on reading its commands, up to 2 MiB, and each keeps its time of arrival.
-- **The same limit broke tickets.** After a reply of 1 MB, 33 reads that waited in a cut held up every hit on the connection for 4.6 s. A connection with tickets is now exempt from it.
+- **Symptom.** In a partitioned region, 20,000 pipelined `FRESH` reads took 9.3 s to fail, if the connection's last reply had been large. Otherwise they took 4.7 s.
+- **Cause.** Since 26f9c48, a connection with large replies may have only a few reads in progress at once. The rest of its pipeline stayed in the socket, where no deadline runs.
+- **Fix.** While only that limit holds a connection back, the follower goes on reading its commands, up to 2 MiB, and each command keeps its arrival time.
+- **The same limit broke tickets.** After a reply of 1 MB, 33 reads that were waiting during a network partition held up every hit on the connection for 4.6 s. A connection with tickets is now exempt from the limit.
 
-## An idle worker left a deleted bad block unsynced
+## An idle worker did not sync the deletion of a bad block
 
-- **Symptom.** Damage seed 306706 ended with damage in a live copy.
-- **Cause.** The bad block lay in a log entry that was then truncated. A truncation needs no sync, and since idle shards stopped committing empty entries, none came for 20 s. A power cut would have brought the block back.
-- **Fix.** An idle worker syncs one in eight of its probes of the disk, about every 2.4 s. That also finds a disk whose syncs fail before a client's write does.
+- **Symptom.** Damage seed 306706 ended with damage in a copy that was in use.
+- **Cause.** The bad block lay in a log entry that was then truncated. A truncation needs no sync, and since idle shards had stopped committing frequent empty entries, no sync came for 20 s. A power cut in that time would have brought the bad block back.
+- **Fix.** An idle worker syncs one in eight of the writes with which it probes its disk, which is about every 2.4 s. That also finds a disk whose syncs fail, before a client's write does.
 
 ## A snapshot of a fork overwrote the last copy
 
-- **Symptom.** Damage seeds 415411 and 415933, of 20,000: "the best copy is gone". The shard was rightly reported lost, but no copy was left with the lost writes.
-- **Cause.** All voters came back on old disks and elected a primary, which at once sent a learner a snapshot. That snapshot ended with the new term's empty first entry, which
-  carries no nonce and no version. So it looked merely behind the learner, and Raft installed it because its index was not lower.
-- **Fix.** A snapshot that has passed a replica's place in the log without reaching its version proves a divergence, as a committed entry already did.
+- **Symptom.** Damage seeds 415411 and 415933, of 20,000, failed with "the best copy is gone". The shard was rightly reported as lost, but no copy with the lost writes was left.
+- **Cause.** All voters came back on old disks and elected a primary, which at once sent a snapshot to a learner. That snapshot ended with the new term's empty first entry, which carries no nonce and no version. So the snapshot looked merely behind the learner, and not forked, and Raft installed it because its index was not lower than the learner's.
+- **Fix.** If a snapshot has passed a replica's index in the log without reaching the replica's version, that now proves a divergence, as the same condition already did for a committed entry.
 
-Seeds 402359 and 416739 gave the same message, and there the check was wrong. The copy had moved on into a later term before its damage was found, and the bad block covered its
-failover log, by which the check related it to the best position. The check now asks the true history in that one case.
+Seeds 402359 and 416739 gave the same message, but in them the check was wrong. The copy had moved on into a later term before its damage was found. The bad block covered its failover log, which the check used in order to compare the copy with the best known position. In that one case, the check now consults the true history.

@@ -1,72 +1,64 @@
-# Checking our changes to Raft in every state
+# Model checking our changes to Raft
 
-**Problem.** [The rule for a returning voter](recovering-voters.md) and [the rules for histories](histories.md) are our own changes to Raft,
-so Raft's proof does not cover them. The simulator runs the real code, but it samples schedules, and a flaw that needs ten
-particular steps in order can escape it. We wanted every schedule tried, at least within small bounds.
+## The problem
 
-**Chosen:** a model of one shard in `testing/model-check`, explored breadth first by the `stateright` crate. A TLA+ model would be
-shorter, but it would need Java and would not run under `cargo test`. Exploring the real store was not practical, because raft-rs's
-state can be neither copied nor hashed. The price is that the model and the code can drift apart. We compared them line by line,
-and changed the model wherever they differed.
+[The rule for a restarted voter](recovering-voters.md) and [the rules for lost data](histories.md) are our own changes to Raft, so Raft's proof does not cover them. The simulator runs the real code, but it only samples schedules, and it can miss a bug that needs ten
+particular steps in order. We wanted to try every schedule, at least within small bounds.
 
-Five invariants are checked in every state:
+## The options
+
+- **Explore the states of the real store.** This was not practical, because the state of raft-rs can be neither copied nor hashed.
+- **Write a model in TLA+.** It would be shorter than one in Rust, but it would need Java, and would not run under `cargo test`.
+- **Write a model of one shard in Rust,** and explore it breadth first with the `stateright` crate. We chose this, and the model is in `testing/model-check`.
+
+The price of a model is that it can drift apart from the code. We compared the two line by line, and changed the model wherever they differed.
+
+The checker tests five invariants in every state:
 
 - No term has two primaries.
 - No two replicas of one history commit different entries at one index.
-- No loss is silent: no primary lacks an earlier commit, and if the last copy of a commit is gone, then the shard is seen to be lost.
+- No loss is silent. That is, no primary lacks an entry that was committed earlier, and if the last copy of a committed entry is gone, then the shard is seen to be lost.
 - No history begins a second time from its first entry.
 - A shard that is not lost has a voter that could win an election.
 
-Five further searches show that commits are possible: after a bootstrap, after a repair from the log, after a repair from a
-snapshot, after every node has restarted, and after a recovery.
+Five further searches show that commits are possible: after a bootstrap, after a repair from the log, after a repair from a snapshot, after every node has restarted, and after a recovery.
 
-## What it found
+## The bugs that it found
 
-We suspected the first four of these while we wrote the model, because a model forces one to say exactly what every step does. The checker
-then confirmed each with a trace. A, B and C are the voters.
+We suspected the first four of these while we wrote the model, because a model forces one to say exactly what every step does. The checker then confirmed each with a trace. A, B and C are the voters.
 
-1. **A heartbeat committed a wrong entry, after one fault.** A is a deposed primary with an uncommitted entry. B commits another
-   entry at that index with C. C finds damage and starts again empty, while its connections stay up. It has forgotten the term, so it
-   accepts A's entry. B still believes that C has B's entry, so B's next heartbeat tells C to commit that index. A rebuilding replica
-   now takes no commit index from a heartbeat. `core/store/tests/heartbeats.rs` replays the trace on the real store, and fails
-   without the fix.
-2. **An old disk of a recovery's sole voter elected itself.** It needs nobody's vote, so no filter applied, and it overwrote what the
-   group had committed. A sole voter that restarts before the others are back is now marked as rebuilding.
-3. **A deadlock, in the first design.** A rebuilding replica was not allowed to stand. If it had the longest log it also refused every
-   vote, and after a restart the others needed its vote. It may now stand.
-4. **A repeated bootstrap could hide a loss.** The command resumed an interrupted run as long as no replica had applied an entry.
-   If the replicas that had applied entries were wiped, that condition held again. The command now also refuses once any replica has
-   a term.
-5. **A limit that remains,** and the only trace that we did not foresee. A replica that is damaged before it has any entry sets no copy
-   aside, so it still obeys an order to bootstrap that is on its way, although it has forgotten its vote. If all three voters lose
-   their disks in that interval, term 1 can be won twice. The model assumes that any damage cancels the order.
+1. **A heartbeat committed a wrong entry, after only one fault.** A is a deposed primary with an uncommitted entry. B, with C's acknowledgment, commits another entry at that index. C then finds damage and starts again empty, while its connections stay up. C has forgotten B's term, so it
+   accepts A's entry. B still believes that C has B's entry, so B's next heartbeat tells C to commit that index. A rebuilding replica now ignores the commit index in a heartbeat. `core/store/tests/heartbeats.rs` replays the trace on the real store, and fails without the fix.
+2. **The sole voter of a recovery came back with an old disk, and elected itself.** A sole voter needs nobody's vote, so the filter on votes did not apply, and it overwrote what the group had since committed. A sole voter that restarts before the other voters are back is now marked as rebuilding.
+3. **Our first design could deadlock.** A rebuilding replica was not allowed to campaign. If it had the longest log, it also refused its vote to every candidate, and after a restart the others needed that vote. It may now campaign.
+4. **A repeated bootstrap could hide a loss.** `liana bootstrap` resumed an interrupted run as long as no replica had applied an entry. If the replicas that had applied entries were wiped, that condition held again. The command now also refuses once any replica has a term.
+5. **One limit remains,** and it is the only trace that we did not foresee. A replica that is damaged before it has any entry quarantines no copy. So it still obeys a request to bootstrap that is already on its way, although it has forgotten its vote. If all three voters lose
+   their disks in that interval, term 1 can be won twice. The model assumes that any damage cancels the request.
 
 ## What fails without each rule
 
-`liana-model-check counterexamples` prints a shortest trace for each rule, and `cargo test` asserts that each exists. The same
-bounds have no violation with every rule in place.
+`liana-model-check counterexamples` switches off each rule in turn, and prints a shortest trace that violates an invariant. `cargo test` asserts that each such trace exists. With every rule in place, the same bounds have no violation.
 
-| Without | Steps | What happens |
+| The rule that is switched off | Steps | What happens |
 |---|---|---|
-| The filter on votes | 7 | A and B stand in one term. A wins with C, commits, and is wiped. A then votes for B, which wins without the entry. |
-| The filter on acknowledgments | 9 | B deposes A with C's vote. C is wiped and acknowledges A's entry, so A commits it. B commits another at that index. |
-| The boot nonce | 9 | C votes for B and is wiped. C catches up with the deposed A and counts as caught up, so A commits an entry that B lacks. |
-| A new nonce after a reset | 11 | B is damaged, replays an old entry that carries its nonce, and stops rebuilding half-way. A is wiped, and nothing shows that the last commit is gone. |
-| An intact majority behind a unanimous vote | 12 | A and B commit, and both lose their disks. All three then elect a primary with an empty log, which commits another entry. |
-| An intact majority behind a unanimous acknowledgment | 11 | B deposes A and commits with C. B and C are wiped, and both acknowledge A's entry at the same index. |
-| A durable rebuilding flag | 14 | All three lose an entry. B and C restart, and look like an intact majority. |
-| An explicit bootstrap | 18 | All three lose their disks. Two of them take that for a first start, and the history begins again. |
-| The refusal of a pre-vote for the present term | 6 | A wins a term and is damaged. B still has its vote for A, so A wins the same term again. |
-| Ignoring a heartbeat's commit index while rebuilding | 10 | Finding 1. |
-| Marking a restarted sole voter as rebuilding | 5 | Finding 2. |
-| Letting a rebuilding replica stand | 6 | Finding 3. |
-| The refusal to bootstrap after an election | 15 | Finding 4. |
-| The expiry of an order to bootstrap at a restart | 14 | A and C commit, and are wiped. A late order clears C's flag, so B and C look like an intact majority. |
+| A recovering voter's vote counts only if all voters agree | 7 | A and B campaign in one term. A wins with C's vote, commits an entry, and is wiped. A then votes for B, which wins without the entry. |
+| A recovering voter's acknowledgment counts only if all voters agree | 9 | B deposes A with C's vote. C is wiped and acknowledges A's entry, so A commits it. B commits another entry at that index. |
+| A voter has recovered only when it applies an entry with its boot nonce | 9 | C votes for B and is wiped. C catches up with the deposed A and counts as recovered, so A commits an entry that B lacks. |
+| A replica draws a new boot nonce when it starts again empty | 11 | B is damaged, replays an old entry that carries its nonce, and so stops rebuilding half-way. A is wiped, and nothing shows that the last committed entry is gone. |
+| A unanimous vote counts only if a majority is intact | 12 | A and B commit an entry, and both lose their disks. All three voters then elect a primary with an empty log, which commits another entry. |
+| A unanimous acknowledgment counts only if a majority is intact | 11 | B deposes A and commits an entry with C. B and C are wiped, and both acknowledge A's entry at the same index. |
+| The rebuilding flag is saved on disk | 14 | All three voters lose an entry. B and C restart, and then look like an intact majority. |
+| Only an operator bootstraps a shard | 18 | All three voters lose their disks. Two of them take that for a first start, and the history begins again. |
+| A pre-vote for the present term is refused | 6 | A wins a term and is damaged. B still remembers its vote for A, so A wins the same term again. |
+| A rebuilding replica ignores a heartbeat's commit index | 10 | Bug 1 above. |
+| A sole voter that restarts is marked as rebuilding | 5 | Bug 2 above. |
+| A rebuilding replica may campaign | 6 | Bug 3 above. |
+| A bootstrap is refused after an election | 15 | Bug 4 above. |
+| A request to bootstrap expires when the replica restarts | 14 | A and C commit an entry, and are wiped. A delayed request clears C's rebuilding flag, so B and C look like an intact majority. |
 
-## Bounds and states
+## The scenarios and their bounds
 
-No scenario has a violation. Each has three voters unless it says otherwise, and any number of lost messages. *Delayed* is the
-number of messages that can be held back at a time. *Any fault* is an undetected old disk, a detected rollback, a wipe or damage.
+No scenario has a violation. Each has three voters unless its name says otherwise, and each allows any number of lost messages. *Delayed* is the number of messages that can be held back at a time. Under *Faults*, "any" fault is one of four: an old disk that is not detected, a rollback that is detected, a wiped disk, or damage.
 
 | Scenario | Terms | Entries | Delayed | Restarts | Faults | States | Seconds |
 |---|---|---|---|---|---|---|---|
@@ -91,38 +83,32 @@ number of messages that can be held back at a time. *Any fault* is an undetected
 | `recovery-with-losses`, at any moment | 1 | 2 | 0 | any | wipes and damage without limit | 638,000 | 7 |
 | `five-voters` | 2 | 1 | 0 | 0 | two wipes | 19,900,000 | 189¹ |
 
-The times are from `liana-model-check explore --threads 2 NAME` (¹ with 3 threads), once each, on a machine that was shared with builds
-and other tests. The largest run needed 4.4 GB. The counts vary slightly with the order of the search.
+The times are from `liana-model-check explore --threads 2 NAME` (¹ with 3 threads), run once each, on a machine that was shared with builds and other tests. The largest run needed 4.4 GB. The counts of states vary slightly with the order of the search.
 
-`liana-model-check sample` also takes 200,000 random walks of 200 steps through each of five wider scenarios: three or five voters,
-five terms, four entries, two delayed messages, and no limit on restarts or faults. Their 107 million steps found nothing. That is
-weaker evidence. With a rule switched off, the walks through the first scenario found five of the six flaws that we tried, but not finding 1.
+`liana-model-check sample` also takes 200,000 random walks of 200 steps through each of five wider scenarios. Those have three or five voters, five terms, four entries, two delayed messages, and no limit on restarts or faults. Their 107 million steps found nothing, but that is
+weaker evidence than a full search. When we switched off six rules in turn, the walks through the first scenario found five of the six resulting bugs, and missed bug 1.
 
-## Making it fit
+## Making the state space small enough
 
-We expected three terms, three entries and a delayed message to fit. They did not: the first model had 239,000 states with two terms,
-two entries, no delay and no fault, and did not finish in 25 s with one more term. So there are many small scenarios in place of one
-large one, and these reductions:
+We expected to be able to explore three terms, three entries and one delayed message. That guess was wrong. The first model had 239,000 states with two terms, two entries, no delay and no fault, and with one more term it did not finish in 25 s. So we use many small scenarios in place of one
+large one, and we reduce the states in four ways:
 
-- **Nonces have no numbers.** A copy of a nonce is either its node's present one or outdated, so restarts need no bound.
-- **A request and its reply are one step,** unless one of them is delayed. With no delays, a round of pre-votes is one step too.
-- **States that differ only in the nodes' names are one state.** `stateright` offers this only for its depth-first search, whose traces
-  are long, so the state's `Hash` does the renaming.
-- **Most scenarios start from a running cluster,** which saves the first election and the entry that ends the first recovering state.
+- **Nonces have no numeric values.** Each copy of a nonce is only marked as its node's present nonce or as an outdated one. So the number of restarts needs no bound.
+- **A request and its reply are one step,** unless one of them is delayed. In a scenario with no delays, a whole round of pre-votes is one step too.
+- **States that differ only in the nodes' names count as one state.** `stateright` offers this symmetry reduction only for its depth-first search, whose traces are long. So the state's `Hash` does the renaming.
+- **Most scenarios start from a running cluster.** That saves the first election, and the entry with which the voters first finish recovering.
 
-One wrong guess is worth keeping. The first scenario for recovery had one term, and passed. The test that switches off the rule of
-finding 2 then failed, because a restarted sole voter needs a second term to do harm. Bounds that are too small pass in silence, so
-each rule is tied to bounds in which its absence shows.
+One more wrong guess is worth recording. Our first scenario for recovery had only one term, and it passed. But the test that switches off the rule of bug 2 then found no violation, because a restarted sole voter needs a second term in order to do harm. A scenario whose bounds are too small passes without any
+warning. So each rule is tied to bounds within which its absence causes a violation.
 
 ## What the model leaves out
 
-- **Progress.** It shows that commits are possible and that some voter could win, but not that either happens. It has no clocks.
-- **Old disks on a majority,** and the nonces and failover log that detect them afterwards. Followers and reads are absent too.
-- **Changes of membership,** except the one that ends a recovery. That one is a single entry in the model, and joint consensus in the
-  server. Learners exist only during a recovery, and a run has at most one recovery.
-- **Unsynced writes,** except a primary's last entry. A follower's write and its sync are one step.
-- **Raft's own machinery:** probing, flow control, leases, compaction, and snapshots in chunks. An append carries the log from index 1.
-- **The choice of copy.** The entries from before a recovery are dropped, so the model does not say what a recovery keeps.
-- `--trust-disk`, which switches the rule off on purpose.
+- **Progress.** The model shows that commits are possible and that some voter could win an election, but not that either will happen. It has no clocks.
+- **Old disks on a majority of the voters,** and the nonces and the failover log that detect them afterwards. Followers and reads are absent too.
+- **Membership changes,** except the one that ends a recovery. That change is a single entry in the model, but uses joint consensus in the server. Learners exist only during a recovery, and a run has at most one recovery.
+- **Unsynced writes,** except a primary's last entry. A secondary's write and its sync are one step.
+- **Raft's own machinery:** probing, flow control, leases, log compaction, and snapshots in chunks. In the model, an append carries the whole log from index 1.
+- **The operator's choice of a copy to recover from.** The model drops the entries from before a recovery, so it does not say what a recovery keeps.
+- **`--trust-disk`,** which switches off the rule for restarted voters on purpose.
 
-The checker compares states by 64-bit hashes. Among 50 million states, the chance that any two collide is below 1 in 10,000.
+The checker compares states by their 64-bit hashes. Among 50 million states, the chance that any two collide is below 1 in 10,000.

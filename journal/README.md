@@ -6,24 +6,24 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 ## How the promises are kept
 
-- [Logic in turns, with no I/O](state-machines-without-io.md): why the tiers are state machines, and not tasks.
-- [A voter that comes back](recovering-voters.md): how a node whose disk may be old is kept from doing harm.
-- [Elections on slow disks](slow-syncs.md): timeouts that do not count a sync, and rivals that do not split the vote.
-- [A shard has a history](histories.md): telling a loss from a first start, and repairing one shard at a time.
-- [A torn write or a lost one](synced-position.md): recording how far the store was synced, without a second fsync.
-- [One bad block in one tree](damaged-tables.md): patching a table, and why shards do not get files of their own.
-- [FRESH goes through the log](fresh-reads.md): a barrier, and neither a lease nor a read-index.
-- [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give a write up, and how soon writes resume.
-- [Which replica a follower listens to](choosing-a-source.md): judging staleness without comparing clocks.
-- [Serve an old copy, refuse, or wait](serving-stale-data.md): where promises 4, 7 and 8 meet.
-- [A cut that follows another fault](partition-after-a-fault.md): five ways to refuse a read that could have been answered.
-- [One rule for a follower's source](source-selection-rule.md): what replaced the three entries above, and how the two designs compare.
-- [A replica that returns must not stall the others](catching-up.md): Raft counts messages, and not bytes.
-- [The log is kept for whoever lacks it](log-retention.md): an hour for a leader that is away, and almost nothing otherwise.
-- [A snapshot comes from the nearest copy](snapshot-sources.md): the primary orders it, and a cut does not restart it.
-- [A snapshot becomes table files](ingesting-snapshots.md): twice the rate, and a gap in the write-ahead log that is there on purpose.
-- [Changing shape](reconfiguration.md): moving replicas while the cluster serves.
-- [Closed by default](security.md): TLS, passwords, roles and limits, off the hit path.
+- [The core logic is state machines that do no I/O](state-machines-without-io.md): why leaders and followers are state machines in an event loop, and not async tasks.
+- [A restarted voter does not count until it has caught up](recovering-voters.md): how a node whose disk may be old is kept from breaking Raft.
+- [Elections on slow disks](slow-syncs.md): keeping a slow fsync from ending an election, and keeping two candidates from splitting the vote.
+- [Telling a shard that lost its data from a new one](histories.md): why each shard has a history, how a damaged replica is repaired, and how a lost shard is recovered.
+- [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
+- [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
+- [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
+- [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give up on a write, and how soon writes resume after a failover.
+- [The first design for choosing a follower's source](choosing-a-source.md): judging staleness without comparing clocks. Superseded.
+- [When a follower is behind: serve stale data, refuse, or wait](serving-stale-data.md): where promises 4, 7 and 8 conflict. Superseded.
+- [Refused reads in a network partition that follows another fault](partition-after-a-fault.md): five causes of refusing a read that could have been answered. Superseded.
+- [A single rule for choosing a follower's source](source-selection-rule.md): what replaced the three entries above, and how the two designs compare.
+- [Limiting the bytes that are sent to a replica that is catching up](catching-up.md): Raft limits messages and not bytes, so a returning replica stalled the healthy leaders.
+- [Keeping the Raft log for as long as a member lacks it](log-retention.md): up to an hour while a leader is away, and almost nothing otherwise.
+- [The nearest replica sends a snapshot](snapshot-sources.md): the primary chooses the sender, and a broken connection does not restart the transfer.
+- [Writing a received snapshot directly to table files](ingesting-snapshots.md): twice the rate, and why each ingested table leaves a gap in the write-ahead log on purpose.
+- [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
+- [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 
 ## What makes it fast
 
@@ -61,13 +61,13 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 ## How we know
 
-- [The simulator](simulator.md): the real logic in virtual time, against one true history.
-- [Damage in the simulator](simulated-damage.md): judging a cluster that has lost data, and the flaws that it found.
-- [Damage and power cuts on real processes](damage-trials.md): a judge that knows no file format, what it found, and why the earlier checks missed so much.
-- [Checking our changes to Raft in every state](model-checking.md): a model of one shard, the flaws that it found, and what fails without each rule.
-- [A checker that knows only the contract](history-checker.md): `liana verify`, and the planted defects that it caught and missed.
+- [The deterministic simulator](simulator.md): running the real logic in virtual time, planting defects in it, and the results of the long runs.
+- [Simulating disk damage and data loss](simulated-damage.md): how to check a cluster that has lost data, and the bugs that this found.
+- [Trials of file damage and power cuts on real processes](damage-trials.md): a checker that knows no file format, what it found, and why the earlier tests missed so much.
+- [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
+- [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.
 - [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
-- [Bugs that were found](bugs-found.md): each with its cause and its fix, and the tests that were changed.
+- [Bugs that were found, with their causes and fixes](bugs-found.md): what found each bug, and the failures for which we changed a test.
 - [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
 - [Real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.

@@ -390,8 +390,8 @@ Damage seed 24308 read the cluster's status while a moving shard's next primary 
 
 ## The simulator mistook a fork for the true history
 
-Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected a primary for the same term again, and the empty entry that opens that term had the same index and term as the last true entry. The simulator's checker of replicas now also compares the nonce of the
-previous entry, which the next entry will carry.
+Damage seed 26005 reported a silent loss after a recovery, and the check was wrong. Voters with old disks had elected a primary for the same term again, and the empty entry that opens that term had the same index and term as the last true entry. The simulator's checker of replicas now also compares the nonce that the next
+entry will name as the nonce of its predecessor.
 
 ## A token from a lost history was ahead of the recovered shard
 

@@ -4,8 +4,8 @@
 
 A cache's worst bugs leave little trace, because a stale fill is usually overwritten or evicted before anyone looks at it. So comparing the caches with the store after a test is not enough, and every read has to be checked.
 
-`liana verify` records what its clients send and receive while it injects faults, and then checks that recorded history against the promises. We wrote it from the promises and the protocol alone, without reading the server. It depends on none of the server's crates except
-`liana-security`, for TLS. So the checker and the server cannot share a misunderstanding.
+`liana verify` records what its clients send and receive while it injects faults, and then checks that recorded history against the promises. We wrote it from the promises and the protocol alone, without reading the server. Of the server's own crates, it depends only on
+`liana-security`, for TLS. So the checker and the server cannot share a misunderstanding. (It has since come to use the Rust client too, to check hedged reads.)
 
 ## How to check every read
 

@@ -13,7 +13,7 @@ the worst run kept promise 4 with only 0.17 s to spare, and promise 7 was still 
 
 We used the trial that had found both problems. It runs 55 nodes on six cores, with 6,000 writes a second of 3 KB each. Two regions are killed for 35 s, then one is killed for 30 s, and then both are partitioned from the rest for 27 s.
 
-| Change | How long reads stayed stale after each of the three faults healed | Worst staleness with no fault |
+| Change | How long reads stayed stale after each of the three faults healed | Staleness with no fault |
 |---|---|---|
 | Before (f6ae198) | 1.9, 1.0, 4.8 s | 3.7 s |
 | The follower must reach every offered version within 3 s, counted from when it began to dial that replica | 2.9, 1.3, 4.1 s | 4.8 s |

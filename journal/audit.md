@@ -376,7 +376,8 @@ that is not lower. Along one history the version, the term and the index never f
 To test that, every replica's state after every iteration was treated as a snapshot, and judged against the shard's last 12 positions.
 That made 1.3 billion pairs in 600 ordinary seeds and 500 damage seeds, leaving out the shards that were allowed to fork. In 79 million the snapshot was the older one, and the case never fired.
 Those seeds also delivered 13 real snapshots that were older than their receivers, and none was taken for a divergence.
-Without the fix, both seeds fail, and `make test` replays them. They depend on a narrow race, so a change to the simulator's random draws would end that cover; no story replaces them yet.
+Without the fix, both seeds fail, and `make test` replays them. They depend on a narrow race, which any change to the simulator's random draws would lose.
+So a new story in `damage.rs` stages the race in 30 variants. It passes with the fix, and fails without it.
 
 | Changed test | Verdict |
 |---|---|

@@ -2,11 +2,11 @@
 //! serve.
 
 use liana_model::ShardId;
-use liana_model::cluster::{Edit, Role};
+use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
 use liana_sim::clients::Expectations;
-use liana_sim::world::BadBlock;
+use liana_sim::world::{BadBlock, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Promise, SECOND, add_node};
 use liana_store::engine::Space;
 
@@ -270,5 +270,45 @@ fn a_loss_that_nothing_survives_to_show_goes_unnoticed() -> Checked {
     restart_followers(&mut cluster)?;
     cluster.run_for(5 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
+    Ok(())
+}
+
+/// The voters come back on old disks that lack one write, and the new term's empty entry takes that write's index.
+/// The primary sends the learner a snapshot that ends there. The snapshot has the learner's nonce and a lower
+/// version, so it looks merely old, but Raft would install it. That needs a short log and slow syncs.
+#[test]
+fn a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_learner_s_later_write() -> Checked {
+    let voters = [0, 1, 2];
+    for (sync, seed) in
+        [30 * MS, 100 * MS, 300 * MS].into_iter().flat_map(|sync| (0..10).map(move |seed| (sync, seed)))
+    {
+        let mut setup = Setup::standard(2, Survive::Node);
+        setup.spec.rtt_ms = vec![vec![0.0, 5.0], vec![5.0, 0.0]];
+        setup.latencies.sync = sync;
+        setup.leader.store.log_entries = 2;
+        setup.leader.store.log_tail_bytes = 0;
+        setup.leader.store.log_summary_entries = 1;
+        let mut cluster = Cluster::new(World::new(setup, seed));
+        cluster.boot()?;
+        let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+        let follower = cluster.world.tier(Role::Follower)[0];
+        let learner = cluster.world.topology().group(SHARD).replicas().find(|node| !voters.contains(node));
+        let learner = learner.expect("the other region has a replica");
+        save(&mut cluster, follower, put(id, "on the old disks"))?;
+        cluster.run_for(3 * SECOND)?;
+        let old_disks = back_up(&cluster, &voters);
+        save(&mut cluster, follower, put(id, "only on the learner"))?;
+        let lost = Some(cluster.model.counters(SHARD).0);
+        let learner_version =
+            |cluster: &Cluster| Some(cluster.world.store(learner)?.replica(SHARD)?.position().version);
+        assert!(cluster.run_until(SECOND, |cluster| learner_version(cluster) >= lost)?);
+        let before = learner_version(&cluster);
+
+        restore_old_disks(&mut cluster, old_disks)?;
+        restart_followers(&mut cluster)?;
+        cluster.run_for(10 * SECOND)?;
+        assert_eq!(learner_version(&cluster), before, "with syncs of {sync} us and seed {seed}");
+        assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
+    }
     Ok(())
 }

@@ -165,14 +165,18 @@ def neighbours(http_port):
     }
 
 
-def read_on_schedule(make, answer, results):
-    """Sends reads on a fixed schedule, and times each from when it was due. Every reply is one line or `answer`."""
+def read_on_schedule(make, answer, results, send_delays):
+    """Sends reads on a fixed schedule, and times each from when it was due. Every reply is one line or `answer`.
+
+    A read that this process sends late still counts as late. `send_delays` only shows whether that has happened.
+    """
     connection, count, began = connect(), int(SECONDS * READS_PER_SECOND), time.monotonic()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def send():
         for n in range(count):
             time.sleep(max(0, began + n / READS_PER_SECOND - time.monotonic()))
+            send_delays.append(time.monotonic() - began - n / READS_PER_SECOND)
             connection.sendall(make())
 
     threading.Thread(target=send, daemon=True).start()
@@ -196,13 +200,14 @@ def peak_mebibytes(pid):
 
 def try_beside(name, neighbour):
     """Returns whether the ordinary client was 99.9% on time and was refused nothing."""
-    results, greedy = [], multiprocessing.get_context("fork").Process(target=neighbour)
+    hits, misses, send_delays = [], [], []
+    greedy = multiprocessing.get_context("fork").Process(target=neighbour)
     kinds = [
-        (lambda: b"OBJ.GET %d\r\n" % SMALL, b"\r\nx\r\n"),
-        (lambda: b"OBJ.GET %d\r\n" % cold_id(), b"$-1\r\n"),
-        (lambda: b"OBJ.GET %d PRIORITY 0\r\n" % cold_id(), b"$-1\r\n"),
+        (lambda: b"OBJ.GET %d\r\n" % SMALL, b"\r\nx\r\n", hits),
+        (lambda: b"OBJ.GET %d\r\n" % cold_id(), b"$-1\r\n", misses),
+        (lambda: b"OBJ.GET %d PRIORITY 0\r\n" % cold_id(), b"$-1\r\n", misses),
     ]
-    readers = [threading.Thread(target=read_on_schedule, args=(*kind, results)) for kind in kinds]
+    readers = [threading.Thread(target=read_on_schedule, args=(*kind, send_delays)) for kind in kinds]
     peak_mebibytes(follower), peak_mebibytes(leader)
     for task in [greedy, *readers]:
         task.start()
@@ -210,16 +215,20 @@ def try_beside(name, neighbour):
         reader.join()
     greedy.kill()
     greedy.join()
+    results = hits + misses
     on_time = sum(wait <= ON_TIME and not error for wait, error in results) / (3 * int(SECONDS * READS_PER_SECOND))
-    refused, worst = sum(error for _, error in results), max(wait for wait, _ in results)
+    refused = sum(error for _, error in results)
+    worst = [max(hits)[0], max(misses)[0], max(send_delays)]
+    waits = "".join(f"{seconds * 1000:6.0f}" for seconds in worst)
     memory = f"{peak_mebibytes(follower):9}{peak_mebibytes(leader):7}"
-    print(f"{name:44}{on_time:9.2%}{refused:8}{worst * 1000:9.0f}{memory}", flush=True)
+    print(f"{name:44}{on_time:9.2%}{refused:8}{waits}{memory}", flush=True)
     return on_time >= 0.999 and not refused
 
 
 chosen, missed = os.environ.get("NEIGHBOURS", "").split(","), 0
 everyone = neighbours(load())
-print(f"{'Beside':44}{'on time':>9}{'refused':>8}{'worst ms':>9}{'follower':>9}{'leader':>7} (peak MiB)", flush=True)
+print(f"{'':61}{'worst ms':>18}{'peak MiB':>16}")
+print(f"{'Beside':44}{'on time':>9}{'refused':>8}{'hit':>6}{'miss':>6}{'send':>6}{'follower':>9}{'leader':>7}", flush=True)
 for name, neighbour in everyone.items():
     if any(part in name for part in chosen):
         missed += not try_beside(name, neighbour)

@@ -7,6 +7,7 @@ use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanRequest, WriteReque
 use smallvec::SmallVec;
 
 use crate::record::Seen;
+use crate::reply_bytes::ReplyBytes;
 
 /// Names a session. It is never used twice.
 pub type ClientId = u64;
@@ -125,6 +126,8 @@ pub(crate) struct Pending {
     pub shard: ShardId,
     /// The shard that must mirror it.
     pub far: Option<ShardId>,
+    /// The memory that the write takes. Every tick adds these up, which is quicker if it need not follow a pointer.
+    pub footprint: usize,
     pub sent_at: Millis,
     /// What its session must record before the client is told.
     pub unstable: Vec<(Key, Seen)>,
@@ -180,14 +183,14 @@ impl Answer {
     /// Puts a refusal in place of the reply to a read.
     pub fn refuse_read(&mut self) {
         if let Content::Read(_, bytes) = &mut self.content {
-            *bytes =
-                error_reply(&Code::Overloaded.because("too many large replies are unread; try again later"));
+            let error = Code::Overloaded.because("too many large replies are unread; try again later");
+            *bytes = error_reply(&error).into();
         }
     }
 }
 
 pub(crate) enum Content {
-    Read(Hole, Vec<u8>),
+    Read(Hole, ReplyBytes),
     Write(Hole, Vec<u8>),
     /// Comes before an answer that tells of a version which is not yet stable.
     Seen(Key, Seen),

@@ -75,7 +75,10 @@ fn send(request: u64, job: &ScanJob, uplink: &mut Uplink) -> bool {
 }
 
 fn answer(job: &ScanJob, reply: Result<Vec<u8>, Error>, uplink: &mut Uplink) {
-    uplink.answer(job.client, Content::Read(job.hole, reply.unwrap_or_else(|error| error_reply(&error))));
+    uplink.answer(
+        job.client,
+        Content::Read(job.hole, reply.unwrap_or_else(|error| error_reply(&error)).into()),
+    );
 }
 
 fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog) -> Result<Vec<u8>, Error> {

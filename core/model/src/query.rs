@@ -101,10 +101,13 @@ impl Query {
             Query::Object | Query::Count => Some(Selection { len: 0, bytes: Cow::Borrowed(&[]) }),
             Query::Range { offset, limit } => {
                 let len = limit.min(list.count.saturating_sub(offset));
+                if len > 0 && offset + len > list.held {
+                    return None;
+                }
                 if len > 0 && offset > 0 {
                     links.split_while(|skipped, _| skipped < offset);
                 }
-                (len == 0 || offset + len <= list.held).then(|| Selection { len, bytes: links.0.into() })
+                Some(Selection { len, bytes: links.0.into() })
             }
             Query::After { position, low, limit } => {
                 let mut too_old = low > position.time;

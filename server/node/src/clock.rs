@@ -8,8 +8,14 @@ use liana_model::{Millis, Now};
 /// The longest sleep of an event loop that has deferred some work, such as sending a hot item's changes.
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
+static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// The steady clock, in microseconds.
+pub fn micros() -> u64 {
+    START.elapsed().as_micros() as u64
+}
+
 pub fn now() -> Now {
-    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Now { steady: START.elapsed().as_millis() as Millis, wall_us: wall.as_micros() as u64 }
 }

@@ -10,7 +10,7 @@ use crate::reads::LARGE_ANSWER;
 use crate::view::View;
 
 /// Once a turn has made this many bytes of answers, large hits wait for the next.
-const TURN_BYTES: usize = 4 << 20;
+const TURN_BYTES: usize = 1 << 20;
 /// With this many reads queued in all partitions, further ones are shed, unless their connection has only a few queued.
 /// With twice as many, all are.
 const MAX_QUEUED: usize = 65_536;
@@ -52,6 +52,8 @@ impl Follower {
             }
             self.pass_gate(read, view);
         }
+        // The large hits that were put off get some of every turn, however much else the turn has answered.
+        self.uplink.answer_bytes = self.uplink.answer_bytes.min(TURN_BYTES);
         while self.uplink.answer_bytes <= TURN_BYTES
             && let Some(read) = self.large_hits.pop()
         {

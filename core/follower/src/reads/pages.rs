@@ -14,11 +14,14 @@ use liana_model::{Millis, Version};
 use liana_protocol::resp::Reply;
 
 use crate::job::Read;
+use crate::reply_bytes::ReplyBytes;
 
 /// A far leader's pages get one more page's room for each multiple of this time in the round trip.
 const ROOM_TIME: u64 = 4;
 /// The room doubles each time that the leader has taken this long over the pages, so that a slow one still finishes in time.
 const DOUBLING_TIME: Millis = 400;
+/// A link takes about this many more bytes in a reply than in a list.
+const ENCODING_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Pages {
@@ -29,19 +32,20 @@ pub struct Pages {
     /// The size of the links so far.
     bytes: usize,
     /// The replies to the first parts of the read.
-    replies: Vec<Vec<u8>>,
+    replies: Vec<ReplyBytes>,
     /// The next part, if it was cut short.
     unfinished: Option<Unfinished>,
 }
 
 struct Unfinished {
     links: u64,
-    reply: Vec<u8>,
+    /// The encoded links of each page so far.
+    pieces: Vec<Vec<u8>>,
     rest: Query,
 }
 
 pub enum Paging {
-    Done(Vec<Vec<u8>>),
+    Done(Vec<ReplyBytes>),
     More,
     TooLarge,
 }
@@ -97,20 +101,28 @@ impl Pages {
     }
 
     fn add_links(&mut self, read: &Read, query: &Query, list: &List, is_cut: bool) {
-        let (links, mut reply, rest) = match self.unfinished.take() {
-            Some(Unfinished { links, reply, rest }) => {
-                (links + list.held, reply, is_cut.then(|| rest.after(list)))
-            }
-            None => (list.held, Vec::with_capacity(1024), is_cut.then(|| query.after(list))),
-        };
-        Reply::new(&mut reply, read.protocol).links(list);
-        if let Some(rest) = rest.flatten() {
-            self.unfinished = Some(Unfinished { links, reply, rest });
+        let earlier = self.unfinished.take();
+        let asked = earlier.as_ref().map_or(query, |earlier| &earlier.rest);
+        let rest = if is_cut { asked.after(list) } else { None };
+        let (mut links, mut pieces) =
+            earlier.map_or((0, Vec::new()), |earlier| (earlier.links, earlier.pieces));
+        links += list.held;
+        let mut page = Vec::with_capacity(list.links.0.len() + ENCODING_BYTES * (1 + list.held as usize));
+        if pieces.is_empty() && rest.is_none() {
+            let mut reply = Reply::new(&mut page, read.protocol);
+            reply.list_head(query, list, links);
+            reply.links(list);
+            return self.replies.push(page.into());
+        }
+        Reply::new(&mut page, read.protocol).links(list);
+        pieces.push(page);
+        if let Some(rest) = rest {
+            self.unfinished = Some(Unfinished { links, pieces, rest });
         } else {
-            let mut head = Vec::with_capacity(64);
+            let mut head = Vec::new();
             Reply::new(&mut head, read.protocol).list_head(query, list, links);
-            reply.splice(..0, head);
-            self.replies.push(reply);
+            pieces.insert(0, head);
+            self.replies.push(ReplyBytes::shared(pieces));
         }
     }
 }

@@ -4,13 +4,19 @@ use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Key, Version};
 use liana_protocol::resp::{Code, Error, Reply};
 
+use super::large_hits::LARGE_ANSWER;
 use super::pages::{Pages, Paging};
 use crate::job::{Content, Read, error_reply};
 use crate::record::Seen;
+use crate::reply_bytes::ReplyBytes;
 use crate::uplink::Uplink;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
+/// The least room that a reply starts with. A reply that outgrows its room is copied.
+const REPLY_BYTES: usize = 1024;
+/// The reply for an object is at most this much longer than the object's state.
+const OBJECT_FRAMING: usize = 64;
 
 /// Where the state that answers a read came from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,14 +36,40 @@ pub struct State<'a> {
 impl Read {
     /// Answers every part from the one state, or none.
     pub fn answer_from(&self, state: State, origin: Origin, uplink: &mut Uplink) -> bool {
+        if self.parts.len() > 1 && state.bytes.len() > LARGE_ANSWER {
+            return self.answer_sharing_replies(state, origin, uplink);
+        }
+        self.answer_with(state, origin, 0, uplink, |query| Some(self.encode(query, state)?.into()))
+    }
+
+    /// A command of a few hundred bytes can ask for one large object 64 times. Equal parts share one reply.
+    #[cold]
+    fn answer_sharing_replies(&self, state: State, origin: Origin, uplink: &mut Uplink) -> bool {
+        let mut large_replies: Vec<(Query, ReplyBytes)> = Vec::new();
         self.answer_with(state, origin, 0, uplink, |query| {
-            let mut bytes = Vec::with_capacity(1024);
-            Reply::new(&mut bytes, self.protocol).answer(query, state.bytes).then_some(bytes)
+            if let Some((_, reply)) = large_replies.iter().find(|(earlier, _)| earlier == query) {
+                return Some(reply.clone());
+            }
+            let bytes = self.encode(query, state)?;
+            if bytes.len() <= LARGE_ANSWER {
+                return Some(bytes.into());
+            }
+            let reply = ReplyBytes::shared(vec![bytes]);
+            large_replies.push((query.clone(), reply.clone()));
+            Some(reply)
         })
     }
 
+    /// Returns `None` if the state does not hold enough of the list.
+    #[inline]
+    fn encode(&self, query: &Query, state: State) -> Option<Vec<u8>> {
+        let least = if self.key.is_object() { state.bytes.len() + OBJECT_FRAMING } else { 0 };
+        let mut bytes = Vec::with_capacity(least.max(REPLY_BYTES));
+        Reply::new(&mut bytes, self.protocol).answer(query, state.bytes).then_some(bytes)
+    }
+
     /// `replies` has one for each part, made from a leader's answers. `state` is one of those answers.
-    pub fn answer_each(&self, replies: Vec<Vec<u8>>, state: State, uplink: &mut Uplink) {
+    pub fn answer_each(&self, replies: Vec<ReplyBytes>, state: State, uplink: &mut Uplink) {
         let (walk, mut replies) =
             (self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED), replies.into_iter());
         let answered = self.answer_with(state, Origin::Stream, walk as usize, uplink, |_| replies.next());
@@ -78,9 +110,9 @@ impl Read {
         }
         uplink.tally.misses += self.parts.len() as u64;
         self.finish(Err(error.code), uplink);
-        self.parts
-            .iter()
-            .for_each(|(hole, _)| uplink.answer(self.client, Content::Read(*hole, error_reply(error))));
+        self.parts.iter().for_each(|(hole, _)| {
+            uplink.answer(self.client, Content::Read(*hole, error_reply(error).into()))
+        });
     }
 
     /// `state` tells the version that is shown.
@@ -90,7 +122,7 @@ impl Read {
         origin: Origin,
         walk_cost: usize,
         uplink: &mut Uplink,
-        mut reply_to: impl FnMut(&Query) -> Option<Vec<u8>>,
+        mut reply_to: impl FnMut(&Query) -> Option<ReplyBytes>,
     ) -> bool {
         let (mark, mut size) = (uplink.answers.len(), 0);
         let seen = Seen::in_state(self.shard, self.key, state.bytes, state.true_at);
@@ -102,7 +134,8 @@ impl Read {
             uplink.show(self.client, self.key, seen);
         }
         for (hole, query) in &self.parts {
-            let reply = if size > MAX_ANSWER { Some(error_reply(&too_large())) } else { reply_to(query) };
+            let reply =
+                if size > MAX_ANSWER { Some(error_reply(&too_large()).into()) } else { reply_to(query) };
             let Some(bytes) = reply else {
                 uplink.answers.truncate(mark);
                 return false;

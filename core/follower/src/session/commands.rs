@@ -80,11 +80,11 @@ impl Session {
         }
         match answer.content {
             Content::Read(hole, bytes) if self.output.bytes() + bytes.len() > self.sizes.replies => {
-                self.output.fill(hole, error_reply(&not_reading()))
+                self.output.fill(hole, error_reply(&not_reading()).into())
             }
             Content::Read(hole, bytes) => self.output.fill(hole, bytes),
             Content::Write(hole, bytes) => {
-                self.output.fill(hole, bytes);
+                self.output.fill(hole, bytes.into());
                 self.defines.remove(&hole);
                 self.own_writes.remove(&hole);
                 self.unpark(desk);
@@ -170,7 +170,7 @@ impl Session {
             self.arrived_at = desk.now.steady;
             return false;
         }
-        if self.output.bytes() > self.turn_ends_at {
+        if self.output.bytes() > self.turn_ends_at || desk.time_slice.is_over() {
             self.has_yielded = true;
             return false;
         }
@@ -199,6 +199,7 @@ impl Session {
             }
         }
         self.answer_batch(view, desk);
+        desk.time_slice.look_at_clock();
         self.output.begin();
         let may_shed = request.as_ref().is_ok_and(|request| request.access() == Access::Write);
         match request {

@@ -15,7 +15,9 @@ mod sampler;
 mod state;
 mod terms;
 mod tickets;
+mod time_slice;
 
 pub use allowance::Allowance;
 pub use state::{Desk, Session};
 pub use terms::{Sizes, Terms};
+pub use time_slice::{Micros, TimeSlice};

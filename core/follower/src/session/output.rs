@@ -13,6 +13,7 @@ use liana_protocol::resp::{Protocol, Reply};
 
 use super::tickets::Tickets;
 use crate::job::Hole;
+use crate::reply_bytes::ReplyBytes;
 
 /// Text that cannot all be sent is kept in chunks of about this size, each freed as soon as it has gone.
 const CHUNK: usize = 16 << 10;
@@ -26,7 +27,7 @@ struct Gap {
     command: (Offset, Hole),
     /// The size of the write that it is for.
     written: usize,
-    bytes: Option<Vec<u8>>,
+    bytes: Option<ReplyBytes>,
 }
 
 #[derive(Default)]
@@ -84,16 +85,31 @@ impl Output {
             Reply::new(&mut self.open, Protocol::Resp3).integer(number);
             return hole;
         }
+        self.add_gap(written)
+    }
+
+    /// Must not come in the middle of a command's reply.
+    pub fn fill(&mut self, hole: Hole, bytes: ReplyBytes) {
+        let Some((number, written)) = self.tickets.answer(hole) else { return self.fill_gap(hole, bytes) };
+        self.unanswered_writes -= written;
+        let mut push = Reply::new(&mut self.open, Protocol::Resp3);
+        if let ReplyBytes::Whole(bytes) = &bytes {
+            return push.push_ticket_reply(number, bytes);
+        }
+        // Only the start of the push becomes text. The reply goes into a gap behind it, so that it is not copied.
+        push.push_ticket_reply(number, &[]);
+        let hole = self.add_gap(0);
+        self.fill_gap(hole, bytes);
+    }
+
+    #[inline]
+    fn add_gap(&mut self, written: usize) -> Hole {
         self.gaps.push_back(Gap { at: self.end(), command: self.command, written, bytes: None });
         self.next_hole() - 1
     }
 
-    /// Must not come in the middle of a command's reply.
-    pub fn fill(&mut self, hole: Hole, bytes: Vec<u8>) {
-        if let Some((number, written)) = self.tickets.answer(hole) {
-            self.unanswered_writes -= written;
-            return Reply::new(&mut self.open, Protocol::Resp3).push_ticket_reply(number, &bytes);
-        }
+    #[inline]
+    fn fill_gap(&mut self, hole: Hole, bytes: ReplyBytes) {
         self.filled_bytes += bytes.len();
         let gap = &mut self.gaps[(hole - self.first_hole) as usize];
         gap.bytes = Some(bytes);
@@ -152,9 +168,18 @@ impl Output {
         let mut chunks = self.closed.iter().chain([&self.open]);
         let mut text = &chunks.next().expect("one is open")[self.sent - self.first_chunk..];
         let (mut at, mut sent_of_gap) = (self.sent, self.sent_of_gap);
+        let mut rest_of_gap: &[Vec<u8>] = &[];
         std::iter::from_fn(move || {
-            if let Some(gap) = gaps.next_if(|gap| gap.at == at) {
-                return Some(&gap.bytes.as_ref()?[std::mem::take(&mut sent_of_gap)..]);
+            if rest_of_gap.is_empty()
+                && let Some(gap) = gaps.next_if(|gap| gap.at == at)
+            {
+                rest_of_gap = gap.bytes.as_ref()?.pieces();
+            }
+            while let Some(piece) = rest_of_gap.split_off_first() {
+                if sent_of_gap < piece.len() {
+                    return Some(&piece[std::mem::take(&mut sent_of_gap)..]);
+                }
+                sent_of_gap -= piece.len();
             }
             if text.is_empty() {
                 text = chunks.next()?;
@@ -223,6 +248,26 @@ mod tests {
         output.sendable().flatten().copied().collect()
     }
 
+    fn in_pieces(bytes: &[u8]) -> ReplyBytes {
+        ReplyBytes::shared(bytes.chunks(2000).map(<[u8]>::to_vec).collect())
+    }
+
+    #[test]
+    fn a_ticket_is_redeemed_with_a_reply_in_pieces_between_other_replies() {
+        let mut output = Output { gives_tickets: true, ..Output::default() };
+        output.begin();
+        let hole = output.hole();
+        output.fill(hole, ReplyBytes::shared(vec![b"ab".into(), Vec::new(), b"cd".into()]));
+        output.begin();
+        output.buffer().push(b'e');
+        let all = b":1\r\n>3\r\n+ticket\r\n:1\r\nabcde";
+        for sent in 0..all.len() {
+            assert_eq!((sendable(&output), output.holes()), (all[sent..].into(), 0));
+            output.consume(1);
+        }
+        assert_eq!(output.kept_bytes(), 0);
+    }
+
     #[test]
     fn a_reply_waits_for_its_own_holes_and_for_those_before_it() {
         let mut output = Output::default();
@@ -232,12 +277,12 @@ mod tests {
                 .for_each(|byte| if byte == b'_' { _ = output.hole() } else { output.buffer().push(byte) });
         };
         ["a", "_", "[_b_]", "c"].into_iter().for_each(&mut command);
-        output.fill(1, b"1".into());
+        output.fill(1, b"1".to_vec().into());
         assert_eq!(sendable(&output), b"a");
-        output.fill(0, b"0".into());
+        output.fill(0, b"0".to_vec().into());
         assert_eq!(sendable(&output), b"a0");
         output.consume(2);
-        output.fill(2, b"2".into());
+        output.fill(2, b"2".to_vec().into());
         assert_eq!(sendable(&output), b"[1b2]c");
     }
 
@@ -251,7 +296,7 @@ mod tests {
         output.rewind();
         output.buffer().push(b'a');
         assert_eq!((sendable(&output), output.holes()), (b":1\r\na".into(), 1));
-        output.fill(first, b"b".into());
+        output.fill(first, b"b".to_vec().into());
         assert_eq!((sendable(&output), output.holes()), (b":1\r\na>3\r\n+ticket\r\n:1\r\nb".into(), 0));
         assert_eq!(output.unanswered_writes(), 0);
     }
@@ -274,13 +319,13 @@ mod tests {
                 }
                 if let Some(place) = lot.checked_rem(holes.len()) {
                     let (hole, bytes) = holes.swap_remove(place);
-                    output.fill(hole, bytes);
+                    output.fill(hole, in_pieces(&bytes));
                 }
                 let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
                 output.consume(taken.len());
                 gone.extend(taken);
             }
-            holes.into_iter().for_each(|(hole, bytes)| output.fill(hole, bytes));
+            holes.into_iter().for_each(|(hole, bytes)| output.fill(hole, bytes.into()));
             let rest = sendable(&output);
             prop_assert_eq!(output.bytes(), rest.len());
             output.consume(rest.len());

@@ -13,6 +13,7 @@ use super::block::Block;
 use super::output::Output;
 use super::sampler::Sampler;
 use super::terms::{Sizes, Terms};
+use super::time_slice::TimeSlice;
 use crate::activity::Activity;
 use crate::job::{ClientId, Hole, Job, Read, Tally};
 use crate::overload::{ClientLoad, Overload};
@@ -40,6 +41,7 @@ pub struct Desk {
     pub(super) batch: Batch,
     pub(super) overload: Overload,
     pub allowance: Allowance,
+    pub time_slice: TimeSlice,
 }
 
 impl Desk {

@@ -141,7 +141,9 @@ impl Lane {
     /// Lets the writes that were held try again.
     pub fn stir(&mut self) {
         self.resting = false;
-        self.order.release().into_iter().rev().for_each(|write| self.queue.push_front(write));
+        // With one write more than its rate, the throttle sees that the client wants more.
+        let released = self.order.release(|client| self.throttle.each_tick(client).saturating_add(1));
+        released.into_iter().rev().for_each(|write| self.queue.push_front(write));
     }
 
     pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {

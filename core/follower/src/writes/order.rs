@@ -6,12 +6,13 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
 use liana_model::Map;
 
 use super::pending::Subject;
-use crate::job::{Hole, Pending};
+use crate::job::{ClientId, Hole, Pending};
 use crate::source::Route;
 
 /// A merge can cost a thousand times its size, so no more are in flight for one object than a log entry holds.
@@ -59,20 +60,25 @@ impl Order {
         earlier.iter().filter_map(|key| self.held.remove(key)).collect()
     }
 
-    /// Takes the held writes that have nothing in flight to wait for, each subject's in their order.
-    pub fn release(&mut self) -> Vec<Pending> {
-        let in_flight = &self.in_flight;
-        take(&mut self.held, |write| !in_flight.contains_key(&write.subject()))
+    /// Takes the held writes that have nothing in flight to wait for, each subject's in their order. `limit` says how many writes a
+    /// client could send now. To release more of a subject's writes would only cost the time to hold them again.
+    pub fn release(&mut self, limit: impl Fn(ClientId) -> usize) -> Vec<Pending> {
+        let mut keys = Vec::new();
+        let mut next = self.held.first_key_value();
+        while let Some((&(subject, _), first)) = next {
+            let last = (subject, Hole::MAX);
+            if !self.in_flight.contains_key(&subject) {
+                let writes = self.held.range((subject, 0)..=last);
+                keys.extend(writes.take(limit(first.client())).map(|(&key, _)| key));
+            }
+            next = self.held.range((Excluded(last), Unbounded)).next();
+        }
+        keys.iter().filter_map(|key| self.held.remove(key)).collect()
     }
 
     pub fn take_held(&mut self, wanted: impl Fn(&Pending) -> bool) -> Vec<Pending> {
-        take(&mut self.held, wanted)
+        self.held.extract_if(.., |_, write| wanted(write)).map(|(_, write)| write).collect()
     }
-}
-
-fn take(held: &mut BTreeMap<(Subject, Hole), Pending>, wanted: impl Fn(&Pending) -> bool) -> Vec<Pending> {
-    let keys: Vec<_> = held.iter().filter(|(_, write)| wanted(write)).map(|(&key, _)| key).collect();
-    keys.iter().filter_map(|key| held.remove(key)).collect()
 }
 
 fn up_to(write: &Pending) -> RangeInclusive<(Subject, Hole)> {

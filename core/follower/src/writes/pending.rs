@@ -25,7 +25,8 @@ pub enum Subject {
 
 impl Pending {
     pub fn new(write: Write) -> Pending {
-        Pending { shard: write.shard, far: write.far, write, sent_at: 0, unstable: Vec::new() }
+        let footprint = write.request.operation.footprint();
+        Pending { shard: write.shard, far: write.far, write, footprint, sent_at: 0, unstable: Vec::new() }
     }
 
     pub fn client(&self) -> ClientId {
@@ -41,7 +42,7 @@ impl Pending {
     }
 
     pub fn footprint(&self) -> usize {
-        self.write.request.operation.footprint()
+        self.footprint
     }
 
     pub fn is_merge(&self) -> bool {

@@ -34,6 +34,11 @@ impl Throttle {
         !rate.was_held_back
     }
 
+    /// How many writes the client may send in a tick.
+    pub fn each_tick(&self, client: ClientId) -> usize {
+        self.0.get(&client).map_or(usize::MAX, |rate| rate.each_tick)
+    }
+
     pub fn note_refusal(&mut self, client: ClientId) {
         let first =
             Rate { each_tick: FEWEST, calm_ticks: 0, sent: FEWEST, was_refused: true, was_held_back: false };

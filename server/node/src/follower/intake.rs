@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use liana_follower::{Desk, NodeView, Session};
 use liana_model::{Millis, Now};
 
-use super::quota::{Quota, Work};
+use super::quota::{LITTLE, Quota, Work};
+use crate::clock;
 use crate::net::Socket;
 
 /// About as much as one client may put into one turn.
@@ -77,6 +78,9 @@ impl Intake {
     ) -> Millis {
         let (before, mut fed) = (Work::of(session, desk), 0);
         if quota.admits(new.len(), self.is_light) && !new.is_empty() {
+            if !self.is_light || new.len() > LITTLE {
+                desk.time_slice.start(clock::micros);
+            }
             session.receive(new, view, desk);
             fed = new.len();
         } else {
@@ -87,9 +91,10 @@ impl Intake {
         if fed == 0 && !quota.is_spent() {
             fed = self.feed_backlog(session, view, desk);
         }
+        let took = desk.time_slice.stop();
         let work = Work::of(session, desk).since(before);
         if fed + work > 0 {
-            self.is_light = quota.spend(fed, work);
+            self.is_light = quota.spend(fed, work, took);
         }
         if self.ended && self.backlog.is_empty() {
             session.end_input();
@@ -106,8 +111,9 @@ impl Intake {
     ) -> bool {
         let (before, may_go_on) = (Work::of(session, desk), self.is_light || !quota.is_spent());
         if may_go_on {
+            desk.time_slice.start(clock::micros);
             session.resume(view, desk);
-            self.is_light &= quota.spend(0, Work::of(session, desk).since(before));
+            self.is_light &= quota.spend(0, Work::of(session, desk).since(before), desk.time_slice.stop());
         }
         may_go_on
     }
@@ -118,11 +124,16 @@ impl Intake {
     }
 
     fn feed_backlog(&mut self, session: &mut Session, view: &mut NodeView, desk: &mut Desk) -> usize {
+        if self.backlog.is_empty() && !session.is_paused() {
+            return 0;
+        }
+        desk.time_slice.start(clock::micros);
         if session.is_paused() {
             session.resume(view, desk);
         }
         let mut fed = 0;
         while fed < SHARE
+            && !desk.time_slice.is_over()
             && session.wants_input()
             && let Some((_, bytes)) = self.backlog.pop_front()
         {

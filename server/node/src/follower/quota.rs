@@ -3,8 +3,11 @@
 //! Each client has a [share](super::intake) of a turn, and they also have a quota between them, which is spent on their input
 //! and on the replies and jobs that it makes. Once the quota is spent, a client is served only if it has sent very little and its
 //! last replies were small. A second quota is for those that have sent very little, but are new or had large replies. The others come first in the next turn.
+//!
+//! Bytes only estimate the cost. So a client that is not known to be light runs in a [time slice](liana_follower::TimeSlice), and is
+//! charged for the time that it took if that comes to more.
 
-use liana_follower::{Desk, Session};
+use liana_follower::{Desk, Micros, Session};
 
 /// About two milliseconds of hits.
 const TURN_BYTES: usize = 256 << 10;
@@ -12,8 +15,12 @@ const TURN_BYTES: usize = 256 << 10;
 const REPLY_BYTES: usize = 32;
 /// A miss or a write takes the thread about as long as this many bytes of input that hits.
 const JOB_BYTES: usize = 64;
+/// A microsecond is charged as this many bytes of input, so that four milliseconds spend the quota.
+const MICROSECOND_BYTES: usize = 64;
 /// A light client sends no more than this at a time, and gets no more than the replies that cost as much.
-const LITTLE: usize = 2 << 10;
+pub const LITTLE: usize = 2 << 10;
+/// Nor does a light client take longer than this.
+const LITTLE_TIME: Micros = 500;
 
 /// What a session has made so far. Two of these tell what it has cost in between.
 #[derive(Clone, Copy)]
@@ -58,11 +65,11 @@ impl Quota {
         (bytes <= LITTLE && (is_light || self.left_for_little > 0)) || (!self.was_spent && !self.is_spent())
     }
 
-    /// Returns whether a client that cost this much counts as light.
+    /// Returns whether a client that cost this much counts as light. `took` is zero if the client was not timed.
     #[inline]
-    pub fn spend(&mut self, input: usize, work: usize) -> bool {
-        let cost = input + work;
-        let is_light = cost <= 2 * LITTLE;
+    pub fn spend(&mut self, input: usize, work: usize, took: Micros) -> bool {
+        let is_light = input + work <= 2 * LITTLE && took <= LITTLE_TIME;
+        let cost = (input + work).max(took as usize * MICROSECOND_BYTES);
         if !is_light {
             self.left = self.left.saturating_sub(cost);
             if input <= LITTLE {

@@ -30,6 +30,9 @@ use crate::context::NodeContext;
 /// In a large cluster, a follower closes a link to another region that has carried only pings for this
 /// long. In a small one it keeps them, since a failover is quicker with no need to dial.
 const IDLE: Millis = 5000;
+/// A connection that has brought only a few messages is read again in the same iteration, up to this many times in all.
+const MOST_READS: usize = 8;
+const FEW_MESSAGES: usize = 64;
 /// The mesh's tokens are this and above.
 const LISTENER: usize = 1 << 30;
 
@@ -202,7 +205,21 @@ impl Mesh {
         }
     }
 
+    /// Large messages take little time for their size. If they too were read one buffer in each iteration of the event loop, a
+    /// small message behind them would wait for many iterations, each with all of its other work.
     fn read(&mut self, key: usize, now: Now) -> io::Result<()> {
+        let events_before = self.events.len();
+        for _ in 0..MOST_READS {
+            self.read_once(key, now)?;
+            let is_readable = self.connections.get(key).is_some_and(|it| it.socket.is_readable());
+            if !is_readable || self.events.len() - events_before > FEW_MESSAGES {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_once(&mut self, key: usize, now: Now) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let bytes = match connection.socket.read(&mut self.scratch) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {

@@ -13,6 +13,10 @@ use liana_model::Millis;
 /// Slower than any write on an idle cluster, however far its two shards are.
 const SLOW: Millis = 1800;
 const SLOW_MISS: Millis = 25;
+/// The size of a lane's writes in flight: usually, and for a while after a slow miss. A lane may always have one write.
+const LANE_BYTES: usize = 2 << 20;
+const LANE_BYTES_AFTER_SLOW_MISS: usize = 256 << 10;
+const AFTER_SLOW_MISS: Millis = 1000;
 const LEAST: usize = 2048;
 const MOST: usize = 65_536;
 /// The size is counted in this fraction of a write.
@@ -22,12 +26,14 @@ const QUARTERS: usize = 4;
 pub struct Window {
     size: AtomicUsize,
     narrowed_at: AtomicU64,
+    has_few_bytes_until: AtomicU64,
 }
 
 impl Default for Window {
     /// Wide enough from the start for a deep pipeline to cross the world in one trip.
     fn default() -> Window {
-        Window { size: AtomicUsize::new(MOST / 4 * QUARTERS), narrowed_at: AtomicU64::new(0) }
+        let size = AtomicUsize::new(MOST / 4 * QUARTERS);
+        Window { size, narrowed_at: AtomicU64::new(0), has_few_bytes_until: AtomicU64::new(0) }
     }
 }
 
@@ -48,10 +54,18 @@ impl Window {
             return;
         }
         let in_flight = in_flight();
+        if in_flight > 0 {
+            self.has_few_bytes_until.store(now + AFTER_SLOW_MISS, Relaxed);
+        }
         if in_flight > LEAST {
             self.narrowed_at.store(now, Relaxed);
             self.size.fetch_min((in_flight / 2).max(LEAST) * QUARTERS, Relaxed);
         }
+    }
+
+    /// A lane sends no further write while it has this many bytes in flight. The count alone would not slow large writes.
+    pub fn lane_bytes(&self, now: Millis) -> usize {
+        if now < self.has_few_bytes_until.load(Relaxed) { LANE_BYTES_AFTER_SLOW_MISS } else { LANE_BYTES }
     }
 
     /// How many writes a lane may have in flight, beside `others`: its equal share, or all that they leave.
@@ -65,6 +79,14 @@ impl Window {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_miss_leaves_room_for_fewer_large_writes_for_a_while() {
+        let window = Window::default();
+        window.note_miss(100, || 8, 1000);
+        assert!(window.lane_bytes(1000) < 1 << 20);
+        assert_eq!(window.lane_bytes(1000 + AFTER_SLOW_MISS), LANE_BYTES);
+    }
 
     #[test]
     fn a_slow_miss_halves_the_writes_in_flight_once_and_only_if_they_are_many() {

@@ -1,6 +1,7 @@
 //! JSON merge patches (RFC 7396). Values that a patch does not enter are copied as text, which
 //! keeps every number exact.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use indexmap::IndexMap;
@@ -24,10 +25,12 @@ pub enum MergeError {
 #[serde(untagged)]
 enum Value<'a> {
     Text(&'a RawValue),
-    Object(Members<'a>),
+    Object(Box<Members<'a>>),
 }
 
-type Members<'a> = IndexMap<String, Value<'a>>;
+/// An object can have 100,000 members, and a merge holds up its leader's reads. So the entries are small, and own no memory
+/// unless a name has an escape.
+type Members<'a> = IndexMap<Cow<'a, str>, Value<'a>>;
 
 pub fn is_json(bytes: &[u8]) -> bool {
     Reader::of(bytes).is_some()
@@ -43,10 +46,10 @@ fn apply<'a>(patch: Value<'a>, target: Option<Value<'a>>) -> Value<'a> {
     let Value::Object(patch) = patch else { return patch };
     let mut merged = match target {
         Some(Value::Object(members)) => members,
-        _ => Members::new(),
+        _ => Box::default(),
     };
     let mut removed = HashSet::new();
-    for (name, value) in patch {
+    for (name, value) in *patch {
         if matches!(value, Value::Text(text) if text.get() == "null") {
             removed.insert(name);
         } else {
@@ -54,7 +57,9 @@ fn apply<'a>(patch: Value<'a>, target: Option<Value<'a>>) -> Value<'a> {
             merged.insert(name, apply(value, old));
         }
     }
-    merged.retain(|name, _| !removed.contains(name));
+    if !removed.is_empty() {
+        merged.retain(|name, _| !removed.contains(name));
+    }
     Value::Object(merged)
 }
 
@@ -68,7 +73,7 @@ impl<'a> Reader<'a> {
     }
 
     fn patch(&mut self, depth: usize) -> Result<Value<'a>, MergeError> {
-        match self.skip('{') {
+        match self.skip(b'{') {
             true if depth == MAX_DEPTH => Err(MergeError::TooDeep),
             true => self.members(MergeError::Patch, |reader, _| reader.patch(depth + 1)),
             false => self.take().map(Value::Text).ok_or(MergeError::Patch),
@@ -78,7 +83,7 @@ impl<'a> Reader<'a> {
     /// Enters only the objects that `patch` enters.
     fn target(&mut self, patch: Option<&Value>) -> Result<Value<'a>, MergeError> {
         match patch {
-            Some(Value::Object(patch)) if self.skip('{') => {
+            Some(Value::Object(patch)) if self.skip(b'{') => {
                 self.members(MergeError::Target, |reader, name| reader.target(patch.get(name)))
             }
             _ => self.take().map(Value::Text).ok_or(MergeError::Target),
@@ -92,19 +97,34 @@ impl<'a> Reader<'a> {
         value: impl Fn(&mut Self, &str) -> Result<Value<'a>, MergeError>,
     ) -> Result<Value<'a>, MergeError> {
         let mut members = Members::new();
-        while !self.skip('}') {
-            let name: String = self.take().ok_or(unreadable)?;
-            self.skip(':');
+        while !self.skip(b'}') {
+            let name = self.name().ok_or(unreadable)?;
+            self.skip(b':');
             let value = value(self, &name)?;
             members.insert(name, value);
-            self.skip(',');
+            self.skip(b',');
         }
-        Ok(Value::Object(members))
+        Ok(Value::Object(Box::new(members)))
+    }
+
+    fn name(&mut self) -> Option<Cow<'a, str>> {
+        let quoted = self.0.trim_ascii_start();
+        let end = 1 + quoted.bytes().skip(1).position(|byte| byte == b'"' || byte == b'\\')?;
+        if quoted.as_bytes()[end] == b'\\' {
+            return self.take().map(Cow::Owned);
+        }
+        self.0 = &quoted[end + 1..];
+        Some(Cow::Borrowed(&quoted[1..end]))
     }
 
     /// Returns whether `mark` came next.
-    fn skip(&mut self, mark: char) -> bool {
-        self.0.trim_ascii_start().strip_prefix(mark).map(|rest| self.0 = rest).is_some()
+    fn skip(&mut self, mark: u8) -> bool {
+        let rest = self.0.trim_ascii_start();
+        let is_next = rest.as_bytes().first() == Some(&mark);
+        if is_next {
+            self.0 = &rest[1..];
+        }
+        is_next
     }
 
     fn take<T: Deserialize<'a>>(&mut self) -> Option<T> {

@@ -45,7 +45,7 @@ impl Follower {
     /// The watermark may have fallen while a read was queued, so the read passes its gate again.
     pub(super) fn admit_queued(&mut self, view: &View, now: Now) {
         let mut last = None;
-        while let Some(read) = self.uplink.admission.next() {
+        while let Some(read) = self.uplink.admission.next(now.steady) {
             if last.replace(read.client) != Some(read.client) {
                 self.uplink
                     .answer(read.client, Content::Queued(read.queued_at.map_or(0, |at| now.since(at))));
@@ -64,9 +64,7 @@ impl Follower {
     /// Fails the queued reads whose time is up, and moves those whose shard has another source by now.
     pub(super) fn review_queued(&mut self, view: &View, now: Now) {
         let (sources, is_late) = (&self.uplink.sources, |read: &Read| read.deadline <= now.steady);
-        let should_leave =
-            |read: &Read, leader| is_late(read) || sources[usize::from(read.shard)].peer() != Some(leader);
-        for read in self.uplink.admission.tick(should_leave, now.steady) {
+        for read in self.uplink.admission.tick(|shard| sources[usize::from(shard)].peer(), now.steady) {
             if is_late(&read) {
                 let reason = format!("the leader of shard {} is too busy; try again later", read.shard);
                 read.fail(&Code::Overloaded.because(reason), &mut self.uplink);

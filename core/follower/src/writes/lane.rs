@@ -18,7 +18,6 @@ use crate::source::Route;
 use crate::uplink::Uplink;
 use crate::view::View;
 
-const MAX_BYTES_IN_FLIGHT: usize = 2 << 20;
 /// A write is refused rather than sent with less time than this left, since a refusal is a clear answer.
 const TIME_TO_COMMIT: Millis = 1400;
 /// A shard that has had no leader for this long is not about to get one, so its writes do not wait.
@@ -74,9 +73,10 @@ impl Lane {
             }
             return;
         };
+        let most_bytes = uplink.shared.write_window.lane_bytes(now.steady);
         while !self.resting
             && self.in_flight.len() < window
-            && self.bytes_in_flight < MAX_BYTES_IN_FLIGHT
+            && self.bytes_in_flight < most_bytes
             && !uplink.links.is_congested(route.via)
         {
             let Some(mut write) = self.queue.pop_front() else { break };

@@ -9,6 +9,7 @@ use liana_follower::{Allowance, Answer, Desk, NodeView, Session, Sizes, TICK, Te
 use liana_health::Latencies;
 use liana_model::Now;
 use mio::event::Event;
+use mio::net::TcpStream;
 use mio::{Events, Registry, Token};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -135,6 +136,7 @@ impl<'a> Worker<'a> {
 
     fn admit(&mut self, NewClient { stream, origin }: NewClient, registry: &Registry) {
         let is_from_outside = origin != Origin::Inside;
+        limit_unsent_bytes(&stream);
         let place = self.clients.vacant_entry();
         let tls =
             self.context.options.identity.as_deref().filter(|_| is_from_outside).map(Tls::accept_client);
@@ -267,6 +269,19 @@ impl<'a> Worker<'a> {
             self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
         }
     }
+}
+
+/// Linux would take 4 MiB for each client that does not read. To copy replies into that much new memory makes turns long, and
+/// the [`Budget`] cannot count it.
+fn limit_unsent_bytes(stream: &TcpStream) {
+    #[cfg(target_os = "linux")]
+    {
+        const UNSENT_IN_KERNEL: u32 = 256 << 10;
+        // It fails on a socket pair, whose buffer is small already.
+        _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_IN_KERNEL);
+    }
+    #[cfg(not(target_os = "linux"))]
+    let _ = stream;
 }
 
 impl Client {

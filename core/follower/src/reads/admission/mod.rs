@@ -11,9 +11,12 @@
 //!
 //! Each leader has a window of its own, so that a leader which has stalled holds up no read of another's shards.
 
-use std::collections::VecDeque;
+#[cfg(test)]
+mod tests;
 
-use liana_model::{Map, Millis, NodeId};
+use std::collections::{BTreeSet, VecDeque};
+
+use liana_model::{Map, Millis, NodeId, ShardId};
 
 use crate::job::{ClientId, Read};
 
@@ -27,9 +30,10 @@ const MOST_COST: usize = 4 << 20;
 const LEAST_PART: usize = 8 * LEAST_COST;
 /// Each answer moves the estimate of a connection's cost by this fraction of the difference.
 const COST_WEIGHT: usize = 16;
-/// Until an answer confirms the first estimate, each answer divides the estimate by this.
+/// Until an answer confirms the first estimate, each answer divides the estimate by at least this, and leaves it at most this
+/// many times the answer's own cost.
 const OPENING: usize = 4;
-/// A connection with a shorter queue than this goes before the others.
+/// A connection with a shorter queue than this goes before the others, and may have this many small reads at the leader.
 const SHORT_QUEUE: usize = 32;
 /// A connection's estimate is forgotten when it has had no read for this long.
 const FORGET_AFTER: Millis = 5000;
@@ -42,6 +46,12 @@ struct Flow {
     in_flight: usize,
     cost: usize,
     is_opening: bool,
+    /// When a read last left the queue while the flow was opening. Until then, reads waited for the estimate to fall.
+    opened_at: Millis,
+    /// It has a queue but no room, so it has no turn until one of its reads ends.
+    is_blocked: bool,
+    /// No queued read has an earlier deadline.
+    first_deadline: Millis,
     window: usize,
     used_at: Millis,
 }
@@ -49,8 +59,12 @@ struct Flow {
 /// The flows that have a queue for one leader.
 #[derive(Default)]
 struct Backlog {
-    /// In the order of their turns.
-    clients: VecDeque<ClientId>,
+    /// How many there are.
+    sharers: usize,
+    /// Those that are not blocked, in the order of their turns.
+    turns: VecDeque<ClientId>,
+    /// Every queued read is of one of these shards.
+    shards: BTreeSet<ShardId>,
     /// How many of the reads that have left these queues are in flight. It matters only if there are so many flows that
     /// their least parts would add up to more than the window.
     in_flight: usize,
@@ -72,14 +86,47 @@ impl Flow {
         let cost = cost.clamp(LEAST_COST, MOST_COST);
         self.is_opening &= cost <= self.cost / OPENING;
         self.cost = match self.is_opening {
-            true => self.cost / OPENING,
+            true => (self.cost / OPENING).min(cost * OPENING),
             false => (self.cost * (COST_WEIGHT - 1) + cost) / COST_WEIGHT,
         };
     }
 
+    /// Moves the reads that may not stay in the queue to `leaving`.
+    fn keep_queued(&mut self, stays: impl Fn(&Read) -> bool, leaving: &mut Vec<Read>) {
+        // Reads mostly leave in the order in which they came, and then the others need not be moved.
+        while let Some(read) = self.queue.pop_front_if(|read| !stays(read)) {
+            leaving.push(read);
+        }
+        if !self.queue.iter().all(&stays) {
+            let (kept, left): (VecDeque<_>, VecDeque<_>) = self.queue.drain(..).partition(stays);
+            self.queue = kept;
+            leaving.extend(left);
+        }
+        self.first_deadline = self.queue.iter().map(|read| read.deadline).min().unwrap_or(Millis::MAX);
+    }
+
     fn has_room(&self, sharers: usize) -> bool {
-        let part = (self.window / sharers.max(1)).max(LEAST_PART);
+        let least = if self.queue.len() < SHORT_QUEUE { SHORT_QUEUE * LEAST_COST } else { LEAST_PART };
+        let part = (self.window / sharers.max(1)).max(least);
         self.in_flight == 0 || (self.in_flight + 1) * self.cost <= part
+    }
+}
+
+impl Backlog {
+    fn give_turn(&mut self, client: ClientId, flow: &Flow) {
+        if flow.queue.len() < SHORT_QUEUE {
+            self.turns.push_front(client);
+        } else {
+            self.turns.push_back(client);
+        }
+    }
+
+    /// The flow's queue has become empty.
+    fn remove(&mut self, flow: &mut Flow) {
+        flow.queue = VecDeque::new();
+        flow.is_blocked = false;
+        flow.first_deadline = Millis::MAX;
+        self.sharers -= 1;
     }
 }
 
@@ -119,21 +166,28 @@ impl Admission {
     }
 
     pub fn queue(&mut self, mut read: Read, leader: NodeId, round_trip: impl Fn() -> Millis, now: Millis) {
-        let id = (read.client, leader);
+        let (client, shard) = (read.client, read.shard);
         read.queued_at = Some(now);
-        let flow = self.flow(id, round_trip);
+        let flow = self.flow((client, leader), round_trip);
+        flow.first_deadline = flow.first_deadline.min(read.deadline);
         flow.queue.push_back(read);
-        if flow.queue.len() == 1 {
-            self.backlogs.entry(leader).or_default().clients.push_front(id.0);
+        let is_first = flow.queue.len() == 1;
+        let backlog = self.backlogs.entry(leader).or_default();
+        backlog.shards.insert(shard);
+        if is_first {
+            backlog.sharers += 1;
+            backlog.turns.push_front(client);
             self.stir(leader);
         }
         self.queued += 1;
     }
 
     /// Admits a queued read whose connection has room. The leaders take turns, and so do each leader's connections.
-    pub fn next(&mut self) -> Option<Read> {
+    ///
+    /// The read's `queued_at` leaves out its wait for a new connection's first answers, which is no sign of a backlog.
+    pub fn next(&mut self, now: Millis) -> Option<Read> {
         while let Some(leader) = self.stirred.pop_front() {
-            if let Some(read) = self.next_for(leader) {
+            if let Some(read) = self.next_for(leader, now) {
                 self.stirred.push_back(leader);
                 return Some(read);
             }
@@ -141,26 +195,34 @@ impl Admission {
         None
     }
 
-    fn next_for(&mut self, leader: NodeId) -> Option<Read> {
-        let Backlog { clients, in_flight } = self.backlogs.get_mut(&leader)?;
-        let flow_of = |client: &ClientId| &self.flows[&(*client, leader)];
-        if *in_flight > 0 && *in_flight >= flow_of(clients.front()?).window / LEAST_COST {
-            return None;
+    fn next_for(&mut self, leader: NodeId, now: Millis) -> Option<Read> {
+        let backlog = self.backlogs.get_mut(&leader)?;
+        loop {
+            let client = *backlog.turns.front()?;
+            let flow = self.flows.get_mut(&(client, leader)).expect("a flow with a queue is kept");
+            if backlog.in_flight > 0 && backlog.in_flight >= flow.window / LEAST_COST {
+                return None;
+            }
+            backlog.turns.pop_front();
+            if !flow.has_room(backlog.sharers) {
+                flow.is_blocked = true;
+                continue;
+            }
+            let read = flow.queue.pop_front().expect("it has a queue");
+            if flow.queue.is_empty() {
+                backlog.remove(flow);
+            } else {
+                backlog.give_turn(client, flow);
+            }
+            if flow.is_opening {
+                flow.opened_at = now;
+            }
+            flow.in_flight += 1;
+            backlog.in_flight += 1;
+            self.queued -= 1;
+            let queued_at = read.queued_at.max(Some(flow.opened_at));
+            return Some(Read { admitted_to: Some(leader), queued_at, ..read });
         }
-        let skipped = clients.iter().position(|client| flow_of(client).has_room(clients.len()))?;
-        clients.rotate_left(skipped);
-        let client = clients.pop_front().expect("it was just found");
-        let flow = self.flows.get_mut(&(client, leader)).expect("a flow with a queue is kept");
-        let read = flow.queue.pop_front().expect("it has a queue");
-        match flow.queue.len() {
-            0 => flow.queue = VecDeque::new(),
-            1..SHORT_QUEUE => clients.push_front(client),
-            _ => clients.push_back(client),
-        }
-        flow.in_flight += 1;
-        *in_flight += 1;
-        self.queued -= 1;
-        Some(Read { admitted_to: Some(leader), ..read })
     }
 
     /// The read has cost this much so far, and goes on.
@@ -179,29 +241,44 @@ impl Admission {
         if let Some(cost) = cost {
             flow.note_cost(cost);
         }
-        if read.queued_at.is_some() {
-            self.backlogs.entry(leader).and_modify(|backlog| backlog.in_flight -= 1);
+        if read.queued_at.is_some() || flow.is_blocked {
+            let backlog = self.backlogs.get_mut(&leader).expect("a backlog is never removed");
+            if read.queued_at.is_some() {
+                backlog.in_flight -= 1;
+            }
+            if std::mem::take(&mut flow.is_blocked) {
+                backlog.give_turn(read.client, flow);
+            }
         }
         if self.queued > 0 {
             self.stir(leader);
         }
     }
 
-    /// Gives back the queued reads that should no longer wait for their leader, and forgets idle connections.
-    pub fn tick(&mut self, should_leave: impl Fn(&Read, NodeId) -> bool, now: Millis) -> Vec<Read> {
+    /// Gives back the queued reads whose time is up, or whose shard has another source by now. Forgets idle connections.
+    ///
+    /// To look at every queued read can take tens of milliseconds, so a queue is searched only if it may hold such a read.
+    pub fn tick(&mut self, source_of: impl Fn(ShardId) -> Option<NodeId>, now: Millis) -> Vec<Read> {
         let mut leaving = Vec::new();
         for (&leader, backlog) in &mut self.backlogs {
-            backlog.clients.retain(|&client| {
-                let queue =
-                    &mut self.flows.get_mut(&(client, leader)).expect("a flow with a queue is kept").queue;
-                if queue.iter().any(|read| should_leave(read, leader)) {
-                    let (left, kept): (VecDeque<_>, _) =
-                        queue.drain(..).partition(|read| should_leave(read, leader));
-                    *queue = kept;
-                    leaving.extend(left);
+            let shards_before = backlog.shards.len();
+            backlog.shards.retain(|&shard| backlog.sharers > 0 && source_of(shard) == Some(leader));
+            if backlog.sharers == 0 {
+                continue;
+            }
+            let has_lost_a_shard = backlog.shards.len() < shards_before;
+            let stays = |read: &Read| now < read.deadline && source_of(read.shard) == Some(leader);
+            for (_, flow) in
+                self.flows.iter_mut().filter(|(id, flow)| id.1 == leader && !flow.queue.is_empty())
+            {
+                if has_lost_a_shard || flow.first_deadline <= now {
+                    flow.keep_queued(stays, &mut leaving);
+                    if flow.queue.is_empty() {
+                        backlog.remove(flow);
+                    }
                 }
-                !queue.is_empty()
-            });
+            }
+            backlog.turns.retain(|&client| !self.flows[&(client, leader)].queue.is_empty());
         }
         self.queued -= leaving.len();
         self.flows.retain(|_, flow| {
@@ -211,7 +288,7 @@ impl Admission {
     }
 
     fn sharers(&self, leader: NodeId) -> usize {
-        self.backlogs.get(&leader).map_or(0, |backlog| backlog.clients.len())
+        self.backlogs.get(&leader).map_or(0, |backlog| backlog.sharers)
     }
 
     #[inline]
@@ -223,6 +300,9 @@ impl Admission {
                 in_flight: 0,
                 cost: FIRST_COST,
                 is_opening: true,
+                opened_at: 0,
+                is_blocked: false,
+                first_deadline: Millis::MAX,
                 window,
                 used_at: 0,
             }
@@ -233,82 +313,5 @@ impl Admission {
         if !self.stirred.contains(&leader) {
             self.stirred.push_back(leader);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use liana_model::Key;
-
-    use super::*;
-
-    const LEADER: NodeId = 0;
-
-    /// A follower's admission, and the reads that it has let through to the leaders.
-    struct Follower {
-        admission: Admission,
-        sent: VecDeque<Read>,
-    }
-
-    impl Follower {
-        fn new() -> Follower {
-            Follower { admission: Admission::new(4 << 20, 1), sent: VecDeque::new() }
-        }
-
-        /// Returns how many of the reads went out at once.
-        fn ask(&mut self, client: ClientId, leader: NodeId, count: usize) -> usize {
-            let before = self.sent.len();
-            for _ in 0..count {
-                let mut read = Read::new(client, Default::default(), 0, Key::object(1), 0);
-                match self.admission.admit(&mut read, leader, || 0) {
-                    true => self.sent.push_back(read),
-                    false => self.admission.queue(read, leader, || 0, 0),
-                }
-            }
-            self.sent.len() - before
-        }
-
-        fn answer(&mut self, count: usize, cost: usize) {
-            for _ in 0..count {
-                self.admission.release(&self.sent.pop_front().unwrap(), Some(cost));
-                self.sent.extend(std::iter::from_fn(|| self.admission.next()));
-            }
-        }
-    }
-
-    #[test]
-    fn a_light_connection_waits_behind_one_window_however_many_crawlers_there_are() {
-        for crawlers in [1, 4, 50, 500] {
-            let mut follower = Follower::new();
-            (1..=crawlers).for_each(|crawler| _ = follower.ask(crawler, LEADER, 100_000 / crawlers as usize));
-            follower.answer(50_000, 100);
-            assert!((900..=1024).contains(&follower.sent.len()), "{}", follower.sent.len());
-            assert_eq!(follower.ask(999, LEADER, 1), 1);
-        }
-    }
-
-    #[test]
-    fn few_large_reads_are_in_flight_at_once() {
-        let mut follower = Follower::new();
-        assert_eq!(follower.ask(1, LEADER, 200), 4);
-        follower.answer(100, 1 << 20);
-        assert_eq!(follower.sent.len(), 4);
-    }
-
-    #[test]
-    fn a_stalled_leader_holds_up_no_read_of_another() {
-        let mut follower = Follower::new();
-        follower.ask(1, LEADER, 5000);
-        assert_eq!(follower.ask(1, LEADER + 1, 4), 4);
-    }
-
-    #[test]
-    fn an_idle_connection_is_forgotten_once_its_reads_have_ended() {
-        let mut follower = Follower::new();
-        follower.ask(1, LEADER, 100);
-        assert_eq!(follower.admission.tick(|_, _| true, FORGET_AFTER).len(), 96);
-        follower.answer(4, 100);
-        follower.admission.tick(|_, _| true, FORGET_AFTER);
-        assert!(follower.admission.flows.is_empty() && follower.admission.queued() == 0);
     }
 }

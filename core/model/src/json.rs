@@ -182,6 +182,30 @@ mod tests {
     }
 
     #[test]
+    fn a_name_is_the_same_name_with_and_without_escapes() {
+        let merged = merge(br#"{"\u0061": 1, "b\"": 2, "": 3}"#, br#"{"a": 4, "\u0062\"": null}"#);
+        assert_eq!(merged.unwrap(), r#"{"a":4,"":3}"#);
+    }
+
+    /// To read the object again at each level would take sixty times as long. Both merges run on the same machine, and the
+    /// best of several runs counts, so a slow or busy machine does not change the ratio.
+    #[test]
+    fn a_merge_deep_inside_an_object_reads_the_object_once_and_not_once_a_level() {
+        let best_time = |depth: usize| {
+            let nested = |core: &str| format!("{}{core}{}", r#"{"a":"#.repeat(depth), "}".repeat(depth));
+            let target = nested(&format!(r#"{{"ones":[{}1]}}"#, "1,".repeat(50_000)));
+            let patch = nested(r#"{"n":1}"#);
+            let time = |_| {
+                let began = std::time::Instant::now();
+                merge(target.as_bytes(), patch.as_bytes()).unwrap();
+                began.elapsed()
+            };
+            (0..30).map(time).min().unwrap()
+        };
+        assert!(best_time(60) < 5 * best_time(0));
+    }
+
+    #[test]
     fn a_bottomless_patch_is_refused_before_it_exhausts_the_stack() {
         let patch = r#"{"a":"#.repeat(5_000) + "1" + &"}".repeat(5_000);
         assert_eq!(merge(b"{}", patch.as_bytes()), Err(MergeError::TooDeep));

@@ -25,7 +25,7 @@ use crate::view::View;
 
 /// Reads that wait for a current stream must leave room for the other shards' misses.
 const MAX_HELD: usize = 32_768;
-/// With this much in other unfinished answers, an answer waits before it asks for its next page.
+/// With this much in other unfinished answers and in the pages that they have asked for, an answer waits before it asks for its next page.
 const MAX_PAGE_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -115,6 +115,7 @@ impl Misses {
     ) -> Option<Millis> {
         let Ask { read, asked_at, mut pages, .. } = self.asks.remove(&request)?;
         let is_quick = read.links_walked() <= LONG_WALK && !is_cut;
+        let was_unfinished = pages.bytes() > 0;
         match pages.add(&read, states, is_cut, uplink.now.since(asked_at)) {
             Paging::Done(replies) => read.answer_each(replies, State { bytes: &states[0], true_at }, uplink),
             Paging::More => {
@@ -122,6 +123,9 @@ impl Misses {
                 self.ask(read, pages, uplink)
             }
             Paging::TooLarge => read.fail(&too_large(), uplink),
+        }
+        if was_unfinished {
+            self.ask_for_waiting_pages(uplink);
         }
         is_quick.then_some(asked_at)
     }
@@ -244,7 +248,7 @@ impl Misses {
 
     fn ask(&mut self, read: Read, pages: Pages, uplink: &mut Uplink) {
         let request = uplink.next_request();
-        let progress = match self.has_room_for_page(&pages) {
+        let progress = match self.has_room_for_page(&pages, uplink) {
             true => send_ask(request, &read, &pages, uplink),
             false => Progress::Shed,
         };
@@ -253,11 +257,26 @@ impl Misses {
 
     /// Past the limit, answers go on one at a time. An answer asks for its next page as soon as it has the last, so it
     /// keeps its turn until it ends, and so makes room for the others.
-    fn has_room_for_page(&self, pages: &Pages) -> bool {
+    fn has_room_for_page(&self, pages: &Pages, uplink: &Uplink) -> bool {
         let others = || self.asks.values().filter(|ask| ask.pages.bytes() > 0);
+        let bytes = |ask: &Ask| match ask.progress {
+            Progress::Sent => ask.pages.bytes() + page_room(&ask.read, &ask.pages, uplink),
+            _ => ask.pages.bytes(),
+        };
         pages.bytes() == 0
-            || others().map(|ask| ask.pages.bytes()).sum::<usize>() < MAX_PAGE_BYTES
+            || others().map(bytes).sum::<usize>() < MAX_PAGE_BYTES
             || others().all(|ask| ask.progress != Progress::Sent)
+    }
+
+    /// Lets the unfinished answers go on as far as there is room now, so that they need not wait for the next tick.
+    fn ask_for_waiting_pages(&mut self, uplink: &mut Uplink) {
+        let is_waiting = |ask: &Ask| ask.progress == Progress::Shed && ask.pages.bytes() > 0;
+        while let Some((&request, ask)) = self.asks.iter().find(|(_, ask)| is_waiting(ask))
+            && self.has_room_for_page(&ask.pages, uplink)
+        {
+            let Ask { read, pages, .. } = self.asks.remove(&request).expect("it was just found");
+            self.ask(read, pages, uplink);
+        }
     }
 
     pub(super) fn send_diverted_fetch(&mut self, key: Key, uplink: &mut Uplink) {
@@ -308,8 +327,12 @@ fn send(shard: ShardId, message: &Message, uplink: &mut Uplink) -> Progress {
     if uplink.send(shard, message) { Progress::Sent } else { Progress::Unsent }
 }
 
+fn page_room(read: &Read, pages: &Pages, uplink: &Uplink) -> usize {
+    pages.room(uplink.shared.settings.page_bytes, uplink.source(read.shard).round_trip())
+}
+
 fn send_ask(request: u64, read: &Read, pages: &Pages, uplink: &mut Uplink) -> Progress {
-    let room = pages.room(uplink.shared.settings.page_bytes, uplink.source(read.shard).round_trip()) as u32;
+    let room = page_room(read, pages, uplink) as u32;
     send(
         read.shard,
         &Message::Query { request, key: read.key, queries: pages.queries(read), max_bytes: room },

@@ -1,5 +1,7 @@
 //! Lets each read that is fresh enough wait for its connection's turn: at the leader, or at this thread if it is a large hit.
 
+use std::collections::VecDeque;
+
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::resp::Code;
 
@@ -15,6 +17,8 @@ const TURN_BYTES: usize = 1 << 20;
 /// With twice as many, all are.
 const MAX_QUEUED: usize = 65_536;
 const FEW_QUEUED: usize = 64;
+/// The fullest queues are failed in 16 turns, which is well within the time between a read's deadline and its five seconds.
+const FAILED_IN_A_TURN: usize = 2 * MAX_QUEUED / 16;
 
 impl Follower {
     /// Gives the read back if it may go on at once.
@@ -39,7 +43,7 @@ impl Follower {
 
     /// The count is for this partition alone.
     pub(super) fn queued(&self) -> usize {
-        self.uplink.admission.queued() + self.large_hits.len()
+        self.uplink.admission.queued() + self.large_hits.len() + self.overdue.len()
     }
 
     /// The watermark may have fallen while a read was queued, so the read passes its gate again.
@@ -61,18 +65,31 @@ impl Follower {
         }
     }
 
-    /// Fails the queued reads whose time is up, and moves those whose shard has another source by now.
+    /// Takes out the queued reads whose time is up, and moves those whose shard has another source by now.
     pub(super) fn review_queued(&mut self, view: &View, now: Now) {
         let (sources, is_late) = (&self.uplink.sources, |read: &Read| read.deadline <= now.steady);
         for read in self.uplink.admission.tick(|shard| sources[usize::from(shard)].peer(), now.steady) {
             if is_late(&read) {
-                let reason = format!("the leader of shard {} is too busy; try again later", read.shard);
-                read.fail(&Code::Overloaded.because(reason), &mut self.uplink);
+                self.overdue.push_back(read);
             } else {
                 self.pass_gate(read, view);
             }
         }
         self.large_hits.take_if(is_late).iter().for_each(|read| self.shed(read));
+    }
+
+    /// A pipeline's reads all run out of time together, and to fail 65,536 of them would take one turn 50 ms.
+    pub(super) fn fail_some_overdue(&mut self) {
+        if self.overdue.is_empty() {
+            return;
+        }
+        for read in self.overdue.drain(..self.overdue.len().min(FAILED_IN_A_TURN)) {
+            let reason = format!("the leader of shard {} is too busy; try again later", read.shard);
+            read.fail(&Code::Overloaded.because(reason), &mut self.uplink);
+        }
+        if self.overdue.is_empty() {
+            self.overdue = VecDeque::new();
+        }
     }
 
     fn queue(&mut self, read: Read, leader: NodeId, round_trip: impl Fn() -> Millis) {

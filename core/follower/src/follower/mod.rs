@@ -6,7 +6,7 @@ mod inbound;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use liana_model::cluster::Role;
@@ -49,6 +49,8 @@ pub struct Follower {
     stirred: BTreeSet<ShardId>,
     misses: Misses,
     large_hits: LargeHits,
+    /// Queued reads whose time is up, and which have yet to be failed.
+    overdue: VecDeque<Read>,
     miss_wait: MissWait,
     /// The fills whose readers have yet to be answered.
     fills: Vec<Fill>,
@@ -99,6 +101,7 @@ impl Follower {
             stirred: BTreeSet::new(),
             misses: Misses::default(),
             large_hits: LargeHits::default(),
+            overdue: VecDeque::new(),
             miss_wait: MissWait::default(),
             fills: Vec::new(),
             writes,
@@ -207,7 +210,7 @@ impl Follower {
 
     /// Whether the next turn has work already.
     pub fn is_busy(&self) -> bool {
-        self.uplink.admission.is_stirred() || self.large_hits.len() > 0
+        self.uplink.admission.is_stirred() || self.large_hits.len() > 0 || !self.overdue.is_empty()
     }
 
     pub fn has_misses(&self) -> bool {
@@ -224,6 +227,7 @@ impl Follower {
                 self.read(read, view);
             }
         }
+        self.fail_some_overdue();
         self.admit_queued(view, now);
         self.misses.hedge(&mut self.uplink);
         self.writes.flush(view, &mut self.uplink, now);

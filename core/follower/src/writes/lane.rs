@@ -158,9 +158,10 @@ impl Lane {
         let too_late = |write: &Pending| write.deadline() <= now.steady + TIME_TO_COMMIT;
         let mut late = self.order.take_held(too_late);
         if self.queue.iter().any(too_late) {
-            let (also_late, queue): (VecDeque<_>, _) = self.queue.drain(..).partition(too_late);
-            self.queue = queue;
-            late.extend(also_late);
+            // The queue can be megabytes long, so it keeps its memory.
+            let mut queue = Vec::from(std::mem::take(&mut self.queue));
+            late.extend(queue.extract_if(.., |write| too_late(write)));
+            self.queue = queue.into();
         }
         let route = uplink.source(self.shard).route(now);
         let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));

@@ -26,7 +26,7 @@ pub struct Intake {
     ended: bool,
     /// When the session last wanted no input. That wait is the client's doing, and is not counted.
     held_at: Millis,
-    /// Since when bytes have been left in the socket for want of room here. What is read next is taken to be that old.
+    /// Since when bytes have been left in the socket for want of room here, or of quota. What is read next is taken to be that old.
     full_since: Option<Millis>,
     /// The last input cost little, so the next may pass the [`Quota`].
     is_light: bool,
@@ -42,20 +42,24 @@ impl Intake {
         &mut self,
         socket: &mut Socket,
         scratch: &'a mut [u8],
-        (session, allowance): (&Session, usize),
+        (session, allowance, quota): (&Session, usize, &mut Quota),
         now: Now,
     ) -> &'a [u8] {
         let room = if session.is_stranger() { SHARE } else { MAX_BYTES.min(allowance / 2) };
         let read_at = self.full_since.take().unwrap_or(now.steady);
-        while !self.ended && self.bytes < room {
-            match socket.read(scratch).map(<[u8]>::len) {
+        while !self.ended && self.bytes < room && (quota.may_read_ahead() || self.backlog.is_empty()) {
+            let limit = if quota.may_read_ahead() { scratch.len() } else { 2 * LITTLE };
+            match socket.read_at_most(limit, scratch).map(<[u8]>::len) {
                 Ok(0) => break,
                 Ok(length @ ..=SHARE) if self.backlog.is_empty() => return &scratch[..length],
-                Ok(length) => self.keep(&scratch[..length], read_at),
+                Ok(length) => {
+                    self.keep(&scratch[..length], read_at);
+                    quota.note_read_ahead(length);
+                }
                 Err(_) => self.ended = true,
             }
         }
-        if self.bytes >= room && socket.is_readable() {
+        if (self.bytes >= room || !quota.may_read_ahead()) && socket.is_readable() {
             self.full_since = Some(read_at);
         }
         &[]

@@ -6,8 +6,12 @@
 //!
 //! Bytes only estimate the cost. So a client that is not known to be light runs in a [time slice](liana_follower::TimeSlice), and is
 //! charged for the time that it took if that comes to more.
+//!
+//! Reading and writing sockets has limits too, because hundreds of clients can each have megabytes to move.
 
 use liana_follower::{Desk, Micros, Session};
+
+use crate::clock;
 
 /// About two milliseconds of hits.
 const TURN_BYTES: usize = 256 << 10;
@@ -21,6 +25,13 @@ const MICROSECOND_BYTES: usize = 64;
 pub const LITTLE: usize = 2 << 10;
 /// Nor does a light client take longer than this.
 const LITTLE_TIME: Micros = 500;
+/// A turn reads about this much into backlogs, and then only a little from each client that has none.
+const READ_AHEAD_BYTES: usize = 4 * TURN_BYTES;
+/// A client is sent this much in a turn at most, however fast it reads.
+const MOST_SENT: usize = 1 << 20;
+/// Once sends of more than `SMALL_SEND` have taken this long in a turn, no client is sent more than `SMALL_SEND`.
+const SENDING_TIME: Micros = 4000;
+const SMALL_SEND: usize = 64 << 10;
 
 /// What a session has made so far. Two of these tell what it has cost in between.
 #[derive(Clone, Copy)]
@@ -48,11 +59,40 @@ pub struct Quota {
     left_for_little: usize,
     /// The last turn spent it all, so new input must not pass the backlogs.
     was_spent: bool,
+    read_ahead: usize,
+    sending_time: Micros,
 }
 
 impl Quota {
     pub fn renew(&mut self) {
-        *self = Quota { left: TURN_BYTES, left_for_little: TURN_BYTES, was_spent: self.is_spent() };
+        let was_spent = self.is_spent();
+        *self = Quota { left: TURN_BYTES, left_for_little: TURN_BYTES, was_spent, ..Quota::default() };
+    }
+
+    #[inline]
+    pub fn may_read_ahead(&self) -> bool {
+        self.read_ahead < READ_AHEAD_BYTES
+    }
+
+    pub fn note_read_ahead(&mut self, bytes: usize) {
+        self.read_ahead += bytes;
+    }
+
+    /// How many bytes the next client may be sent.
+    #[inline]
+    pub fn room_to_send(&self) -> usize {
+        if self.sending_time < SENDING_TIME { MOST_SENT } else { SMALL_SEND }
+    }
+
+    /// Runs a send of that many bytes, and charges its time if it is large.
+    #[inline]
+    pub fn time_send<T>(&mut self, bytes: usize, send: impl FnOnce() -> T) -> T {
+        let began = if bytes > SMALL_SEND { Some(clock::micros()) } else { None };
+        let result = send();
+        if let Some(began) = began {
+            self.sending_time += clock::micros() - began;
+        }
+        result
     }
 
     pub fn is_spent(&self) -> bool {

@@ -27,8 +27,6 @@ use crate::net::{SCRATCH, Socket, Tls};
 
 /// As many as one system call takes.
 const PIECES: usize = 1024;
-/// A client is sent about this much in a turn at most, however fast it reads.
-const SENT_IN_A_TURN: usize = 2 << 20;
 /// Smaller answers are weighed together, at the end of the turn.
 const LARGE_ANSWER: usize = 64 << 10;
 /// This many sockets are read before any of their commands is taken. A system call in between would push the
@@ -202,7 +200,7 @@ impl<'a> Worker<'a> {
                 true => self.gathered.extend_from_slice(intake.read(
                     socket,
                     &mut self.scratch,
-                    (session, allowance),
+                    (session, allowance, &mut self.quota),
                     now,
                 )),
                 false => intake.hold(now),
@@ -292,7 +290,7 @@ impl Client {
         quota: &mut Quota,
         desk: &mut Desk,
     ) -> io::Result<bool> {
-        let sent_all = self.send()?;
+        let sent_all = self.send(quota)?;
         if self.session.is_paused() && !self.intake.resume((&mut self.session, quota), &mut open_view(), desk)
         {
             return Ok(true);
@@ -303,8 +301,8 @@ impl Client {
     }
 
     /// Returns whether the socket took all that it was given.
-    fn send(&mut self) -> io::Result<bool> {
-        let mut room = SENT_IN_A_TURN;
+    fn send(&mut self, quota: &mut Quota) -> io::Result<bool> {
+        let mut room = quota.room_to_send();
         loop {
             let (mut pieces, before) = (SmallVec::<[_; 16]>::new(), room);
             for piece in self.session.sendable().take(PIECES) {
@@ -316,7 +314,7 @@ impl Client {
                 }
             }
             let (is_last, length) = (pieces.len() < PIECES || room == 0, before - room);
-            let sent = self.socket.write_vectored(&mut pieces)?;
+            let sent = quota.time_send(length, || self.socket.write_vectored(&mut pieces))?;
             drop(pieces);
             self.session.consume(sent);
             if is_last || sent < length {

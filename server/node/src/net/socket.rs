@@ -73,12 +73,18 @@ impl Socket {
     /// Returns no bytes if there are none for now, [`ErrorKind::UnexpectedEof`] at the end, and
     /// [`ErrorKind::PermissionDenied`] if TLS fails. The bytes are always at the start of `scratch`.
     pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let Some(tls) = &mut self.tls else { return self.wire.read(scratch) };
+        self.read_at_most(scratch.len(), scratch)
+    }
+
+    /// The same, but it takes no more than `limit` bytes from the kernel.
+    #[inline]
+    pub fn read_at_most<'a>(&mut self, limit: usize, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let Some(tls) = &mut self.tls else { return self.wire.read(&mut scratch[..limit]) };
         if tls.closed {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let (plain, sealed) = scratch.split_at_mut(scratch.len() - SEALED);
-        let count = tls.open(self.wire.read(sealed)?, plain)?;
+        let count = tls.open(self.wire.read(&mut sealed[..limit.min(SEALED)])?, plain)?;
         self.wire.readable |= tls.closed;
         Ok(&plain[..count])
     }

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
 use crate::harness::{Client, Dev, List, Site};
-use crate::limits::{peak_mebibytes, put_a_megabyte};
+use crate::limits::{last_words, peak_mebibytes, put_a_megabyte};
 
 /// Longer than a follower puts up with a queue before it sheds.
 const FLOOD: Duration = Duration::from_secs(5);
@@ -126,6 +126,49 @@ fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
     for _ in 0..10 {
         let (_, count, links): List = db.call("LINK.RANGE 1 fat 0 1000");
         assert!(links.len() as u64 == count && is_right(&links[(count - LINKS) as usize..], 199));
+    }
+}
+
+/// Sends the commands and a `QUIT`, and returns all that comes back.
+fn converse(address: &str, commands: String) -> String {
+    let socket = TcpStream::connect(address).unwrap();
+    let mut sending = socket.try_clone().unwrap();
+    std::thread::spawn(move || sending.write_all((commands + "QUIT\r\n").as_bytes()));
+    last_words(socket)
+}
+
+#[test]
+fn a_pipeline_that_takes_many_time_slices_is_answered_whole_and_in_order() {
+    const SEARCHES: usize = 5000;
+    let site = Site::new();
+    let (_server, mut db) = (site.serve("--threads 1"), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE likes");
+    db.load((0..1200).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
+    db.call::<List>("LINK.RANGE 5 likes 0 1200");
+    let found = converse(&site.address(), "LINK.GET 5 likes 7 9999\r\n".into());
+    let found = found.strip_suffix("+OK\r\n").unwrap();
+
+    let numbers = || (0..SEARCHES).map(|n| format!("{n:04}"));
+    let pipeline = numbers().map(|n| format!("LINK.GET 5 likes 7 9999\r\nECHO {n}\r\n")).collect();
+    let expected: String = numbers().map(|n| format!("{found}$4\r\n{n}\r\n")).collect();
+    assert!(converse(&site.address(), pipeline) == expected + "+OK\r\n");
+}
+
+#[test]
+fn replies_in_pieces_and_shared_replies_come_whole_with_and_without_tickets() {
+    let site = Site::new();
+    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    db.call::<()>("LINK.DEFINE fat");
+    put_a_megabyte(&mut db, 1, "x");
+    let data = |n: u64| format!("{n:060000}");
+    (0..50).for_each(|n| _ = db.write(&format!("LINK.ADD 2 fat {n} TIME {n} DATA {}", data(n))));
+    for handshake in ["", "HELLO 3\r\nCLIENT TICKETS\r\n"] {
+        let commands = format!("{handshake}READ{}\r\nLINK.RANGE 2 fat 0 50\r\n", " OBJ 1".repeat(5));
+        let replies = converse(&site.address(), commands);
+        let long_lines = replies.lines().filter(|line| line.len() > 1000);
+        let (objects, links): (Vec<_>, Vec<_>) = long_lines.partition(|line| line.starts_with('x'));
+        assert!(objects == vec!["x".repeat(1 << 20); 5]);
+        assert!(links.into_iter().eq((0..50).rev().map(data)));
     }
 }
 

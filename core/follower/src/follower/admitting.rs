@@ -72,7 +72,7 @@ impl Follower {
             if is_late(&read) {
                 self.overdue.push_back(read);
             } else {
-                self.pass_gate(read, view);
+                self.pass_gate(*read, view);
             }
         }
         self.large_hits.take_if(is_late).iter().for_each(|read| self.shed(read));

@@ -50,7 +50,7 @@ pub struct Follower {
     misses: Misses,
     large_hits: LargeHits,
     /// Queued reads whose time is up, and which have yet to be failed.
-    overdue: VecDeque<Read>,
+    overdue: VecDeque<Box<Read>>,
     miss_wait: MissWait,
     /// The fills whose readers have yet to be answered.
     fills: Vec<Fill>,

@@ -77,7 +77,8 @@ impl Order {
     }
 
     pub fn take_held(&mut self, wanted: impl Fn(&Pending) -> bool) -> Vec<Pending> {
-        self.held.extract_if(.., |_, write| wanted(write)).map(|(_, write)| write).collect()
+        let keys: Vec<_> = self.held.iter().filter(|(_, write)| wanted(write)).map(|(&key, _)| key).collect();
+        keys.iter().filter_map(|key| self.held.remove(key)).collect()
     }
 }
 

@@ -42,7 +42,8 @@ type FlowId = (ClientId, NodeId);
 
 /// One connection's reads from one leader.
 struct Flow {
-    queue: VecDeque<Read>,
+    /// The reads are boxed, so that a long queue grows and empties without copying megabytes in one turn.
+    queue: VecDeque<Box<Read>>,
     in_flight: usize,
     cost: usize,
     is_opening: bool,
@@ -92,13 +93,12 @@ impl Flow {
     }
 
     /// Moves the reads that may not stay in the queue to `leaving`.
-    fn keep_queued(&mut self, stays: impl Fn(&Read) -> bool, leaving: &mut Vec<Read>) {
+    fn keep_queued(&mut self, stays: impl Fn(&Read) -> bool, leaving: &mut VecDeque<Box<Read>>) {
         // Reads mostly leave in the order in which they came, and then the others need not be moved.
-        while let Some(read) = self.queue.pop_front_if(|read| !stays(read)) {
-            leaving.push(read);
-        }
-        if !self.queue.iter().all(&stays) {
-            let (kept, left): (VecDeque<_>, VecDeque<_>) = self.queue.drain(..).partition(stays);
+        let first_to_stay = self.queue.iter().position(|read| stays(read)).unwrap_or(self.queue.len());
+        leaving.extend(self.queue.drain(..first_to_stay));
+        if !self.queue.iter().all(|read| stays(read)) {
+            let (kept, left): (VecDeque<_>, VecDeque<_>) = self.queue.drain(..).partition(|read| stays(read));
             self.queue = kept;
             leaving.extend(left);
         }
@@ -170,7 +170,7 @@ impl Admission {
         read.queued_at = Some(now);
         let flow = self.flow((client, leader), round_trip);
         flow.first_deadline = flow.first_deadline.min(read.deadline);
-        flow.queue.push_back(read);
+        flow.queue.push_back(Box::new(read));
         let is_first = flow.queue.len() == 1;
         let backlog = self.backlogs.entry(leader).or_default();
         backlog.shards.insert(shard);
@@ -221,7 +221,7 @@ impl Admission {
             backlog.in_flight += 1;
             self.queued -= 1;
             let queued_at = read.queued_at.max(Some(flow.opened_at));
-            return Some(Read { admitted_to: Some(leader), queued_at, ..read });
+            return Some(Read { admitted_to: Some(leader), queued_at, ..*read });
         }
     }
 
@@ -258,8 +258,12 @@ impl Admission {
     /// Gives back the queued reads whose time is up, or whose shard has another source by now. Forgets idle connections.
     ///
     /// To look at every queued read can take tens of milliseconds, so a queue is searched only if it may hold such a read.
-    pub fn tick(&mut self, source_of: impl Fn(ShardId) -> Option<NodeId>, now: Millis) -> Vec<Read> {
-        let mut leaving = Vec::new();
+    pub fn tick(
+        &mut self,
+        source_of: impl Fn(ShardId) -> Option<NodeId>,
+        now: Millis,
+    ) -> VecDeque<Box<Read>> {
+        let mut leaving = VecDeque::new();
         for (&leader, backlog) in &mut self.backlogs {
             let shards_before = backlog.shards.len();
             backlog.shards.retain(|&shard| backlog.sharers > 0 && source_of(shard) == Some(leader));

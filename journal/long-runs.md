@@ -16,7 +16,7 @@ over them all, on the threads that answer everyone's misses.
 | RocksDB's `min_tombstones_for_range_conversion` | Not tried. It is new, and it makes readers write deletions. We did not want that beside the repair of damaged tables. |
 | Count the skipped tombstones with RocksDB's `PerfContext` | Built, and it counted nothing: the Rust build compiles those counters out. |
 | Compact each new file that is three quarters tombstones | **Kept.** It is one option of RocksDB's. A ratio is used and not a count, because settling the outbox also leaves long runs of tombstones. |
-| A scan that meets a gap of 32 hidden keys is timed, and a slow one has its range compacted | **Kept** ([tombstones.rs](../server/node/src/disk/rocks/tombstones.rs)). It covers what is still in the memtable, and a purge that is mixed with other writes. |
+| A scan that meets a gap of 32 hidden keys is timed, and a slow one has its range compacted | **Kept** ([tombstones.rs](../server/node/src/disk/rocks/database/tombstones.rs)). It covers what is still in the memtable, and a purge that is mixed with other writes. |
 
 The test adds a million links to one list with `liana dev`, deletes the newest 995,000, and waits 10 s. The first page then took 14 ms, and a page at
 offset 1,500 took 13 ms. A minute later that page took 3 ms. Another client's misses had a p99 of 9 ms while the list was read 40 times a second,

@@ -55,7 +55,7 @@ impl Lifecycle {
         let started_as = configs.borrow().node(me).clone();
         while configs.changed().await.is_ok() {
             let config = configs.borrow_and_update().clone();
-            tracing::info!(epoch = config.epoch(), "the cluster has a new config");
+            tracing::info!(epoch = config.epoch(), "the cluster config has changed");
             if let Err(error) = folder.save_config(&config) {
                 tracing::warn!("cannot save the config: {error:#}");
             }

@@ -34,7 +34,7 @@ class Table : public FSRandomAccessFile {
     *result = Slice(scratch, read < 0 ? 0 : read);
     if (read >= 0) return IOStatus::OK();
     if (read == -EINPROGRESS) return IOStatus::Busy();
-    // The words are those of RocksDB's own file system, because the engine finds the table's name in them.
+    // This must match the message of RocksDB's own file system, because the engine parses the table's name from it.
     return IOStatus::IOError(
         "While pread offset " + std::to_string(offset) + " len " + std::to_string(length) + ": " + path_,
         strerror(-read));
@@ -52,8 +52,8 @@ class Table : public FSRandomAccessFile {
 };
 
 // A sync of a file that has grown must also save the file's length and extents, which takes a second trip to the disk.
-// So while syncs are small, the log is padded with zeros ahead of its end, and its records overwrite those. Large syncs
-// are not worth writing every byte twice for. RocksDB trims the file when it closes it.
+// So while syncs are small, the log is padded with zeros ahead of its end, and its records overwrite those. Padding writes
+// every byte twice, so it stops while syncs are large. RocksDB trims the file when it closes it.
 class PaddedLog : public FSWritableFileOwnerWrapper {
  public:
   PaddedLog(std::unique_ptr<FSWritableFile> log, int descriptor)
@@ -74,14 +74,14 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
     return Append(data, options, debug);
   }
 
-  // It may run on another thread, during an Append.
+  // RocksDB may call this on another thread, during an Append.
   IOStatus Sync(const IOOptions& options, IODebugContext* debug) override {
     last_sync_ = unsynced_.exchange(0);
     return target()->Sync(options, debug);
   }
 
  private:
-  static constexpr uint64_t kPage = 4 << 10, kSmallSync = 8 << 10, kMostPadding = 256 << 10;
+  static constexpr uint64_t kPage = 4 << 10, kSmallSync = 8 << 10, kMaxPadding = 256 << 10;
   // RocksDB's reader skips zeros only if they end where a block of its format does.
   static constexpr uint64_t kBlock = 32 << 10;
 
@@ -89,7 +89,7 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
   // After a failure the log grows with each write, which is only slower.
   void Pad() {
     static const char zeros[kPage] = {};
-    padded_ = (written_ + std::min(written_ / 4, kMostPadding) + kBlock - 1) / kBlock * kBlock;
+    padded_ = (written_ + std::min(written_ / 4, kMaxPadding) + kBlock - 1) / kBlock * kBlock;
     for (uint64_t at = written_; at < padded_;) {
       ssize_t count = pwrite(descriptor_, zeros, kPage - at % kPage, at);
       if (count <= 0) return;
@@ -99,7 +99,7 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
 
   int descriptor_;
   uint64_t written_ = 0, padded_ = 0;
-  // The bytes written since the last sync began, and those that it covered.
+  // The bytes written since the last sync began, and the bytes that the last sync covered.
   std::atomic<uint64_t> unsynced_ = 0, last_sync_ = 0;
 };
 

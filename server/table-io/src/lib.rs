@@ -2,18 +2,23 @@
 //!
 //! When the graph is far larger than memory, nearly every get reads one block from the disk. A thread that waits for
 //! that block spends about 25 µs of CPU on sleeping, waking and the page cache. In a batch of direct reads, a block
-//! costs about 5 µs. RocksDB batches reads only within one file, so this crate batches them from below:
+//! costs about 5 µs. RocksDB batches reads only within one file, so this crate gives RocksDB a file system of its own
+//! ([`environment`]), and batches the reads there:
 //!
-//! 1. [`batched`] runs each get once. When a get asks for a block that is not in memory, the file system notes the
-//!    block and fails the read.
-//! 2. One io_uring call reads all the noted blocks.
-//! 3. The gets that failed run again, and the file system gives them their blocks. A get that needs a second block
-//!    goes round once more.
+//! 1. [`batched`] runs each get once. When a get asks for a block that is not in memory, the file system *defers* the
+//!    read: it queues the block, and fails the read.
+//! 2. One io_uring call reads all the queued blocks.
+//! 3. The gets that failed run again, and this time the file system has their blocks. If a get needs a further block,
+//!    the three steps repeat.
 //!
 //! Any other read, such as a scan's or a compaction's, simply blocks. So does every read where io_uring is not
 //! permitted, and the caller then needs more threads.
 //!
-//! The same file system pads the write-ahead log, so that a sync seldom has to save a new length (`file_system.cc`).
+//! Because every read passes through it, the file system has two more jobs. It tells a thread pool when one of its
+//! threads is about to wait for the disk ([`WaitObserver`]). And it pads the write-ahead log with zeros, so that a
+//! sync seldom has to save a new file length (`file_system.cc`).
+
+#![warn(missing_docs)]
 
 #[cfg(target_os = "linux")]
 mod linux;

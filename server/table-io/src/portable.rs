@@ -1,19 +1,22 @@
-//! Other systems use RocksDB's own reads.
+//! The same interface for systems other than Linux, where RocksDB does its own reads.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use rocksdb::{Env, Error};
 
+/// Returns RocksDB's default environment.
 pub fn environment() -> Result<Env, Error> {
     Env::new()
 }
 
+/// Returns `get(0)` to `get(count - 1)`, running the gets one after another.
 pub fn batched<T>(count: usize, get: impl FnMut(usize) -> T) -> Vec<T> {
     // There is no telling whether these gets will wait for the disk.
     crate::waiting(|| (0..count).map(get).collect())
 }
 
+/// Returns the results of `get_all`.
 pub fn batched_together<T, E>(
     get_all: impl FnOnce() -> Vec<Result<T, E>>,
     _: impl FnMut(usize) -> Result<T, E>,
@@ -21,12 +24,15 @@ pub fn batched_together<T, E>(
     crate::waiting(get_all)
 }
 
+/// Does nothing, because reads always use the page cache here.
 pub fn bypass_page_cache(_: bool) {}
 
+/// Always fails, because only Linux has io_uring.
 pub fn check_io_uring() -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }
 
+/// Always fails, because direct I/O is implemented only for Linux.
 pub fn check_direct_io(_: &Path) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }

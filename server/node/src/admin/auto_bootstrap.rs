@@ -1,7 +1,7 @@
 //! A standalone server bootstraps itself, but only in a data folder that it found missing or empty.
 //!
 //! The server writes a marker file in such a folder before anything else, and removes the marker after the history
-//! has been synced and before the first client is served. A crash in between therefore leads to a second order_bootstrap,
+//! has been synced and before the first client is served. A crash in between therefore leads to a second attempt,
 //! while a folder that has ever held a write is never mistaken for a new folder.
 
 use std::time::Duration;

@@ -9,34 +9,37 @@ use liana_model::cluster::Topology;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// The version of the data folder's format. A node refuses a folder that has any other version.
 const FORMAT: u32 = 4;
 /// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
 
+/// The contents of an identity file.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     format: u32,
     pub cluster: String,
     pub node: String,
+    /// The [fingerprint](Topology::fingerprint) of the cluster's first placement of shards.
     layout: String,
-    /// Tells a damaged identity, which is rewritten, from another node's, which is refused.
+    /// Distinguishes a damaged identity, which is rewritten, from another node's identity, which is refused.
     checksum: String,
 }
 
 impl Identity {
     pub fn new(topology: &Topology, me: NodeId) -> Identity {
-        let (cluster, node) = (topology.spec().id.clone(), topology.node(me).name.clone());
-        let identity = Identity {
+        let mut identity = Identity {
             format: FORMAT,
-            cluster,
-            node,
+            cluster: topology.spec().id.clone(),
+            node: topology.node(me).name.clone(),
             layout: format!("{:016x}", topology.fingerprint()),
             checksum: String::new(),
         };
-        Identity { checksum: identity.sum(), ..identity }
+        identity.checksum = identity.compute_checksum();
+        identity
     }
 
-    fn sum(&self) -> String {
+    fn compute_checksum(&self) -> String {
         format!(
             "{:016x}",
             xxh3_64(format!("{} {} {} {}", self.format, self.cluster, self.node, self.layout).as_bytes())
@@ -52,8 +55,9 @@ impl Identity {
     }
 
     /// Fails unless this identity, which was found in the folder, is the node's own.
-    pub fn check_is(&self, mine: &Identity, folder: &Path) -> Result<()> {
-        let (Identity { cluster, node, layout, .. }, shown) = (self, folder.display());
+    pub fn check_matches(&self, mine: &Identity, folder: &Path) -> Result<()> {
+        let Identity { cluster, node, layout, .. } = self;
+        let shown = folder.display();
         ensure!(
             *cluster == mine.cluster,
             "{shown} belongs to {node} of another cluster, {cluster}; choose another --data"
@@ -70,20 +74,24 @@ impl Identity {
         Ok(())
     }
 
-    /// Of another release's identity, which must not be taken for a damaged one, only this number is understood.
+    /// Returns the format number of an identity that another release wrote. Its other fields may mean nothing to us.
     fn other_format(folder: &Path) -> Option<i64> {
         let mut table: toml::Table = fs::read_to_string(folder.join(FILES[0])).ok()?.parse().ok()?;
         let format = table.insert("format".into(), FORMAT.into())?.as_integer()?;
-        let is_ours = table.try_into().is_ok_and(|repaired: Identity| repaired.checksum == repaired.sum());
-        (format != i64::from(FORMAT) && !is_ours).then_some(format)
+        // If the checksum is right once the number has been set to ours, then the number itself was damaged.
+        let is_ours =
+            table.try_into().is_ok_and(|repaired: Identity| repaired.checksum == repaired.compute_checksum());
+        if format == i64::from(FORMAT) || is_ours { None } else { Some(format) }
     }
 
+    /// Returns the identity from the first intact file.
     pub fn read(folder: &Path) -> Option<Identity> {
         FILES.into_iter().find_map(|name| Identity::read_file(&folder.join(name)))
     }
 
+    /// Returns `None` if the file is missing or damaged.
     pub fn read_file(file: &Path) -> Option<Identity> {
         let identity: Identity = toml::from_str(&fs::read_to_string(file).ok()?).ok()?;
-        (identity.checksum == identity.sum()).then_some(identity)
+        (identity.checksum == identity.compute_checksum()).then_some(identity)
     }
 }

@@ -1,16 +1,30 @@
-//! What a node keeps on disk.
+//! Everything that a node keeps on disk, and the queues through which a leader reaches it.
+//!
+//! ```text
+//! DATA/
+//!   identity.toml, identity-copy.toml   which node of which cluster owns the folder     identity
+//!   shape.toml                          the newest cluster config that the node knows   data_folder
+//!   synced-1, synced-2                  how far the store has been synced               synced_position
+//!   store/                              RocksDB, with all of a leader's replicas        rocks
+//!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
+//!   damaged-TIME/                       the originals of damaged files, for an operator rocks::recovery
+//!   scratch-RANDOM/                     work in progress, deleted at the next start     scratch
+//! ```
+//!
+//! A follower has only the identity and the cluster config. A leader's workers never wait for the disk themselves:
+//! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
-mod folder;
+mod data_folder;
 mod identity;
+mod reader_count;
 mod reader_pool;
-mod readers;
 mod rocks;
 mod scratch;
-mod synced;
+mod synced_position;
 mod write_queue;
 
-pub use folder::DataFolder;
+pub use data_folder::DataFolder;
+pub use reader_count::reader_count;
 pub use reader_pool::{ReaderPool, Volunteers};
-pub use readers::reader_threads;
-pub use rocks::{Rocks, Scrub};
+pub use rocks::{RocksEngine, Scrub};
 pub use write_queue::WriteQueue;

@@ -1,12 +1,14 @@
-//! The queue of the threads that read the store, which keeps as few of them awake as can carry the load.
+//! The work queue of the threads that read the store. It keeps as few of them awake as can carry the load.
 //!
-//! A disk needs many readers, since each waits for its batch. But while the store is in the page cache, one reader can
-//! do all the work. A channel would pass the batches round all of them, and each batch would then pay for a wake-up and
-//! for cold processor caches, which was a quarter of the readers' CPU. So this pool counts the readers that are
-//! *runnable*, that is, neither idle nor waiting for the disk, as the concurrency-managed workqueues of Linux do. It wakes
-//! another only if none is runnable, or if a backlog has built up for each that is. The last to go idle is woken first.
+//! A disk needs many readers, since each waits for its batch. But while the store is in the page cache, one reader
+//! can do all the work. A plain channel would rotate the batches among all readers, and each batch would then pay for
+//! a wake-up and for cold processor caches, which took a quarter of the readers' CPU.
 //!
-//! A thread that is about to make batches can also [volunteer](Volunteers) as a reader, so that nobody is woken at all.
+//! This pool therefore counts the readers that are *runnable*, which means neither idle nor waiting for the disk, as
+//! Linux's concurrency-managed workqueues do. It wakes another reader only if none is runnable, or if a backlog has
+//! built up for each runnable reader. The reader that went idle last is woken first, because its caches are warmest.
+//!
+//! A thread that is about to make batches can also [volunteer](Volunteers) as a reader, so that no thread is woken.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,28 +18,39 @@ use parking_lot::{Condvar, Mutex};
 
 /// A runnable reader gets through this many batches in about a millisecond.
 const BACKLOG_PER_READER: usize = 4;
-/// After a wait for the disk, this many batches go to the pool's own readers. A volunteer that has to wait saves nothing.
+/// After any read has waited for the disk, this many batches go to the pool's own readers, because a volunteer that
+/// has to wait saves nothing.
 const BATCHES_AFTER_A_WAIT: usize = 64;
 
-/// The sending end. The readers end when it is dropped and the queue is empty.
-pub struct ReaderPool<T>(Arc<Shared<T>>);
+/// The sending end of the queue. After it has been dropped, the readers empty the queue and then end.
+pub struct ReaderPool<T> {
+    shared: Arc<Shared<T>>,
+}
 
-/// One reader's end, which gives it its batches.
+/// One reader's end of the queue. Its iterator sleeps until there is a batch for that reader.
 pub struct Batches<T> {
     shared: Arc<Shared<T>>,
     wake: Arc<Condvar>,
 }
 
-/// Lets a thread that has other duties act as a reader for a moment.
-pub struct Volunteers<T>(Arc<Shared<T>>);
+/// Lets a thread that has other work act as a reader for a moment.
+pub struct Volunteers<T> {
+    shared: Arc<Shared<T>>,
+}
 
-/// Counts as a runnable reader until it is dropped. The pool's own readers then take the batches that it has left.
-pub struct Volunteer<'a, T>(&'a Shared<T>);
+/// A volunteering thread, which counts as a runnable reader. When this value is dropped, the pool's own readers take
+/// the batches that remain.
+pub struct Volunteer<'a, T> {
+    shared: &'a Shared<T>,
+}
 
-struct Shared<T>(Mutex<State<T>>);
+struct Shared<T> {
+    state: Mutex<State<T>>,
+}
 
 struct State<T> {
     queue: VecDeque<T>,
+    /// The condition variables on which idle readers sleep, with the most recently idle last.
     idle: Vec<Arc<Condvar>>,
     runnable: usize,
     is_closed: bool,
@@ -54,20 +67,20 @@ impl<T> ReaderPool<T> {
             is_closed: false,
             batches_until_volunteers: 0,
         };
-        ReaderPool(Arc::new(Shared(Mutex::new(state))))
+        ReaderPool { shared: Arc::new(Shared { state: Mutex::new(state) }) }
     }
 
     pub fn add_reader(&self) -> Batches<T> {
-        self.0.0.lock().runnable += 1;
-        Batches { shared: self.0.clone(), wake: Arc::default() }
+        self.shared.state.lock().runnable += 1;
+        Batches { shared: self.shared.clone(), wake: Arc::default() }
     }
 
     pub fn volunteers(&self) -> Volunteers<T> {
-        Volunteers(self.0.clone())
+        Volunteers { shared: self.shared.clone() }
     }
 
     pub fn push(&self, batch: T) {
-        let mut state = self.0.0.lock();
+        let mut state = self.shared.state.lock();
         state.queue.push_back(batch);
         state.wake_if_needed();
     }
@@ -75,7 +88,7 @@ impl<T> ReaderPool<T> {
 
 impl<T> Drop for ReaderPool<T> {
     fn drop(&mut self) {
-        let mut state = self.0.0.lock();
+        let mut state = self.shared.state.lock();
         state.is_closed = true;
         while state.wake_one() {}
     }
@@ -84,30 +97,30 @@ impl<T> Drop for ReaderPool<T> {
 impl<T: Send + 'static> Volunteers<T> {
     /// Returns `None` if a reader is running already, or if reads have lately had to wait for the disk.
     pub fn join(&self) -> Option<Volunteer<'_, T>> {
-        let mut state = self.0.0.lock();
+        let mut state = self.shared.state.lock();
         if state.runnable > 0 || state.batches_until_volunteers > 0 {
             return None;
         }
         state.runnable += 1;
-        Some(Volunteer(&self.0))
+        Some(Volunteer { shared: &self.shared })
     }
 
-    /// It must be told whenever a volunteer waits during a batch.
+    /// Returns the observer that must be told whenever a volunteer waits during a batch.
     pub fn observer(&self) -> Arc<dyn WaitObserver + Send + Sync> {
-        self.0.clone()
+        self.shared.clone()
     }
 }
 
 impl<T> Volunteer<'_, T> {
-    /// Never waits.
+    /// Returns the next batch without waiting.
     pub fn take(&self) -> Option<T> {
-        self.0.0.lock().take()
+        self.shared.state.lock().take()
     }
 }
 
 impl<T> Drop for Volunteer<'_, T> {
     fn drop(&mut self) {
-        let mut state = self.0.0.lock();
+        let mut state = self.shared.state.lock();
         state.runnable -= 1;
         state.wake_if_needed();
     }
@@ -134,7 +147,7 @@ impl<T> State<T> {
 }
 
 impl<T: 'static> Batches<T> {
-    /// It must be told whenever this reader waits for anything but its next batch.
+    /// Returns the observer that must be told whenever this reader waits for anything but its next batch.
     pub fn observer(&self) -> Arc<dyn WaitObserver> {
         self.shared.clone()
     }
@@ -144,11 +157,11 @@ impl<T> Iterator for Batches<T> {
     type Item = T;
 
     fn next(&mut self) -> Option<T> {
-        let mut state = self.shared.0.lock();
+        let mut state = self.shared.state.lock();
         while state.queue.is_empty() && !state.is_closed {
             state.runnable -= 1;
             state.idle.push(self.wake.clone());
-            // This kind of condition variable never wakes spuriously, so whoever wakes a reader has counted it.
+            // `parking_lot` has no spurious wake-ups, so the thread that woke this reader has counted it as runnable.
             self.wake.wait(&mut state);
         }
         state.take()
@@ -157,14 +170,14 @@ impl<T> Iterator for Batches<T> {
 
 impl<T> WaitObserver for Shared<T> {
     fn begins_waiting(&self) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.runnable -= 1;
         state.batches_until_volunteers = BATCHES_AFTER_A_WAIT;
         state.wake_if_needed();
     }
 
     fn ends_waiting(&self) {
-        self.0.lock().runnable += 1;
+        self.state.lock().runnable += 1;
     }
 }
 
@@ -191,12 +204,12 @@ mod tests {
     }
 
     fn wait_until_idle(pool: &ReaderPool<Task>) {
-        while pool.0.0.lock().runnable > 0 {
+        while pool.shared.state.lock().runnable > 0 {
             thread::yield_now();
         }
     }
 
-    /// The task says which thread has run it.
+    /// Pushes a task that reports which thread has run it.
     fn push_quick_task(pool: &ReaderPool<Task>) -> Receiver<ThreadId> {
         let (done, finished) = channel();
         pool.push(Box::new(move || _ = done.send(thread::current().id())));
@@ -215,7 +228,8 @@ mod tests {
 
     #[test]
     fn a_batch_does_not_queue_behind_a_reader_that_waits_for_the_disk() {
-        let (pool, (_never, disk)) = (pool_of(2), channel::<()>());
+        let pool = pool_of(2);
+        let (_never, disk) = channel::<()>();
         pool.push(Box::new(move || _ = liana_table_io::waiting(|| disk.recv())));
         push_quick_task(&pool).recv().unwrap();
     }
@@ -247,7 +261,8 @@ mod tests {
 
     #[test]
     fn a_backlog_behind_a_busy_reader_wakes_another() {
-        let (pool, (_never, busy)) = (pool_of(2), channel::<()>());
+        let pool = pool_of(2);
+        let (_never, busy) = channel::<()>();
         pool.push(Box::new(move || _ = busy.recv()));
         let backlog: Vec<_> = (0..=BACKLOG_PER_READER).map(|_| push_quick_task(&pool)).collect();
         backlog[0].recv().unwrap();

@@ -1,4 +1,4 @@
-//! Folders for work in progress, inside a data folder. None of them ever holds the only copy of anything.
+//! Temporary folders inside a data folder. A scratch folder never holds the only copy of any data.
 
 use std::fs;
 use std::io;
@@ -6,17 +6,17 @@ use std::path::{Path, PathBuf};
 
 const PREFIX: &str = "scratch-";
 
-/// The folder is deleted when this is dropped, or else at the next start.
-pub struct Scratch(PathBuf);
+/// A temporary folder, which is deleted when this value is dropped, or after a crash at the next start.
+pub struct ScratchFolder(PathBuf);
 
-impl Scratch {
-    /// Chooses a name, for a folder that will be renamed to it.
-    pub fn reserve(data: &Path) -> Scratch {
-        Scratch(data.join(format!("{PREFIX}{:016x}", rand::random::<u64>())))
+impl ScratchFolder {
+    /// Chooses a name without creating the folder, so that an existing folder can be renamed to it.
+    pub fn reserve(data: &Path) -> ScratchFolder {
+        ScratchFolder(data.join(format!("{PREFIX}{:016x}", rand::random::<u64>())))
     }
 
-    pub fn create(data: &Path) -> io::Result<Scratch> {
-        let scratch = Scratch::reserve(data);
+    pub fn create(data: &Path) -> io::Result<ScratchFolder> {
+        let scratch = ScratchFolder::reserve(data);
         fs::create_dir(&scratch.0).map(|()| scratch)
     }
 
@@ -28,19 +28,19 @@ impl Scratch {
         name.starts_with(PREFIX)
     }
 
-    /// Deletes those that a crash left behind.
+    /// Deletes the scratch folders that a crash has left behind.
     pub fn delete_all(data: &Path) -> io::Result<()> {
         for entry in fs::read_dir(data)? {
             let entry = entry?;
-            if Scratch::is_name(&entry.file_name().to_string_lossy()) {
-                drop(Scratch(entry.path()));
+            if ScratchFolder::is_name(&entry.file_name().to_string_lossy()) {
+                drop(ScratchFolder(entry.path()));
             }
         }
         Ok(())
     }
 }
 
-impl Drop for Scratch {
+impl Drop for ScratchFolder {
     fn drop(&mut self) {
         _ = fs::remove_dir_all(&self.0);
     }

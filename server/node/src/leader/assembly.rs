@@ -14,7 +14,7 @@ use super::scheduler::Scheduler;
 use super::supervisor::Supervisor;
 use super::worker::Worker;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, Rocks, Scrub, reader_threads};
+use crate::disk::{DataFolder, RocksEngine, Scrub, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -27,7 +27,7 @@ pub fn run(
 ) -> Result<(), Stop> {
     let budget = LeaderBudget::new(context.options.memory, memory::available());
     let read_only = start == StartMode::ReadOnly;
-    let rocks = Rocks::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
+    let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), context.options.scrub_rate));
     let settings = Settings {
         cache_bytes: budget.items,
@@ -37,7 +37,7 @@ pub fn run(
         store: liana_store::Settings {
             start,
             log_age: context.options.log_age.as_millis() as u64,
-            log_bytes: context.options.log_bytes.map_or_else(|| folder.room_for_log(), Ok)?,
+            log_bytes: context.options.log_bytes.map_or_else(|| folder.default_raft_log_bytes(), Ok)?,
             snapshot_bytes_per_second: context.options.snapshot_rate,
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
@@ -66,7 +66,7 @@ fn run_threads<'a>(
     let scheduler = &Scheduler::new(node, workers, network);
     let polling = &Polling::new(poll, disk_queues.quick_reads.volunteers());
     std::thread::scope(|scope| {
-        disk_queues.start_threads(scope, scheduler, reader_threads(node.leaders.len(), folder));
+        disk_queues.start_threads(scope, scheduler, reader_count(node.leaders.len(), folder));
         for (worker, parker) in parkers.into_iter().flatten().enumerate() {
             node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }

@@ -58,7 +58,7 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
             // The store is new or needs a repair, and either way must be written to before it can be read.
             Err(Stop::Disk(DiskError::Damaged(_))) if start == StartMode::ReadOnly => {
                 std::thread::sleep(Duration::from_secs(1));
-                if folder.takes_writes() { StartMode::Recovering } else { StartMode::ReadOnly }
+                if folder.accepts_writes() { StartMode::Recovering } else { StartMode::ReadOnly }
             }
             Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
                 bail!("{error}. Nothing was deleted from {}", context.options.data.display())

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use super::mailbox::{Inbox, Mailbox, Wake};
 use crate::context::NodeContext;
-use crate::disk::{Rocks, WriteQueue};
+use crate::disk::{RocksEngine, WriteQueue};
 
 pub enum Stop {
     Disk(DiskError),
@@ -36,7 +36,7 @@ impl From<io::Error> for Stop {
 /// What a leader's threads share, for one opening of its store. The vectors have an element for each worker.
 pub struct Node<'a> {
     pub context: &'a NodeContext,
-    pub rocks: Arc<Rocks>,
+    pub rocks: Arc<RocksEngine>,
     /// A worker's lock is held for each turn. Only the supervisor and the upkeep thread compete for it, and the lock is
     /// fair, so a busy worker cannot keep them out.
     pub leaders: Vec<Mutex<Leader>>,
@@ -55,7 +55,7 @@ pub type Receiving = (Inbox, Option<Parker>);
 impl<'a> Node<'a> {
     pub fn open(
         context: &'a NodeContext,
-        rocks: Arc<Rocks>,
+        rocks: Arc<RocksEngine>,
         assignment: &WorkerAssignment,
         settings: Settings,
         poll: &Poll,

@@ -42,7 +42,7 @@ impl<'a> Supervisor<'a> {
         while self.node.is_running() {
             self.attend_to_life();
             self.report(clock::now());
-            if read_only && disk_trial.fires(clock::now()) && self.folder.takes_writes() {
+            if read_only && disk_trial.fires(clock::now()) && self.folder.accepts_writes() {
                 tracing::info!("the disk works again");
                 break;
             }

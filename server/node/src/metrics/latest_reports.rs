@@ -1,4 +1,4 @@
-//! The latest report of each tier. The tier's event loop publishes follower, and the main thread reads follower to answer HTTP
+//! The latest report of each tier. The tier's event loop publishes it, and the main thread reads it to answer HTTP
 //! requests, so neither waits for the other.
 
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! Runs many gets so that their reads of the disk go out together. The crate's documentation has the method.
+//! Runs many gets so that their disk reads are submitted together. The crate's documentation explains the method.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -12,14 +12,15 @@ use crate::waiting;
 
 /// What this thread's reads do when their bytes are not in memory.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Mode {
+enum OnCacheMiss {
     Block,
     Defer,
 }
 
 thread_local! {
-    static MODE: Cell<Mode> = const { Cell::new(Mode::Block) };
-    /// The present get has had a read deferred. RocksDB may have ignored that error, so the result is not used.
+    static ON_CACHE_MISS: Cell<OnCacheMiss> = const { Cell::new(OnCacheMiss::Block) };
+    /// Whether the current get has had a read deferred. If so, its result is discarded even if it looks successful,
+    /// because RocksDB may have ignored the failed read.
     static HAS_DEFERRED: Cell<bool> = const { Cell::new(false) };
     static RING: RefCell<Option<Ring>> = RefCell::new(Ring::new().ok());
 }
@@ -29,12 +30,12 @@ pub fn batched<T>(count: usize, mut get: impl FnMut(usize) -> T) -> Vec<T> {
     if count < 2 || RING.with_borrow(Option::is_none) {
         return (0..count).map(get).collect();
     }
-    let first = (0..count).map(|number| attempt(|| get(number))).collect();
-    finish(first, get)
+    let first = (0..count).map(|number| try_get(|| get(number))).collect();
+    retry_until_done(first, get)
 }
 
-/// Like [`batched`], with one call of `get_all` as the first pass. That call must give an error for each get that met a
-/// failed read, as RocksDB's `MultiGet` does, and `get` then repeats those.
+/// Like [`batched`], but the first pass is one call of `get_all`. That call must return an error for each get that
+/// met a failed read, as RocksDB's `MultiGet` does. `get` then repeats those gets.
 pub fn batched_together<T, E>(
     get_all: impl FnOnce() -> Vec<Result<T, E>>,
     get: impl FnMut(usize) -> Result<T, E>,
@@ -43,54 +44,56 @@ pub fn batched_together<T, E>(
         return get_all();
     }
     let (first, _) = deferring(get_all);
-    finish(first.into_iter().map(|result| result.ok().map(Ok)).collect(), get)
+    retry_until_done(first.into_iter().map(|result| result.ok().map(Ok)).collect(), get)
 }
 
-/// Also returns whether any read was deferred.
+/// Runs `work` with its disk reads deferred. Also returns whether any read was deferred.
 fn deferring<T>(work: impl FnOnce() -> T) -> (T, bool) {
-    MODE.set(Mode::Defer);
+    ON_CACHE_MISS.set(OnCacheMiss::Defer);
     let result = work();
-    MODE.set(Mode::Block);
+    ON_CACHE_MISS.set(OnCacheMiss::Block);
     (result, HAS_DEFERRED.take())
 }
 
-fn attempt<T>(get: impl FnOnce() -> T) -> Option<T> {
+/// Runs one get, and returns `None` if it must be repeated because a read was deferred.
+fn try_get<T>(get: impl FnOnce() -> T) -> Option<T> {
     let (result, has_deferred) = deferring(get);
-    (!has_deferred).then_some(result)
+    if has_deferred { None } else { Some(result) }
 }
 
 /// Repeats the gets that have no result yet, until all have one.
-fn finish<T>(mut results: Vec<Option<T>>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
-    // Each round adds a read to the ring, and reads block once the ring is full, so this ends.
+fn retry_until_done<T>(mut results: Vec<Option<T>>, mut get: impl FnMut(usize) -> T) -> Vec<T> {
+    // This loop ends, because each round adds a read to the ring, and reads block once the ring is full.
     while results.iter().any(Option::is_none) {
         waiting(|| with_ring(Ring::run));
         for (number, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
-            *result = attempt(|| get(number));
+            *result = try_get(|| get(number));
         }
     }
     with_ring(Ring::clear);
     results.into_iter().flatten().collect()
 }
 
-/// The present get is opening a table. RocksDB keeps the open table even if some of its reads fail, so none may.
+/// Makes the rest of the current get's reads block, because that get is opening a table. RocksDB keeps an open table
+/// even if some of the reads that opened it have failed, so none of them may be deferred.
 pub fn stop_deferring() {
-    MODE.set(Mode::Block);
+    ON_CACHE_MISS.set(OnCacheMiss::Block);
 }
 
-/// Fails with `EINPROGRESS` if the read is deferred.
+/// Reads from a table on RocksDB's behalf. Fails with `EINPROGRESS` if the read has been deferred.
 pub fn read(table: &Arc<Table>, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-    if MODE.get() == Mode::Block {
+    if ON_CACHE_MISS.get() == OnCacheMiss::Block {
         let is_cached = table.read_cached(offset, buffer);
         return if is_cached { Ok(buffer.len()) } else { waiting(|| table.read(offset, buffer)) };
     }
-    match with_ring(|ring| ring.take(table, offset, buffer)) {
+    match with_ring(|ring| ring.copy_finished(table, offset, buffer)) {
         Some(true) => Ok(buffer.len()),
         None if table.read_cached(offset, buffer) => Ok(buffer.len()),
         None if with_ring(|ring| ring.queue(table, offset, buffer.len())) => {
             HAS_DEFERRED.set(true);
             Err(Errno::INPROGRESS.into())
         }
-        // A read that failed in the batch is made again by itself, which gives its error.
+        // The ring is full, or the batched read has failed. A blocking read then returns the bytes or the real error.
         _ => waiting(|| table.read(offset, buffer)),
     }
 }

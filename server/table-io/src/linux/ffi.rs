@@ -1,4 +1,4 @@
-//! The boundary with `file_system.cc`.
+//! The boundary with `file_system.cc`, which calls these functions to open, read and close tables.
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, OsStr, c_char};
@@ -18,7 +18,8 @@ unsafe extern "C" {
     safe fn liana_table_env() -> *mut librocksdb_sys::rocksdb_env_t;
 }
 
-/// RocksDB's default environment, except that it reads table files through this crate.
+/// Returns RocksDB's default environment, except that it reads tables through this crate and pads its write-ahead
+/// logs.
 pub fn environment() -> Result<Env, Error> {
     // SAFETY: the handle is newly allocated, and nothing else keeps it.
     Ok(unsafe { Env::from_raw(liana_table_env()) })
@@ -35,7 +36,8 @@ unsafe extern "C" fn liana_table_open(path: *const c_char, table: &mut *const Ta
     let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()));
     match Table::open(path) {
         Ok(opened) => {
-            (*size, *table) = (opened.size, Arc::into_raw(Arc::new(opened)));
+            *size = opened.size;
+            *table = Arc::into_raw(Arc::new(opened));
             0
         }
         Err(error) => negative_errno(&error),

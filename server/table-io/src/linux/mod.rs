@@ -1,3 +1,6 @@
+//! The implementation for Linux. A read goes from RocksDB through `file_system.cc` and [`ffi`] to [`batch`], which
+//! either reads the [`table`] at once or queues the read in this thread's [`ring`].
+
 mod batch;
 mod ffi;
 mod ring;

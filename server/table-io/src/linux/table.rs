@@ -1,4 +1,4 @@
-//! One open table file, which is read either through the page cache or around it.
+//! One open table file, which is read either through the page cache or with direct I/O.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSliceMut};
@@ -11,18 +11,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
-/// Suits the memory and the offsets of direct I/O on every disk.
+/// An alignment that is enough for the buffers and offsets of direct I/O on every common disk.
 pub const PAGE: usize = 4096;
 
-static BYPASS: AtomicBool = AtomicBool::new(false);
+static BYPASS_PAGE_CACHE: AtomicBool = AtomicBool::new(false);
 
-/// Says whether the process's tables should be read with direct I/O from now on. A file system that refuses direct
-/// I/O goes on using the page cache.
+/// Sets whether all of the process's tables are read with direct I/O from now on. On a file system that refuses
+/// direct I/O, reads continue to use the page cache.
 pub fn bypass_page_cache(bypass: bool) {
-    BYPASS.store(bypass, Relaxed);
+    BYPASS_PAGE_CACHE.store(bypass, Relaxed);
 }
 
-/// Whether the file, which must exist, can be read with direct I/O.
+/// Fails unless the file, which must exist, can be read with direct I/O.
 pub fn check_direct_io(file: &Path) -> io::Result<()> {
     Ok(fcntl_setfl(File::open(file)?, OFlags::DIRECT)?)
 }
@@ -30,10 +30,11 @@ pub fn check_direct_io(file: &Path) -> io::Result<()> {
 pub struct Table {
     pub file: File,
     pub size: u64,
-    /// What the offset and the length of a direct read must be multiples of.
+    /// The offset and the length of a direct read must be multiples of this size.
     sector: u64,
-    /// The last value of [`BYPASS`] that this file acted on, and whether it now has `O_DIRECT`.
+    /// The last value of [`BYPASS_PAGE_CACHE`] that this file has acted on.
     wanted_direct: AtomicBool,
+    /// Whether the file has `O_DIRECT` now. This differs from `wanted_direct` if the file system has refused.
     is_direct: AtomicBool,
     switching: Mutex<()>,
 }
@@ -44,17 +45,17 @@ impl Table {
         // RocksDB reads ahead for itself where that helps.
         _ = fadvise(&file, 0, None, Advice::Random);
         let reported = statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
-        let reported = reported.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+        let reported = reported.map_or(0, |stat| stat.stx_dio_offset_align.max(stat.stx_dio_mem_align));
         let sector = if reported == 0 { PAGE as u64 } else { reported.into() };
         let (wanted_direct, is_direct, switching) = Default::default();
         Ok(Table { size: file.metadata()?.len(), file, sector, wanted_direct, is_direct, switching })
     }
 
-    /// Follows [`bypass_page_cache`], and returns whether reads are now direct.
+    /// Switches the file as [`bypass_page_cache`] has asked, and returns whether its reads are now direct.
     pub fn is_direct(&self) -> bool {
-        let wanted = BYPASS.load(Relaxed) && self.sector <= PAGE as u64;
+        let wanted = BYPASS_PAGE_CACHE.load(Relaxed) && self.sector <= PAGE as u64;
         if self.wanted_direct.load(Relaxed) != wanted {
-            let _alone = self.switching.lock().expect("no holder panics");
+            let _switching = self.switching.lock().expect("no holder panics");
             if fcntl_setfl(&self.file, if wanted { OFlags::DIRECT } else { OFlags::empty() }).is_ok() {
                 self.is_direct.store(wanted, Relaxed);
             }
@@ -63,7 +64,7 @@ impl Table {
         self.is_direct.load(Relaxed)
     }
 
-    /// The whole sectors that hold these bytes.
+    /// Returns the byte range of the whole sectors that hold these bytes.
     pub fn sectors(&self, offset: u64, length: usize) -> Range<u64> {
         offset / self.sector * self.sector..(offset + length as u64).next_multiple_of(self.sector)
     }
@@ -76,7 +77,7 @@ impl Table {
                 == Ok(length)
     }
 
-    /// Waits for the disk. The result is short only at the end of the file.
+    /// Reads, waiting for the disk if necessary. The count is short only at the end of the file.
     pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         if !self.is_direct() {
             match self.read_to_end(offset, buffer) {
@@ -105,7 +106,7 @@ impl Table {
     }
 }
 
-/// Copies what `source` has from `start` on, as far as it fits. Returns how many bytes that was.
+/// Copies `source[start..]` into `buffer`, as far as both reach. Returns the number of bytes copied.
 pub fn copy_from(source: &[u8], start: usize, buffer: &mut [u8]) -> usize {
     let available = source.get(start..).unwrap_or_default();
     let length = available.len().min(buffer.len());

@@ -1,4 +1,6 @@
-//! Tells damaged data from a disk that refuses to work, and reads what RocksDB's messages say about the damage.
+//! Distinguishes damaged data from a failing or full disk, and parses what RocksDB's error messages say about damage.
+//!
+//! RocksDB's C interface gives only a text for each error, so the text is the only way to learn which file is bad.
 
 use std::io;
 
@@ -6,9 +8,11 @@ use liana_store::engine::DiskError;
 use rocksdb::ErrorKind;
 use rustix::io::Errno;
 
-/// Only evidence about the data counts as damage. A lack of space, memory or file descriptors does not.
+/// Converts RocksDB's error. Only evidence about the data itself counts as damage, because damage leads to a repair
+/// that gives rows up. A lack of disk space, memory or file descriptors is a failure, which may pass.
 pub fn classify(error: rocksdb::Error) -> DiskError {
-    let (kind, text) = (error.kind(), error.into_string());
+    let kind = error.kind();
+    let text = error.into_string();
     let is_bad_sector = text.contains("pread") && text.contains("Input/output error");
     let is_damage = match kind {
         _ if text.contains("Too many open files") => false,
@@ -19,7 +23,8 @@ pub fn classify(error: rocksdb::Error) -> DiskError {
     if is_damage { DiskError::Damaged(text) } else { DiskError::Failed(text) }
 }
 
-pub fn failed(error: io::Error) -> DiskError {
+/// Converts an error of the operating system, which is never evidence of damage.
+pub fn io_failure(error: io::Error) -> DiskError {
     DiskError::Failed(error.to_string())
 }
 
@@ -27,13 +32,13 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }
 
-/// The numbers of the table files that a message mentions.
+/// Returns the numbers of the table files that an error message mentions.
 pub fn tables_named(message: &str) -> impl Iterator<Item = u64> {
     let number_before = |(end, _)| message[..end].rsplit(|c: char| !c.is_ascii_digit()).next()?.parse().ok();
     message.match_indices(".sst").filter_map(number_before)
 }
 
-/// The number of a table that RocksDB could not add to a MANIFEST for lack of keys.
+/// Returns the number of the table that RocksDB's repair tool could not list, because the table has no keys.
 pub fn empty_table_named(message: &str) -> Option<u64> {
     let line = message.lines().find(|line| line.contains("(bad) .. (bad)"))?;
     line.split_once("AddFile: 0 ")?.1.split(' ').next()?.parse().ok()
@@ -43,15 +48,16 @@ pub fn empty_table_named(message: &str) -> Option<u64> {
 #[derive(Debug, PartialEq, Eq)]
 pub struct BadBlock<'a> {
     pub offset: u64,
-    /// Without the block's trailer.
+    /// The block's size without its trailer.
     pub size: u64,
-    /// The checksum in the trailer, less the part that depends on the file and the offset.
+    /// The checksum in the block's trailer, minus the part that depends on the file and the offset.
     pub checksum: u32,
-    /// RocksDB's name for it, such as `Data`, `Index` or `Filter`.
+    /// RocksDB's name for the kind of block, such as `Data`, `Index` or `Filter`.
     pub kind: &'a str,
 }
 
 impl BadBlock<'_> {
+    /// Parses RocksDB's message about a checksum mismatch.
     pub fn named_in(message: &str) -> Option<BadBlock<'_>> {
         let (_, details) = message.split_once("block checksum mismatch")?;
         let word_after = |label| details.split_once(label)?.1.split([' ', ',']).next();

@@ -1,14 +1,15 @@
-//! Writes a snapshot's rows straight to table files, and has RocksDB ingest them.
+//! Writes the rows of a Raft snapshot directly to table files, and has RocksDB ingest those files.
 //!
-//! An ingested table bypasses the write-ahead log, on which the [inspection](super::inspect) at a start relies. Three
-//! rules keep that inspection exact:
+//! An ingested table bypasses the write-ahead log, on which the [inspection](super::recovery::inspect) relies to
+//! detect lost writes. Three rules keep the inspection exact:
 //!
-//! 1. **Every earlier write is synced first**, while other writers wait. RocksDB syncs its MANIFEST at once, so otherwise a
-//!    power cut could keep the table and lose batches that came before it.
-//! 2. **The table always takes a sequence number**, which leaves a gap in the log. The inspection accepts a gap only if
-//!    the MANIFEST has an ingestion with that number. So a MANIFEST that has lost the table shows as a broken log.
-//! 3. **A synced batch follows the table.** The position recorded as synced is then beyond anything that the MANIFEST
-//!    names, so a log that has lost its end is still noticed.
+//! 1. **Every earlier write is synced first**, while other writers wait. RocksDB syncs its MANIFEST at once, so
+//!    otherwise a power cut could keep the table and lose batches that came before it.
+//! 2. **The table always takes a sequence number**, which leaves a gap in the log. The inspection accepts a gap only
+//!    if the MANIFEST has an ingestion with that number. A MANIFEST that has lost the table therefore shows as a
+//!    broken log.
+//! 3. **A synced batch follows the table.** The synced position is then beyond anything that the MANIFEST names, so a
+//!    log that has lost its end is still noticed.
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -19,21 +20,22 @@ use bytes::Bytes;
 use liana_store::engine::{Batch, DiskError, RawKey, Result, Space, Table, TableFile, TableWriter};
 use rocksdb::{ErrorKind, IngestExternalFileOptions, Options, SstFileWriter};
 
-use super::Rocks;
-use super::errors::{classify, failed};
-use super::instance::Instance;
-use super::online::{MAX_REPAIRS, too_much_damage};
-use super::tuning::NEW_TABLES_IN_A_BURST;
-use super::unreadable::just_after;
-use crate::disk::scratch::Scratch;
+use super::RocksEngine;
+use super::database::instance::Instance;
+use super::database::tuning::LEVEL_0_TRIGGER_IN_BURST;
+use super::errors::{classify, io_failure};
+use super::keys::just_after;
+use super::online_repair::{MAX_REPAIRS, too_much_damage};
+use crate::disk::scratch::ScratchFolder;
 use crate::slow_steps::SlowStepTimer;
 
-/// An ingestion holds up the node's writes for three syncs, which fewer rows than this are not worth.
-pub const SMALLEST_FILE: usize = 1 << 20;
+/// Fewer bytes than this are written as an ordinary batch, because an ingestion blocks the node's writes for three
+/// syncs.
+pub const MIN_FILE_BYTES: usize = 1 << 20;
 /// The batch that follows a table deletes this key, which nothing ever sets.
 const UNUSED_KEY: (Space, &[u8]) = (Space::Log, &[0xff; 34]);
-/// The source takes a receiver for dead after ten seconds of silence.
-const LONGEST_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(5);
+/// This must stay well below the ten seconds of silence after which a snapshot's sender gives up on the receiver.
+const MAX_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(5);
 
 self_cell::self_cell!(
     struct OpenFile {
@@ -43,35 +45,37 @@ self_cell::self_cell!(
     }
 );
 
+/// Buffers rows in memory, and switches to writing a table file once it has enough of them.
 pub struct RocksTableWriter {
-    engine: Weak<Rocks>,
-    /// The rows so far, until there are enough for a file.
+    engine: Weak<RocksEngine>,
+    /// The buffered rows. This is empty once `file` exists.
     rows: Vec<(RawKey, Bytes)>,
     bytes: usize,
-    smallest_file: usize,
+    min_file_bytes: usize,
     file: Option<(OpenFile, StagedTable)>,
 }
 
-/// The file is deleted when this is dropped, unless it has been ingested.
+/// A table file that waits to be ingested. Dropping this value deletes the file, unless RocksDB has taken it.
 struct StagedTable {
-    engine: Weak<Rocks>,
-    folder: Scratch,
+    engine: Weak<RocksEngine>,
+    folder: ScratchFolder,
     first_key: RawKey,
     last_key: RawKey,
 }
 
 impl RocksTableWriter {
-    pub fn new(engine: Weak<Rocks>, smallest_file: usize) -> RocksTableWriter {
-        RocksTableWriter { engine, rows: Vec::new(), bytes: 0, smallest_file, file: None }
+    pub fn new(engine: Weak<RocksEngine>, min_file_bytes: usize) -> RocksTableWriter {
+        RocksTableWriter { engine, rows: Vec::new(), bytes: 0, min_file_bytes, file: None }
     }
 
     fn create_file(&mut self) -> Result<()> {
         let rocks = upgrade(&self.engine)?;
-        let (folder, first_key) = (Scratch::create(&rocks.data).map_err(failed)?, self.rows[0].0.clone());
+        let folder = ScratchFolder::create(&rocks.data).map_err(io_failure)?;
+        let first_key = self.rows[0].0.clone();
         let table = StagedTable { engine: self.engine.clone(), folder, first_key, last_key: RawKey::new() };
         let options = rocks.view().instance.options_for_new_table(&rocks.memory)?;
         let file = OpenFile::new(options, |options| SstFileWriter::create(options));
-        file.with_dependent(|_, writer| writer.open(table.path())).map_err(refused)?;
+        file.with_dependent(|_, writer| writer.open(table.path())).map_err(write_failure)?;
         self.file = Some((file, table));
         std::mem::take(&mut self.rows).into_iter().try_for_each(|(key, value)| self.put(key, value))
     }
@@ -81,11 +85,13 @@ impl TableWriter for RocksTableWriter {
     fn put(&mut self, key: RawKey, value: Bytes) -> Result<()> {
         if let Some((file, table)) = &mut self.file {
             table.last_key = key;
-            return file.with_dependent_mut(|_, writer| writer.put(&table.last_key, value)).map_err(refused);
+            return file
+                .with_dependent_mut(|_, writer| writer.put(&table.last_key, value))
+                .map_err(write_failure);
         }
         self.bytes += key.len() + value.len();
         self.rows.push((key, value));
-        if self.bytes >= self.smallest_file { self.create_file() } else { Ok(()) }
+        if self.bytes >= self.min_file_bytes { self.create_file() } else { Ok(()) }
     }
 
     fn finish(self: Box<Self>) -> Result<Table> {
@@ -93,7 +99,7 @@ impl TableWriter for RocksTableWriter {
             let values = self.rows.into_iter().map(|(key, value)| ((Space::Graph, key), Some(value)));
             return Ok(Table::Rows(Arc::new(Batch { values: values.collect(), cleared: Vec::new() })));
         };
-        file.with_dependent_mut(|_, writer| writer.finish()).map_err(refused)?;
+        file.with_dependent_mut(|_, writer| writer.finish()).map_err(write_failure)?;
         upgrade(&self.engine)?.wait_for_compaction();
         Ok(Table::File(Arc::new(table)))
     }
@@ -115,12 +121,12 @@ impl TableFile for StagedTable {
     }
 }
 
-impl Rocks {
-    /// A table goes to level 0 if the tables of every other level straddle its keys. The transfer must slow down before
-    /// so many are there that RocksDB slows the clients' writes.
+impl RocksEngine {
+    /// Slows the transfer of a snapshot while level 0 is crowded. An ingested table goes to level 0 if it overlaps
+    /// every other level, and with too many tables there RocksDB would slow the clients' writes.
     fn wait_for_compaction(&self) {
-        let until = Instant::now() + LONGEST_WAIT_FOR_COMPACTION;
-        while self.view().instance.tables_at_level_0() > NEW_TABLES_IN_A_BURST && Instant::now() < until {
+        let until = Instant::now() + MAX_WAIT_FOR_COMPACTION;
+        while self.view().instance.tables_at_level_0() > LEVEL_0_TRIGGER_IN_BURST && Instant::now() < until {
             std::thread::sleep(Duration::from_millis(50));
         }
     }
@@ -129,27 +135,26 @@ impl Rocks {
         let _timer = SlowStepTimer::for_writes("an ingestion of a table");
         let mut may_flush = false;
         for _ in 0..MAX_REPAIRS {
-            let mut writer = self.lock_writer()?;
+            let mut write_lock = self.lock_out_writes()?;
             let view = self.view();
             match ingest_in_order(&view.instance, table, may_flush) {
                 Ok(true) => {
-                    drop(writer);
+                    drop(write_lock);
                     return self.sync();
                 }
                 Ok(false) => {
-                    // RocksDB would stop all writes for this flush. A failure shows at the next attempt.
-                    drop(writer);
+                    // Flush outside the lock, because RocksDB would stop all writes if the ingestion did the flush.
+                    // If the flush fails, the next attempt reports the error.
+                    drop(write_lock);
                     _ = view.instance.db.flush_cf(view.instance.family(Space::Graph));
                     may_flush = true;
                 }
-                Err(DiskError::Damaged(complaint))
-                    if complaint.contains(&*table.path().to_string_lossy()) =>
-                {
-                    return Err(DiskError::Failed(format!("a new table cannot be read back: {complaint}")));
+                Err(DiskError::Damaged(message)) if message.contains(&*table.path().to_string_lossy()) => {
+                    return Err(DiskError::Failed(format!("a new table cannot be read back: {message}")));
                 }
-                Err(DiskError::Damaged(complaint)) => {
-                    *writer = self.replace_instance(&view, &complaint);
-                    writer.clone()?;
+                Err(DiskError::Damaged(message)) => {
+                    *write_lock = self.replace_instance(&view, &message);
+                    write_lock.clone()?;
                 }
                 Err(error) => return Err(error),
             }
@@ -158,8 +163,8 @@ impl Rocks {
     }
 }
 
-/// The caller holds the writer's lock. Returns false if the write buffer has keys in the table's range, and so must be
-/// flushed first.
+/// Ingests the table by the three rules above. The caller must hold the write lock exclusively, and sync afterwards.
+/// Returns false if the memtable has keys in the table's range, and so must be flushed first.
 fn ingest_in_order(instance: &Instance, table: &StagedTable, may_flush: bool) -> Result<bool> {
     instance.sync()?;
     // RocksDB gives a table a sequence number whenever a snapshot is open.
@@ -183,11 +188,11 @@ fn ingest_in_order(instance: &Instance, table: &StagedTable, may_flush: bool) ->
     }
 }
 
-fn upgrade(engine: &Weak<Rocks>) -> Result<Arc<Rocks>> {
+fn upgrade(engine: &Weak<RocksEngine>) -> Result<Arc<RocksEngine>> {
     engine.upgrade().ok_or_else(|| DiskError::Failed("the store has been closed".into()))
 }
 
-/// A file that is not yet part of the store cannot be damage to it.
-fn refused(error: rocksdb::Error) -> DiskError {
+/// Converts an error in writing a new file. The file is not yet part of the store, so the error is never damage.
+fn write_failure(error: rocksdb::Error) -> DiskError {
     DiskError::Failed(error.into_string())
 }

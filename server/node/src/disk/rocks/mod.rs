@@ -1,35 +1,40 @@
-//! The store's engine, on RocksDB.
+//! The store's [`Engine`], implemented on RocksDB.
 //!
-//! RocksDB stops all writes when a compaction meets a bad block, and has no way to discard one. So whoever
-//! meets damage (a read, a write after a failed compaction, or the scrub) repairs the store (`online`): it
-//! stops the running instance, builds a new folder from hard links and a patched copy of the table (`repair`),
-//! opens that, and lists the lost rows as unreadable. Writes wait meanwhile. Other reads go on in the old
-//! instance, which stays open for as long as a snapshot uses it. A start does the same repair if its inspection
-//! of the files calls for one (`open`). `journal/damaged-tables.md` has the alternatives.
+//! One database holds all of a leader's replicas. It has two column families, which the store calls *spaces*: the
+//! graph and the Raft logs. They share one write-ahead log, so a batch is atomic across both, and one sync covers
+//! every shard.
+//!
+//! Most of this module deals with damage, because RocksDB does not: it stops all writes when a compaction meets a bad
+//! block, and it has no way to discard that block. Our rule is that **a read returns the right row or an error, and
+//! any loss is reported to the store**, which then rebuilds the affected replicas from other nodes.
+//!
+//! | Damage | What the engine does | What the store is told |
+//! |---|---|---|
+//! | A log has a torn end that was never synced | drops that end | nothing |
+//! | A block of a table is bad | patches a copy of the table | the block's key range is unreadable |
+//! | A table is missing or cannot be patched | removes the table | the table's key range is unreadable |
+//! | Synced batches are missing | keeps the batches before them | [`StoreDamage::RolledBack`] |
+//! | The MANIFEST is unusable | salvages all readable rows | [`StoreDamage::Salvaged`] |
+//!
+//! The first three rows cost only the affected shards. `journal/damaged-tables.md` describes the alternatives. Each
+//! layer below uses only the layers under it:
+//!
+//! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`online_repair`] and [`scrub`]: the running engine.
+//! - [`recovery`]: inspects a store's folder, and replaces it with a repaired or salvaged folder.
+//! - [`database`]: one open RocksDB database, its options, and its list of unreadable ranges.
+//! - [`mod@format`]: reads and patches RocksDB's files without opening the database.
 
-mod damage_rows;
+mod database;
 mod errors;
-mod files;
+mod format;
 mod ingest;
-mod inspect;
-mod instance;
-mod manifest;
-mod online;
-mod open;
-mod records;
-mod repair;
-mod salvage;
+mod keys;
+mod online_repair;
+mod recovery;
 mod scrub;
 mod snapshot;
-mod staging;
-mod table;
 #[cfg(test)]
 mod tests;
-mod tombstones;
-mod tuning;
-mod unreadable;
-mod view;
-mod wal;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -41,156 +46,176 @@ use liana_store::engine::{
 };
 use rocksdb::ReadOptions;
 
-use self::errors::failed;
-use self::ingest::{RocksTableWriter, SMALLEST_FILE};
-use self::instance::{Instance, SPACES, Stall};
-use self::online::{MAX_REPAIRS, too_much_damage};
+use self::database::instance::{Instance, OnStall, SPACES};
+use self::database::tuning::StoreMemory;
+use self::database::unreadable::UnreadableRanges;
+use self::database::view::StoreView;
+use self::errors::io_failure;
+use self::ingest::{MIN_FILE_BYTES, RocksTableWriter};
+use self::keys::just_after;
+use self::online_repair::{MAX_REPAIRS, too_much_damage};
+use self::recovery::open;
 use self::snapshot::RocksSnapshot;
-use self::tuning::Memory;
-use self::unreadable::{Unreadable, just_after};
-use self::view::View;
-use super::synced::SyncedRecord;
+use super::synced_position::SyncedPositionWriter;
 use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
 use crate::slow_steps::SlowStepTimer;
 
 pub use self::scrub::Scrub;
 
-pub struct Rocks {
-    view: RwLock<Arc<View>>,
-    /// Ordinary writes share it. A repair holds it alone, as does a write that changes what is unreadable. After a
-    /// repair has failed, it holds the error that every write returns.
-    writer: RwLock<Result<()>>,
-    /// `None` if the store is read-only.
-    synced: Option<SyncedRecord>,
-    /// Only a start reports damage to the store as a whole, so no other report can be pending.
+/// The engine that all of a leader's workers share.
+pub struct RocksEngine {
+    /// The current database and its unreadable ranges. A repair replaces both at once.
+    view: RwLock<Arc<StoreView>>,
+    /// Ordinary writes hold this lock in shared mode. A repair, an ingestion, and a write that changes the unreadable
+    /// ranges hold it exclusively. After a repair has failed, it contains the error that every later write returns.
+    write_lock: RwLock<Result<()>>,
+    /// `None` if the store is open for reading only.
+    synced_position: Option<SyncedPositionWriter>,
+    /// The reports of damage to the whole store that were pending when it was opened. Only opening makes such
+    /// reports, so no others can be pending.
     reports_at_start: Vec<StoreDamage>,
     data: PathBuf,
-    memory: Memory,
+    memory: StoreMemory,
     metrics: DiskMetrics,
-    this: Weak<Rocks>,
+    /// Lets snapshots and table writers reach the engine without keeping it open.
+    weak_self: Weak<RocksEngine>,
 }
 
-impl Rocks {
-    /// Opens the store in a data folder that has been claimed.
+impl RocksEngine {
+    /// Opens the store in a data folder that has been claimed, and first repairs the store if it is damaged.
     pub fn open(
         data: &Path,
         budget: StoreBudget,
         read_only: bool,
         metrics: DiskMetrics,
-    ) -> Result<Arc<Rocks>> {
-        let memory = Memory::new(budget);
-        let (view, synced) = if read_only {
+    ) -> Result<Arc<RocksEngine>> {
+        let memory = StoreMemory::new(budget);
+        let (view, synced_position) = if read_only {
             (open::open_read_only(data, &memory)?, None)
         } else {
             let (view, was_damaged) = open::open_for_writes(data, &memory)?;
-            metrics.repairs.inc_by(was_damaged.into());
+            if was_damaged {
+                metrics.repairs.inc();
+            }
             // Opening has moved the write-ahead log to tables, so every write so far is durable.
-            let synced = SyncedRecord::start(data, view.instance.db.latest_sequence_number());
-            (view, Some(synced.map_err(failed)?))
+            let synced_position =
+                SyncedPositionWriter::start(data, view.instance.db.latest_sequence_number());
+            (view, Some(synced_position.map_err(io_failure)?))
         };
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
-        Ok(Arc::new_cyclic(|this| Rocks {
+        Ok(Arc::new_cyclic(|weak_self| RocksEngine {
             reports_at_start: view.pending_reports(),
             view: RwLock::new(view.into()),
-            writer: RwLock::new(Ok(())),
-            synced,
+            write_lock: RwLock::new(Ok(())),
+            synced_position,
             data: data.into(),
             memory,
             metrics,
-            this: this.clone(),
+            weak_self: weak_self.clone(),
         }))
     }
 
-    /// To be called every few seconds, since the graph grows and shrinks. A failure is tried again then.
+    /// Adapts the block cache and the use of the page cache to the graph's size. Call this every few seconds.
     pub fn fit_to_memory(&self) {
         self.view().instance.fit_to_memory(&self.memory);
     }
 
-    /// How much memory the store's indexes and filters have taken from the cache of items.
+    /// Returns how many bytes the store's indexes and filters have borrowed from the item cache.
     pub fn borrowed_memory(&self) -> usize {
         self.memory.borrowed()
     }
 
-    /// To be called every few seconds.
+    /// Updates the metrics from RocksDB's properties. Call this every few seconds.
     pub fn report(&self) {
         self.view().instance.report(&self.metrics);
     }
 
-    /// To be called every few seconds.
+    /// Adapts compaction to the rate of writes. Call this every few seconds.
     pub fn pace_compaction(&self) {
         self.view().instance.pace_compaction();
     }
 
-    /// Compacts a range whose tombstones have slowed a scan, if there is one. To be called every few seconds.
+    /// Compacts the last range whose tombstones have slowed a scan, if there is one. Call this every few seconds.
     pub fn purge_tombstones(&self) {
         let instance = &self.view().instance;
-        if let Some(range) = instance.mostly_tombstones.take() {
+        if let Some(range) = instance.slow_range.take() {
             instance.compact(Space::Graph, &range);
         }
     }
 
+    /// Compacts a range of keys in both spaces, which frees the disk space of its deleted rows.
     pub fn compact(&self, range: Range<RawKey>) {
         let instance = &self.view().instance;
         SPACES.into_iter().for_each(|space| instance.compact(space, &range));
     }
 
-    /// Moves what is only in memory and the write-ahead log to files. A failure shows at the next write.
+    /// Flushes the memtables to tables. If that fails, the next write reports the error.
     pub fn flush(&self) {
         _ = self.view().instance.flush();
     }
 
-    /// Makes every earlier write durable. Writes go on meanwhile.
+    /// Makes every earlier write durable, and advances the synced position. Other threads may write meanwhile.
     pub fn sync(&self) -> Result<()> {
         let _timer = SlowStepTimer::for_writes("a sync");
-        let synced =
-            self.synced.as_ref().ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
+        let synced_position = self
+            .synced_position
+            .as_ref()
+            .ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
         let instance = &self.view().instance;
         let sequence = instance.db.latest_sequence_number();
         instance.sync()?;
-        synced.advance(sequence).map_err(failed)
+        synced_position.advance(sequence).map_err(io_failure)
     }
 
-    fn view(&self) -> Arc<View> {
+    fn view(&self) -> Arc<StoreView> {
         self.view.read().expect("a panic ends the process").clone()
     }
 
-    fn publish(&self, instance: Arc<Instance>, unreadable: Unreadable) {
+    /// Makes later reads and writes use this instance and these unreadable ranges.
+    fn publish(&self, instance: Arc<Instance>, unreadable: UnreadableRanges) {
         self.metrics.unreadable_ranges.set(unreadable.ranges().len() as i64);
-        let view = Arc::new(View { instance, unreadable });
+        let view = Arc::new(StoreView { instance, unreadable });
         // Closing an old instance takes time, so that must not happen under the lock.
         let old = std::mem::replace(&mut *self.view.write().expect("a panic ends the process"), view);
         drop(old);
     }
 
-    fn lock_writer(&self) -> Result<RwLockWriteGuard<'_, Result<()>>> {
-        let writer = self.writer.write().expect("a panic ends the process");
-        writer.clone().map(|()| writer)
+    /// Takes the write lock exclusively. Fails if an earlier repair has failed.
+    fn lock_out_writes(&self) -> Result<RwLockWriteGuard<'_, Result<()>>> {
+        let write_lock = self.write_lock.write().expect("a panic ends the process");
+        write_lock.clone()?;
+        Ok(write_lock)
     }
 
-    /// Writes side by side with other threads. Returns false, having written nothing, if damage is involved, or
-    /// if it was to give up at a stall.
-    fn write_shared(&self, writer: &Result<()>, batch: &Batch, stall: Stall) -> Result<bool> {
+    /// Writes a batch under the shared write lock. Returns false, having written nothing, if the write needs the
+    /// exclusive lock because it involves damage, or if it gave up at a stall.
+    fn try_write_concurrently(
+        &self,
+        write_lock: &Result<()>,
+        batch: &Batch,
+        on_stall: OnStall,
+    ) -> Result<bool> {
         let _timer = SlowStepTimer::for_reads("a write to the store");
-        writer.clone()?;
+        write_lock.clone()?;
         let view = self.view();
         if view.unreadable.after_clearing(&batch.cleared).is_some() {
             return Ok(false);
         }
-        match view.instance.write_unless(stall, batch, None) {
+        match view.instance.write_unless(on_stall, batch, None) {
             Err(DiskError::Damaged(_)) => Ok(false),
             result => result,
         }
     }
 }
 
-impl Read for Rocks {
+impl Read for RocksEngine {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
         self.read(|view| view.get(ReadOptions::default(), space, key))
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        // After a repair, the scan goes on from the last row that it visited.
+        // If a repair interrupts the scan, the scan resumes after the last row that it visited.
         let mut visited: Option<RawKey> = None;
         self.read(|view| {
             let start = visited.as_deref().map_or_else(|| range.start.into(), just_after);
@@ -202,20 +227,24 @@ impl Read for Rocks {
     }
 }
 
-impl Engine for Rocks {
+impl Engine for RocksEngine {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
-        if self.write_shared(&self.writer.read().expect("a panic ends the process"), &batch, Stall::Wait)? {
+        if self.try_write_concurrently(
+            &self.write_lock.read().expect("a panic ends the process"),
+            &batch,
+            OnStall::Wait,
+        )? {
             return Ok(());
         }
-        let mut writer = self.lock_writer()?;
+        let mut write_lock = self.lock_out_writes()?;
         for _ in 0..MAX_REPAIRS {
             let view = self.view();
             let remaining = view.unreadable.after_clearing(&batch.cleared);
             match view.instance.write(&batch, remaining.as_ref()) {
                 // A compaction has met damage. RocksDB has refused the batch before logging it.
-                Err(DiskError::Damaged(complaint)) => {
-                    *writer = self.replace_instance(&view, &complaint);
-                    writer.clone()?;
+                Err(DiskError::Damaged(message)) => {
+                    *write_lock = self.replace_instance(&view, &message);
+                    write_lock.clone()?;
                 }
                 Err(error) => return Err(error),
                 Ok(()) => {
@@ -230,15 +259,18 @@ impl Engine for Rocks {
     }
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
-        self.writer.try_read().map_or(Ok(false), |writer| self.write_shared(&writer, batch, Stall::GiveUp))
+        match self.write_lock.try_read() {
+            Ok(write_lock) => self.try_write_concurrently(&write_lock, batch, OnStall::GiveUp),
+            Err(_) => Ok(false),
+        }
     }
 
     fn table_writer(&self) -> Box<dyn TableWriter> {
-        Box::new(RocksTableWriter::new(self.this.clone(), SMALLEST_FILE))
+        Box::new(RocksTableWriter::new(self.weak_self.clone(), MIN_FILE_BYTES))
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {
-        Arc::new(RocksSnapshot::new(self.view(), self.this.clone()))
+        Arc::new(RocksSnapshot::new(self.view(), self.weak_self.clone()))
     }
 
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {

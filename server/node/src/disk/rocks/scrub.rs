@@ -1,7 +1,16 @@
-//! Reads every table at a bounded rate, so that damage to cold data is found while other replicas are intact.
+//! The scrub: a background thread that reads every table, to find damage in rarely read data.
 //!
-//! The first pass begins at the start. Between passes the scrub rests for a multiple of the time that a pass
-//! took, so a small store is checked every few seconds and a large one about once a day, both at little cost.
+//! Without it, a bad block could go unnoticed until the other replicas had been damaged too. One *pass* works like
+//! this:
+//!
+//! 1. List the tables. A table that is written later waits for the next pass.
+//! 2. Read each table by itself with a [`TableReader`], which bypasses the caches and verifies every block's
+//!    checksum. A [`Throttle`] limits the rate, so that cache misses keep most of the disk.
+//! 3. If a table is damaged, [repair](super::online_repair) the store, just as a read that met the damage would.
+//!
+//! The first pass begins when the store opens. After each pass the scrub rests for a multiple of the time that the
+//! pass took. A small store is therefore checked every few seconds and a large store about once a day, both at little
+//! cost.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,19 +20,20 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use liana_store::engine::{DiskError, Result};
 
-use super::Rocks;
-use super::table::{TableFile, TableReader};
+use super::RocksEngine;
+use super::format::table::{TableFile, TableReader};
 
+/// The rest after a pass is this many times as long as the pass, within [`REST_LIMITS`].
 const REST_FACTOR: u32 = 20;
-const REST: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(24 * 3600);
+const REST_LIMITS: RangeInclusive<Duration> = Duration::from_secs(10)..=Duration::from_secs(24 * 3600);
 /// The scrub pauses whenever it has read this many bytes.
-const STRIDE: u64 = 256 << 10;
+const BYTES_BETWEEN_PAUSES: u64 = 256 << 10;
 
-/// The thread ends when this is dropped.
+/// The running scrub. Dropping this value stops its thread.
 pub struct Scrub(Option<(Sender<()>, JoinHandle<()>)>);
 
 impl Scrub {
-    pub fn start(rocks: Arc<Rocks>, bytes_per_second: u64) -> Scrub {
+    pub fn start(rocks: Arc<RocksEngine>, bytes_per_second: u64) -> Scrub {
         let (running, stopped) = bounded(0);
         let mut throttle = Throttle::new(bytes_per_second, stopped);
         let thread = std::thread::Builder::new().name("scrub".into()).spawn(move || {
@@ -32,7 +42,9 @@ impl Scrub {
                 if let Err(error) = pass(&rocks, &mut throttle) {
                     tracing::warn!("the scrub could not finish its pass: {error}");
                 }
-                if !throttle.wait((began.elapsed() * REST_FACTOR).clamp(*REST.start(), *REST.end())) {
+                if !throttle
+                    .wait((began.elapsed() * REST_FACTOR).clamp(*REST_LIMITS.start(), *REST_LIMITS.end()))
+                {
                     return;
                 }
             }
@@ -50,27 +62,28 @@ impl Drop for Scrub {
     }
 }
 
-/// Checks the tables that exist when it begins, oldest first. Those written later wait for the next pass.
-pub fn pass(rocks: &Rocks, throttle: &mut Throttle) -> Result<()> {
-    let (reader, mut tables) = (TableReader::new(&rocks.data)?, rocks.view().instance.tables()?);
+/// Checks the tables that exist now, oldest first. Returns early if the scrub is stopped.
+pub fn pass(rocks: &RocksEngine, throttle: &mut Throttle) -> Result<()> {
+    let reader = TableReader::new(&rocks.data)?;
+    let mut tables = rocks.view().instance.tables()?;
     tables.sort_unstable();
     for (number, size) in tables {
-        let (instance, mut paid) = (rocks.view().instance.clone(), 0);
-        let checked = reader.check(TableFile { folder: instance.path(), number, size }, &mut |row| {
-            paid += row as u64;
-            throttle.pay(row as u64)
+        let instance = rocks.view().instance.clone();
+        let mut bytes_scanned = 0;
+        let checked = reader.check(TableFile { folder: instance.path(), number, size }, &mut |row_bytes| {
+            bytes_scanned += row_bytes as u64;
+            throttle.consume(row_bytes as u64)
         });
         match checked {
             Ok(()) => {}
             // A compaction has deleted the table, and has checked it in doing so.
             Err(_) if !instance.tables()?.contains(&(number, size)) => continue,
-            Err(DiskError::Damaged(complaint)) => {
-                rocks.repair(&instance, &format!("{}: {complaint}", super::files::table_name(number)))?
-            }
+            Err(DiskError::Damaged(message)) => rocks
+                .repair(&instance, &format!("{}: {message}", super::format::files::table_name(number)))?,
             Err(error) => return Err(error),
         }
-        // The scan does not show the bytes of tombstones, indexes and filters.
-        if !throttle.pay(size.saturating_sub(paid)) || !throttle.wait(Duration::ZERO) {
+        // The rows do not account for the table's tombstones, indexes and filters, which were read too.
+        if !throttle.consume(size.saturating_sub(bytes_scanned)) || !throttle.wait(Duration::ZERO) {
             return Ok(());
         }
         rocks.metrics.scrubbed_bytes.inc_by(size);
@@ -79,27 +92,29 @@ pub fn pass(rocks: &Rocks, throttle: &mut Throttle) -> Result<()> {
     Ok(())
 }
 
+/// Limits the scrub's rate, and tells it when to stop.
 pub struct Throttle {
     bytes_per_second: u64,
-    unpaid: u64,
+    bytes_since_pause: u64,
     stopped: Receiver<()>,
 }
 
 impl Throttle {
     pub fn new(bytes_per_second: u64, stopped: Receiver<()>) -> Throttle {
-        Throttle { bytes_per_second, unpaid: 0, stopped }
+        Throttle { bytes_per_second, bytes_since_pause: 0, stopped }
     }
 
-    /// Waits for as long as these bytes take at the rate. Returns whether the scrub is to go on, as does `wait`.
-    fn pay(&mut self, bytes: u64) -> bool {
-        self.unpaid += bytes;
-        if self.unpaid < STRIDE {
+    /// Counts bytes that have been read, and sleeps as needed to keep the rate. Returns false if the scrub must stop.
+    fn consume(&mut self, bytes: u64) -> bool {
+        self.bytes_since_pause += bytes;
+        if self.bytes_since_pause < BYTES_BETWEEN_PAUSES {
             return true;
         }
-        let seconds = std::mem::take(&mut self.unpaid) as f64 / self.bytes_per_second as f64;
+        let seconds = std::mem::take(&mut self.bytes_since_pause) as f64 / self.bytes_per_second as f64;
         self.wait(Duration::from_secs_f64(seconds))
     }
 
+    /// Sleeps, and returns false at once if the scrub must stop.
     fn wait(&self, time: Duration) -> bool {
         self.stopped.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
     }

@@ -1,4 +1,4 @@
-//! A snapshot of the store. It keeps its instance open, so a repair does not disturb it.
+//! A snapshot of the store. A snapshot keeps its own instance open, so it goes on working after a repair.
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -7,42 +7,42 @@ use bytes::Bytes;
 use liana_store::engine::{DiskError, RawKey, Read, Result, Space, Visit};
 use rocksdb::{ReadOptions, Snapshot};
 
-use super::Rocks;
-use super::view::{Attempt, View, seldom_keeping};
+use super::RocksEngine;
+use super::database::view::{ReadAttempt, StoreView, with_sampled_caching};
 
 self_cell::self_cell!(
-    struct Pinned {
-        owner: Arc<View>,
+    struct SnapshotWithView {
+        owner: Arc<StoreView>,
         #[covariant]
         dependent: Snapshot,
     }
 );
 
 pub struct RocksSnapshot {
-    pinned: Pinned,
-    engine: Weak<Rocks>,
+    inner: SnapshotWithView,
+    engine: Weak<RocksEngine>,
 }
 
 impl RocksSnapshot {
-    pub fn new(view: Arc<View>, engine: Weak<Rocks>) -> RocksSnapshot {
-        RocksSnapshot { pinned: Pinned::new(view, |view| view.instance.db.snapshot()), engine }
+    pub fn new(view: Arc<StoreView>, engine: Weak<RocksEngine>) -> RocksSnapshot {
+        RocksSnapshot { inner: SnapshotWithView::new(view, |view| view.instance.db.snapshot()), engine }
     }
 
     fn options(&self) -> ReadOptions {
         let mut options = ReadOptions::default();
-        options.set_snapshot(self.pinned.borrow_dependent());
+        options.set_snapshot(self.inner.borrow_dependent());
         options
     }
 
-    /// The snapshot cannot move to the repaired instance, so a read that meets damage fails. But it first has
-    /// the engine repair the table, so that the caller finds the range listed.
-    fn read<T>(&self, read: impl FnOnce(&View) -> Attempt<T>) -> Result<T> {
-        let view = self.pinned.borrow_owner();
+    /// Runs a read. A snapshot cannot move to a repaired instance, so a read that meets damage fails. Before it fails
+    /// it has the engine repair the table, so that the caller finds the lost range among the unreadable ranges.
+    fn read<T>(&self, read: impl FnOnce(&StoreView) -> ReadAttempt<T>) -> Result<T> {
+        let view = self.inner.borrow_owner();
         let attempt = read(view);
-        if let Err(DiskError::Damaged(complaint)) = &attempt
+        if let Err(DiskError::Damaged(message)) = &attempt
             && let Some(engine) = self.engine.upgrade()
         {
-            liana_table_io::waiting(|| engine.repair(&view.instance, complaint))?;
+            liana_table_io::waiting(|| engine.repair(&view.instance, message))?;
         }
         attempt?
     }
@@ -58,6 +58,6 @@ impl Read for RocksSnapshot {
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.read(|view| view.scan(|| seldom_keeping(self.options()), space, range, visit))
+        self.read(|view| view.scan(|| with_sampled_caching(self.options()), space, range, visit))
     }
 }

@@ -1,16 +1,20 @@
 //! Writes one worker's batches to the engine on another thread, so that the worker never waits for the engine.
 //!
-//! To its user it is an engine like any other: a batch shows at once, and batches reach the disk whole and in
-//! order. A small one with nothing before it is written on the spot if the engine can take it without waiting, which
-//! costs less than waking a thread. When the engine stalls, the queue [backs up](WriteQueue::is_backed_up). The worker
-//! then stops making batches and goes on answering misses, since a snapshot's gets look in the waiting batches first.
+//! The queue implements [`Engine`] itself, with the usual guarantees: a batch is visible to reads at once, and
+//! batches reach the disk atomically and in order. Reads keep the first guarantee by looking in the waiting batches
+//! before they ask the engine.
+//!
+//! If the queue is empty and the engine is not stalled, a small batch is written directly, which costs less than
+//! waking a thread. When the engine stalls, the queue [backs up](WriteQueue::is_backed_up). The worker then stops
+//! making batches, but goes on answering cache misses.
 
+mod snapshots;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
@@ -18,12 +22,16 @@ use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit,
 };
 
-/// A batch of no more keys than this is small.
-const FEW_KEYS: usize = 128;
+use self::snapshots::{DeferredSnapshot, OverlaySnapshot, find_in_batches, table_covers};
+
+/// A larger batch always goes to the write thread.
+const MAX_KEYS_IN_DIRECT_WRITE: usize = 128;
+/// With this many tasks waiting, the worker is told to stop making batches.
 const BACKED_UP_TASKS: usize = 8;
-/// With this many tasks waiting, a write waits too. Only a worker that cannot hold its batches back comes this far.
+/// With this many tasks waiting, a write blocks. Only a worker that cannot postpone its batches reaches this limit.
 const MAX_TASKS: usize = 64;
 
+/// One worker's ordered queue of writes, with the thread that carries them out.
 pub struct WriteQueue {
     shared: Arc<Shared>,
     thread: Option<JoinHandle<()>>,
@@ -37,39 +45,26 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// Each stays here until it is done.
+    /// A task stays in the queue until it has finished, so that reads find its rows in the meantime.
     tasks: VecDeque<Task>,
-    /// Nothing is written after it, since a later batch must never be saved without an earlier one.
+    /// The first error. Nothing is written after it, because a batch must never be saved without all earlier batches.
     failure: Option<DiskError>,
-    closed: bool,
+    is_closed: bool,
 }
 
 #[derive(Clone)]
 enum Task {
     Write(Arc<Batch>),
     Ingest(Arc<dyn TableFile>),
-    Snapshot(Arc<Promised>),
-}
-
-/// A snapshot that will be taken once the batches before it are written. Whoever reads it waits for that.
-#[derive(Default)]
-struct Promised(OnceLock<Result<Arc<dyn Read>>>);
-
-/// A snapshot that was asked for while batches were waiting. Only its scans wait for them, and its gets
-/// of rows that a waiting table may have.
-struct Overlay {
-    waiting: Vec<Arc<Batch>>,
-    ingesting: Vec<Range<RawKey>>,
-    /// Has every earlier batch, and perhaps some of the waiting ones.
-    base: Arc<dyn Read>,
-    whole: Arc<Promised>,
+    Snapshot(Arc<DeferredSnapshot>),
 }
 
 impl WriteQueue {
     pub fn start(engine: Arc<dyn Engine>) -> WriteQueue {
         let shared = Arc::new(Shared { engine, state: Mutex::default(), changed: Condvar::new() });
-        let own = shared.clone();
-        let thread = std::thread::Builder::new().name("write".into()).spawn(move || own.work());
+        let thread_shared = shared.clone();
+        let thread =
+            std::thread::Builder::new().name("write".into()).spawn(move || thread_shared.run_tasks());
         WriteQueue { shared, thread: Some(thread.expect("a thread can be started")) }
     }
 
@@ -77,24 +72,24 @@ impl WriteQueue {
         self.shared.state().tasks.len() >= BACKED_UP_TASKS
     }
 
-    /// Waits until the engine has every batch so far.
+    /// Blocks until the engine has every batch that has been written so far.
     pub fn catch_up(&self) -> Result<()> {
-        self.promise().map_or(Ok(()), |promised| promised.view().map(drop))
+        self.defer_snapshot().map_or(Ok(()), |deferred| deferred.wait().map(drop))
     }
 
-    /// `None` if the engine has every batch already.
-    fn promise(&self) -> Option<Arc<Promised>> {
+    /// Queues a snapshot behind the waiting tasks. Returns `None` if the engine already has every batch.
+    fn defer_snapshot(&self) -> Option<Arc<DeferredSnapshot>> {
         let mut state = self.shared.state();
         if state.tasks.is_empty() && state.failure.is_none() {
             return None;
         }
-        if let Some(Task::Snapshot(promised)) = state.tasks.back() {
-            return Some(promised.clone());
+        if let Some(Task::Snapshot(deferred)) = state.tasks.back() {
+            return Some(deferred.clone());
         }
-        let promised = Arc::<Promised>::default();
-        state.tasks.push_back(Task::Snapshot(promised.clone()));
+        let deferred = Arc::<DeferredSnapshot>::default();
+        state.tasks.push_back(Task::Snapshot(deferred.clone()));
         self.shared.changed.notify_all();
-        Some(promised)
+        Some(deferred)
     }
 }
 
@@ -103,29 +98,29 @@ impl Shared {
         self.state.lock().expect("no holder panics")
     }
 
-    fn state_once(&self, is_ready: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
+    fn wait_for_state(&self, is_ready: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
         self.changed.wait_while(self.state(), |state| !is_ready(state)).expect("no holder panics")
     }
 
     fn next_task(&self) -> Option<Task> {
-        self.state_once(|state| state.closed || !state.tasks.is_empty()).tasks.front().cloned()
+        self.wait_for_state(|state| state.is_closed || !state.tasks.is_empty()).tasks.front().cloned()
     }
 
-    fn work(&self) {
-        let mut health = Ok(());
+    fn run_tasks(&self) {
+        let mut outcome = Ok(());
         while let Some(task) = self.next_task() {
             match &task {
-                Task::Write(batch) => health = health.and_then(|()| self.engine.write(batch.clone())),
+                Task::Write(batch) => outcome = outcome.and_then(|()| self.engine.write(batch.clone())),
                 Task::Ingest(file) => {
-                    health = health.and_then(|()| self.engine.ingest(Table::File(file.clone())))
+                    outcome = outcome.and_then(|()| self.engine.ingest(Table::File(file.clone())))
                 }
-                Task::Snapshot(promised) => {
-                    _ = promised.0.set(health.clone().map(|()| self.engine.snapshot()))
+                Task::Snapshot(deferred) => {
+                    deferred.resolve(outcome.clone().map(|()| self.engine.snapshot()))
                 }
             }
             let mut state = self.state();
             state.tasks.pop_front();
-            state.failure = health.clone().err();
+            state.failure = outcome.clone().err();
             self.changed.notify_all();
         }
     }
@@ -143,7 +138,7 @@ impl State {
         })
     }
 
-    /// The keys of each waiting table.
+    /// Returns the key range of each table that is waiting to be ingested.
     fn ingesting(&self) -> impl Iterator<Item = Range<RawKey>> {
         self.tasks
             .iter()
@@ -151,30 +146,15 @@ impl State {
     }
 }
 
-fn covers(table: &Range<RawKey>, space: Space, key: &[u8]) -> bool {
-    space == Space::Graph && (&table.start[..]..&table.end[..]).contains(&key)
-}
-
-/// The key's value in the newest waiting batch that touches it.
-fn find<'a>(
-    batches: impl DoubleEndedIterator<Item = &'a Arc<Batch>>,
-    space: Space,
-    key: &[u8],
-) -> Option<Option<Bytes>> {
-    let mut batches = batches.rev().peekable();
-    batches.peek()?;
-    let key = (space, key.into());
-    batches.find_map(|batch| batch.find(&key))
-}
-
 impl Read for WriteQueue {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
         let state = self.shared.state();
-        if state.ingesting().any(|table| covers(&table, space, key)) {
+        if state.ingesting().any(|table| table_covers(&table, space, key)) {
             drop(state);
             return self.catch_up().and_then(|()| self.shared.engine.get(space, key));
         }
-        let waiting = state.check().map(|()| find(state.batches(), space, key))?;
+        state.check()?;
+        let waiting = find_in_batches(state.batches(), space, key);
         drop(state);
         waiting.map_or_else(|| self.shared.engine.get(space, key), Ok)
     }
@@ -187,9 +167,9 @@ impl Read for WriteQueue {
 
 impl Engine for WriteQueue {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
-        let mut state = self.shared.state_once(|state| state.tasks.len() < MAX_TASKS);
+        let mut state = self.shared.wait_for_state(|state| state.tasks.len() < MAX_TASKS);
         state.check()?;
-        if state.tasks.is_empty() && batch.values.len() <= FEW_KEYS {
+        if state.tasks.is_empty() && batch.values.len() <= MAX_KEYS_IN_DIRECT_WRITE {
             drop(state);
             if self.shared.engine.try_write(&batch)? {
                 return Ok(());
@@ -210,7 +190,7 @@ impl Engine for WriteQueue {
             Table::Rows(batch) => return self.write(batch),
             Table::File(file) => file,
         };
-        let mut state = self.shared.state_once(|state| state.tasks.len() < MAX_TASKS);
+        let mut state = self.shared.wait_for_state(|state| state.tasks.len() < MAX_TASKS);
         state.check()?;
         state.tasks.push_back(Task::Ingest(file));
         self.shared.changed.notify_all();
@@ -218,14 +198,15 @@ impl Engine for WriteQueue {
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {
-        let Some(whole) = self.promise() else { return self.shared.engine.snapshot() };
+        let Some(complete) = self.defer_snapshot() else { return self.shared.engine.snapshot() };
         let state = self.shared.state();
         if state.failure.is_some() {
-            return whole;
+            return complete;
         }
-        let (waiting, ingesting) = (state.batches().cloned().collect(), state.ingesting().collect());
+        let waiting = state.batches().cloned().collect();
+        let ingesting = state.ingesting().collect();
         drop(state);
-        Arc::new(Overlay { waiting, ingesting, base: self.shared.engine.snapshot(), whole })
+        Arc::new(OverlaySnapshot { waiting, ingesting, base: self.shared.engine.snapshot(), complete })
     }
 
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
@@ -234,7 +215,7 @@ impl Engine for WriteQueue {
         if ranges.is_empty() {
             return ranges;
         }
-        // A batch shows at once, so a range that a waiting batch clears must not be listed.
+        // A batch is visible at once, so a range that a waiting batch clears must no longer be listed.
         if self.shared.state().tasks.iter().any(clears) {
             _ = self.catch_up();
         }
@@ -243,67 +224,10 @@ impl Engine for WriteQueue {
 }
 
 impl Drop for WriteQueue {
-    /// Finishes its tasks, and lets go of the engine, so that the same store can be opened again.
+    /// Finishes the waiting tasks and releases the engine, so that the store can be opened again.
     fn drop(&mut self) {
-        self.shared.state().closed = true;
+        self.shared.state().is_closed = true;
         self.shared.changed.notify_all();
         _ = self.thread.take().map(JoinHandle::join);
-    }
-}
-
-impl Promised {
-    fn view(&self) -> Result<&dyn Read> {
-        self.0
-            .get()
-            .unwrap_or_else(|| liana_table_io::waiting(|| self.0.wait()))
-            .as_deref()
-            .map_err(DiskError::clone)
-    }
-}
-
-impl Read for Promised {
-    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        self.view()?.get(space, key)
-    }
-
-    fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
-        self.view()?.get_many(space, keys)
-    }
-
-    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.view()?.scan(space, range, visit)
-    }
-}
-
-impl Overlay {
-    fn must_wait_for(&self, space: Space, key: &[u8]) -> bool {
-        self.ingesting.iter().any(|table| covers(table, space, key))
-    }
-}
-
-impl Read for Overlay {
-    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
-        if self.must_wait_for(space, key) {
-            return self.whole.get(space, key);
-        }
-        find(self.waiting.iter(), space, key).map_or_else(|| self.base.get(space, key), Ok)
-    }
-
-    fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
-        if keys.iter().any(|key| self.must_wait_for(space, key)) {
-            return self.whole.get_many(space, keys);
-        }
-        let found: Vec<_> = keys.iter().map(|key| find(self.waiting.iter(), space, key)).collect();
-        let others = keys.iter().zip(&found).filter(|(_, found)| found.is_none());
-        let others: Vec<_> = others.map(|(key, _)| key.clone()).collect();
-        let mut read = self.base.get_many(space, &others)?.into_iter();
-        Ok(found
-            .into_iter()
-            .map(|found| found.unwrap_or_else(|| read.next().expect("each key was read")))
-            .collect())
-    }
-
-    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
-        self.whole.scan(space, range, visit)
     }
 }

@@ -1,3 +1,5 @@
+//! The write queue, in front of an in-memory engine that can stall or fail.
+
 use liana_store::engine::MemoryEngine;
 
 use super::*;
@@ -22,7 +24,7 @@ fn everything(view: &dyn Read) -> Vec<u8> {
 }
 
 #[test]
-fn a_batch_shows_at_once_and_a_snapshot_shows_no_later_one() {
+fn a_batch_is_visible_at_once_but_not_in_earlier_snapshots() {
     let engine = Arc::new(MemoryEngine::default());
     let (queue, mut snapshots) = (WriteQueue::start(engine.clone()), Vec::new());
     for (round, keys) in (0..=200).zip([900, 3, 500, 400, 1].into_iter().cycle()) {
@@ -37,14 +39,14 @@ fn a_batch_shows_at_once_and_a_snapshot_shows_no_later_one() {
     assert_eq!(everything(&*engine), [201; 700]);
 }
 
-/// Takes no write while the test holds `gate`.
+/// Takes no write while the test holds `stall_lock`.
 #[derive(Default)]
-struct Stalling {
+struct StallingEngine {
     engine: MemoryEngine,
-    gate: Mutex<()>,
+    stall_lock: Mutex<()>,
 }
 
-impl Read for Stalling {
+impl Read for StallingEngine {
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
         self.engine.get(space, key)
     }
@@ -54,14 +56,14 @@ impl Read for Stalling {
     }
 }
 
-impl Engine for Stalling {
+impl Engine for StallingEngine {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
-        let _open = self.gate.lock();
+        let _not_stalled = self.stall_lock.lock();
         self.engine.write(batch)
     }
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
-        self.gate.try_lock().map_or(Ok(false), |_open| self.engine.try_write(batch))
+        self.stall_lock.try_lock().map_or(Ok(false), |_not_stalled| self.engine.try_write(batch))
     }
 
     fn snapshot(&self) -> Arc<dyn Read> {
@@ -71,13 +73,13 @@ impl Engine for Stalling {
 
 #[test]
 fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() {
-    let engine = Arc::new(Stalling::default());
+    let engine = Arc::new(StallingEngine::default());
     let queue = WriteQueue::start(engine.clone());
     let far = ((Space::Graph, key(2000)), Some(vec![99].into()));
     queue.write(Arc::new(Batch { values: [far].into_iter().collect(), ..(*batch(5, 0)).clone() })).unwrap();
     queue.write(batch(5, 0)).unwrap();
 
-    let stall = engine.gate.lock();
+    let stall = engine.stall_lock.lock();
     (1..=8).for_each(|round| queue.write(batch(2, round)).unwrap());
     assert!(queue.is_backed_up());
     let snapshot = queue.snapshot();
@@ -90,7 +92,7 @@ fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() 
 }
 
 #[test]
-fn after_a_batch_has_failed_nothing_is_written_or_read_or_taken_for_saved() {
+fn after_a_batch_has_failed_every_write_and_read_fails() {
     let engine = Arc::new(MemoryEngine::default());
     let queue = WriteQueue::start(engine.clone());
     engine.set_full(true);

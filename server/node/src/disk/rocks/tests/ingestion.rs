@@ -1,10 +1,10 @@
 //! Tables that bypass the write-ahead log, through restarts, power cuts and damage.
 
 use super::*;
-use crate::disk::synced::FILES;
+use crate::disk::synced_position::FILES;
 
 /// A store with version 1 of shard 0 in its write-ahead log, and then version 1 of shard 1 in an ingested table.
-fn with_ingested_table() -> (Disk, Arc<Rocks>) {
+fn with_ingested_table() -> (Disk, Arc<RocksEngine>) {
     let mut disk = Disk::new();
     let rocks = disk.open();
     disk.write_shard(&rocks, 0, 1);
@@ -87,7 +87,7 @@ fn a_table_that_waits_in_a_write_queue_already_shows() {
     let disk = Disk::new();
     let rocks = disk.open();
     let (queue, row) = (crate::disk::WriteQueue::start(rocks.clone()), key(1, 7));
-    let stall = rocks.lock_writer().unwrap();
+    let stall = rocks.lock_out_writes().unwrap();
     queue.ingest(table(&rocks, 1, 0..ROWS, 1)).unwrap();
     let snapshot = queue.snapshot();
     assert_eq!(snapshot.get(Space::Graph, &key(2, 0)).unwrap(), None, "other rows need not wait");

@@ -14,7 +14,7 @@ fn timed(work: impl FnOnce()) -> Duration {
 }
 
 /// Writes 1,000 rows of about 100 bytes to random shards.
-fn write_random_rows(rocks: &Rocks) {
+fn write_random_rows(rocks: &RocksEngine) {
     let keys = (0..1000).map(|_| key(rand::random_range(0..4096), rand::random()));
     let values = keys.map(|key| ((Space::Graph, key.clone()), Some(value(Space::Graph, &key, 1))));
     rocks.write(Batch { values: values.collect(), cleared: Vec::new() }.into()).unwrap();
@@ -29,7 +29,7 @@ fn cost_of_recording_the_synced_position() {
     let ways: [(&str, &dyn Fn()); 4] = [
         ("no record", &plain),
         ("lazy record", &|| rocks.sync().unwrap()),
-        ("the record alone", &|| rocks.synced.as_ref().unwrap().advance(0).unwrap()),
+        ("the record alone", &|| rocks.synced_position.as_ref().unwrap().advance(0).unwrap()),
         ("synced record", &|| {
             plain();
             eager.write_all_at(&[1; 16], 0).and_then(|()| eager.sync_data()).unwrap();
@@ -47,7 +47,7 @@ fn cost_of_recording_the_synced_position() {
     }
     (0..200).for_each(|_| write_random_rows(&rocks));
     let bytes: u64 = disk.files(".log").iter().map(|wal| length(wal)).sum();
-    let took = timed(|| drop(inspect::inspect(&disk.path(STORE), Synced::Through(0))));
+    let took = timed(|| drop(recovery::inspect::inspect(&disk.path(STORE), SyncedPosition::Through(0))));
     println!("inspecting {} MiB of write-ahead log: {took:?}", bytes >> 20);
 }
 
@@ -58,7 +58,7 @@ fn cost_of_a_get_with_no_damage() {
     let rocks = disk.open();
     let (instance, keys) = (&rocks.view().instance, (0..500_000).map(|n| key(n as u16 % SHARDS, n % ROWS)));
     let bare = |key: RawKey| {
-        let options = view::seldom_keeping(ReadOptions::default());
+        let options = database::view::with_sampled_caching(ReadOptions::default());
         let found = instance.db.get_pinned_cf_opt(instance.family(Space::Graph), key, &options);
         drop(Bytes::copy_from_slice(&found.unwrap().unwrap()));
     };

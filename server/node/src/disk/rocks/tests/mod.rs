@@ -1,4 +1,4 @@
-//! Damage to real files, under real RocksDB.
+//! Tests that damage real files under real RocksDB, and the fixtures that they share.
 
 mod ingestion;
 mod measurements;
@@ -15,9 +15,11 @@ use liana_store::engine::Table;
 use prometheus::Registry;
 use tempfile::TempDir;
 
+use super::format::records;
+use super::keys::all_store_keys;
 use super::*;
-use crate::disk::folder::{DAMAGED, STORE};
-use crate::disk::synced::Synced;
+use crate::disk::data_folder::{DAMAGED_PREFIX, STORE};
+use crate::disk::synced_position::SyncedPosition;
 
 const SHARDS: u16 = 8;
 const ROWS: u32 = 400;
@@ -38,15 +40,15 @@ fn keys_of(shard: u16) -> Range<RawKey> {
     liana_store::engine::keys_of_replica(shard)
 }
 
-/// It does not compress, so that a test can find it in a file.
+/// Returns the value of one version of a row. The value does not compress, so that a test can find it in a file.
 fn value(space: Space, key: &[u8], version: u32) -> Bytes {
     let seed = u64::from(version) << 16 | (space as u64) << 8;
     (0..12).flat_map(|part| xxhash_rust::xxh3::xxh3_64_with_seed(key, seed + part).to_le_bytes()).collect()
 }
 
-/// A file, however few its rows.
-fn table(rocks: &Rocks, shard: u16, rows: Range<u32>, version: u32) -> Table {
-    let mut writer = Box::new(RocksTableWriter::new(rocks.this.clone(), 0));
+/// Returns a table to ingest, which is a real file however few rows it has.
+fn table(rocks: &RocksEngine, shard: u16, rows: Range<u32>, version: u32) -> Table {
+    let mut writer = Box::new(RocksTableWriter::new(rocks.weak_self.clone(), 0));
     for key in rows.map(|row| key(shard, row)) {
         writer.put(key.clone(), value(Space::Graph, &key, version)).unwrap();
     }
@@ -56,11 +58,11 @@ fn table(rocks: &Rocks, shard: u16, rows: Range<u32>, version: u32) -> Table {
 impl Disk {
     fn new() -> Disk {
         let folder = TempDir::new().unwrap();
-        Synced::NoStore.reset(folder.path()).unwrap();
+        SyncedPosition::NoStore.reset(folder.path()).unwrap();
         Disk { folder, expected: Rows::new() }
     }
 
-    /// Version 1 of every row is in one table for each space, and version 2 in another.
+    /// Returns a store that has version 1 of every row in one table for each space, and version 2 in a second table.
     fn with_two_versions() -> Disk {
         let mut disk = Disk::new();
         let rocks = disk.open();
@@ -71,8 +73,8 @@ impl Disk {
         disk
     }
 
-    fn try_open(&self, read_only: bool) -> Result<Arc<Rocks>> {
-        Rocks::open(
+    fn try_open(&self, read_only: bool) -> Result<Arc<RocksEngine>> {
+        RocksEngine::open(
             self.folder.path(),
             crate::memory::LeaderBudget::new(0, 0).store,
             read_only,
@@ -80,7 +82,7 @@ impl Disk {
         )
     }
 
-    fn open(&self) -> Arc<Rocks> {
+    fn open(&self) -> Arc<RocksEngine> {
         self.try_open(false).unwrap()
     }
 
@@ -88,9 +90,9 @@ impl Disk {
         self.folder.path().join(name)
     }
 
-    fn write(&mut self, rocks: &Rocks, batch: Batch) {
+    fn write(&mut self, rocks: &RocksEngine, batch: Batch) {
         for (space, range) in &batch.cleared {
-            self.expected.retain(|(its, key), _| its != space || !range.contains(key));
+            self.expected.retain(|(range_space, key), _| range_space != space || !range.contains(key));
         }
         for (key, value) in &batch.values {
             match value {
@@ -101,25 +103,25 @@ impl Disk {
         rocks.write(batch.into()).unwrap();
     }
 
-    fn ingest(&mut self, rocks: &Rocks, shard: u16, rows: Range<u32>, version: u32) {
+    fn ingest(&mut self, rocks: &RocksEngine, shard: u16, rows: Range<u32>, version: u32) {
         for key in rows.clone().map(|row| key(shard, row)) {
             self.expected.insert((Space::Graph, key.clone()), value(Space::Graph, &key, version));
         }
         rocks.ingest(table(rocks, shard, rows, version)).unwrap();
     }
 
-    fn write_shard(&mut self, rocks: &Rocks, shard: u16, version: u32) {
+    fn write_shard(&mut self, rocks: &RocksEngine, shard: u16, version: u32) {
         let keys = SPACES.into_iter().flat_map(|space| (0..ROWS).map(move |row| (space, key(shard, row))));
         let values = keys.map(|(space, key)| ((space, key.clone()), Some(value(space, &key, version))));
         self.write(rocks, Batch { values: values.collect(), cleared: Vec::new() });
     }
 
-    fn write_all(&mut self, rocks: &Rocks, version: u32) {
+    fn write_all(&mut self, rocks: &RocksEngine, version: u32) {
         (0..SHARDS).for_each(|shard| self.write_shard(rocks, shard, version));
         rocks.sync().unwrap();
     }
 
-    /// The store's files whose names contain this, oldest first.
+    /// Returns the store's files whose names contain `part`, oldest first.
     fn files(&self, part: &str) -> Vec<PathBuf> {
         let paths = fs::read_dir(self.path(STORE)).unwrap().map(|entry| entry.unwrap().path());
         let mut paths: Vec<_> =
@@ -132,7 +134,8 @@ impl Disk {
         self.files(part).pop().unwrap()
     }
 
-    /// The file of that kind which has this version of a row, and where.
+    /// Returns the file that holds this version of a row, among those whose names contain `part`, and the row's
+    /// offset.
     fn find(&self, part: &str, space: Space, key: &[u8], version: u32) -> (PathBuf, u64) {
         let wanted = &value(space, key, version)[40..56];
         let found_in = |path: PathBuf| {
@@ -142,19 +145,19 @@ impl Disk {
         self.files(part).into_iter().find_map(found_in).unwrap()
     }
 
-    /// The contents of every file in the `damaged-*` folders.
+    /// Returns the contents of every file in the `damaged-*` folders.
     fn kept(&self) -> Vec<Vec<u8>> {
         let entries = fs::read_dir(self.folder.path()).unwrap().map(Result::unwrap);
-        let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(DAMAGED));
+        let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(DAMAGED_PREFIX));
         let files = folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap());
         files.map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
     }
 
     /// Checks the contract of `Engine::unreadable` on every row, by gets and by scans.
     #[track_caller]
-    fn assert_right_or_refused(&self, rocks: &Rocks) {
+    fn assert_right_or_refused(&self, rocks: &RocksEngine) {
         let is_listed = |space, key: &RawKey| {
-            rocks.unreadable().iter().any(|(its, range)| *its == space && range.contains(key))
+            rocks.unreadable().iter().any(|(range_space, range)| *range_space == space && range.contains(key))
         };
         for (space, shard) in SPACES.into_iter().flat_map(|space| (0..SHARDS).map(move |it| (space, it))) {
             for key in (0..ROWS).map(|row| key(shard, row)) {
@@ -177,7 +180,7 @@ impl Disk {
     }
 
     #[track_caller]
-    fn assert_intact(&self, rocks: &Rocks) {
+    fn assert_intact(&self, rocks: &RocksEngine) {
         self.assert_right_or_refused(rocks);
         assert_eq!((reported(rocks), rocks.unreadable()), (None, Vec::new()));
     }
@@ -194,11 +197,14 @@ fn scan(view: &dyn Read, space: Space, shard: u16) -> (Vec<(RawKey, Bytes)>, Res
     (rows, outcome)
 }
 
-/// The spaces and shards that have unreadable rows.
-fn affected(rocks: &Rocks) -> Vec<(Space, u16)> {
+/// Returns the spaces and shards that have unreadable rows.
+fn affected(rocks: &RocksEngine) -> Vec<(Space, u16)> {
     let touches = |(space, shard): &(Space, u16)| {
         let keys = keys_of(*shard);
-        rocks.unreadable().iter().any(|(its, it)| its == space && it.start < keys.end && keys.start < it.end)
+        rocks
+            .unreadable()
+            .iter()
+            .any(|(range_space, it)| range_space == space && it.start < keys.end && keys.start < it.end)
     };
     SPACES
         .into_iter()
@@ -207,21 +213,21 @@ fn affected(rocks: &Rocks) -> Vec<(Space, u16)> {
         .collect()
 }
 
-/// The worst damage that the engine has reported by a row.
-fn reported(rocks: &Rocks) -> Option<StoreDamage> {
+/// Returns the worst damage to the whole store that the engine has reported.
+fn reported(rocks: &RocksEngine) -> Option<StoreDamage> {
     [StoreDamage::Salvaged, StoreDamage::RolledBack].into_iter().find(|damage| {
         let (space, key) = damage.row();
         matches!(rocks.get(space, &key), Ok(Some(_)))
     })
 }
 
-fn scrub(rocks: &Rocks) {
+fn scrub(rocks: &RocksEngine) {
     let (_running, stopped) = crossbeam_channel::bounded(0);
     scrub::pass(rocks, &mut scrub::Throttle::new(u64::MAX, stopped)).unwrap();
 }
 
-fn compact(rocks: &Rocks) {
-    rocks.compact(RawKey::new()..[0xff; 32].into());
+fn compact(rocks: &RocksEngine) {
+    rocks.compact(all_store_keys());
 }
 
 fn edit(path: &Path) -> File {

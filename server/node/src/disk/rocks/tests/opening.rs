@@ -1,8 +1,8 @@
-//! What a start makes of torn, damaged and missing logs.
+//! How opening a store handles torn, damaged and missing logs.
 
 use super::*;
-use crate::disk::folder::NEXT_STORE;
-use crate::disk::synced::FILES;
+use crate::disk::data_folder::NEXT_STORE;
+use crate::disk::synced_position::FILES;
 
 /// Version 1 of every row is in tables, and version 2 is synced in the write-ahead log.
 fn disk_with_a_log() -> Disk {
@@ -95,7 +95,7 @@ fn synced_batches_that_have_turned_to_zeros_are_not_taken_for_padding() {
 }
 
 #[test]
-fn unsynced_batches_beyond_a_hole_are_dropped_with_it() {
+fn unsynced_batches_after_a_gap_in_the_log_are_dropped() {
     let mut disk = disk_with_a_log();
     let rocks = disk.open();
     disk.write_all(&rocks, 3);
@@ -146,7 +146,7 @@ fn losing_both_records_of_the_synced_position_is_reported_and_costs_no_row() {
 }
 
 #[test]
-fn a_log_that_only_one_space_still_needs_is_missed_whichever_file_it_is() {
+fn the_loss_of_a_log_that_only_one_space_still_needs_is_noticed() {
     for (missing, is_emptied) in [0, 1].into_iter().flat_map(|file| [(file, false), (file, true)]) {
         let mut disk = Disk::new();
         let rocks = disk.open();
@@ -174,7 +174,7 @@ fn losing_a_log_that_has_no_batches_yet_is_no_loss() {
 }
 
 #[test]
-fn no_other_file_is_needed() {
+fn losing_or_garbling_an_auxiliary_file_loses_no_data() {
     for name in ["store/CURRENT", "store/IDENTITY", "store/LOCK", "OPTIONS", FILES[0], FILES[1]] {
         let disk = disk_with_a_log();
         let path = || if name == "OPTIONS" { disk.newest(name) } else { disk.path(name) };
@@ -187,14 +187,14 @@ fn no_other_file_is_needed() {
 
 #[test]
 fn a_store_without_a_usable_manifest_is_salvaged_whole_and_its_files_are_kept() {
-    let harms: [fn(&Path); 3] = [
+    let faults: [fn(&Path); 3] = [
         |manifest| fs::remove_file(manifest).unwrap(),
         |manifest| flip(manifest, 20, 3),
         |manifest| flip(manifest, length(manifest) - 20, 3),
     ];
-    for harm in harms {
+    for fault in faults {
         let disk = disk_with_a_log();
-        harm(&disk.newest("MANIFEST"));
+        fault(&disk.newest("MANIFEST"));
         let originals = [".sst", ".log"].map(|kind| fs::read(disk.newest(kind)).unwrap());
         for _start in 0..2 {
             let rocks = disk.open();

@@ -1,4 +1,4 @@
-//! Random writes and random damage to random files, judged against a model.
+//! Random writes and random damage to random files, checked against an in-memory model.
 //!
 //! `LIANA_DAMAGE_SEEDS=0..5000` runs more seeds than the default.
 
@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::disk::synced::FILES;
+use crate::disk::synced_position::FILES;
 
 const ROUNDS: usize = 3;
 
@@ -36,12 +36,12 @@ impl Trial {
         batch
     }
 
-    fn ingest(&mut self, rocks: &Rocks) {
+    fn ingest(&mut self, rocks: &RocksEngine) {
         let (shard, first) = (self.random.random_range(0..SHARDS), self.random.random_range(0..ROWS));
         self.disk.ingest(rocks, shard, first..ROWS, self.random.random());
     }
 
-    fn write_and_sync(&mut self, rocks: &Rocks) {
+    fn write_and_sync(&mut self, rocks: &RocksEngine) {
         self.history = vec![self.disk.expected.clone()];
         for _ in 0..self.random.random_range(1..30) {
             if self.ingests && self.random.random_ratio(1, 3) {
@@ -62,7 +62,7 @@ impl Trial {
         rocks.sync().unwrap();
     }
 
-    fn harm(&mut self, files: &[PathBuf]) {
+    fn damage_a_file(&mut self, files: &[PathBuf]) {
         // A compaction may delete a table at any moment, so the file is opened once and for all.
         let Some(path) = files.choose(&mut self.random) else { return };
         let Ok(file) = File::options().read(true).write(true).open(path) else { return };
@@ -70,7 +70,7 @@ impl Trial {
         // The end of a file is where its metadata and its last records are.
         let window = if self.random.random() { size } else { size.min(2000) };
         let offset = size - self.random.random_range(window.min(1)..=window);
-        println!("harm {how} to {} at {offset} of {size}", path.display());
+        println!("damage of kind {how} to {} at {offset} of {size}", path.display());
         match how {
             0 => _ = fs::remove_file(path),
             1 => file.set_len(offset).unwrap(),
@@ -80,17 +80,17 @@ impl Trial {
         }
     }
 
-    /// After a start: the store is right, or says in what way it is not.
-    fn judge(&mut self, rocks: &Rocks) {
+    /// Checks that the store has the right rows, or has reported in what way it does not.
+    fn check_after_start(&mut self, rocks: &RocksEngine) {
         scrub(rocks);
         match reported(rocks) {
             None => {}
             Some(StoreDamage::RolledBack) => {
-                let earlier = self.history.iter().rfind(|rows| holds(rocks, rows));
+                let earlier = self.history.iter().rfind(|rows| has_rows(rocks, rows));
                 self.disk.expected = earlier.expect("it is the state after some batch").clone();
             }
             Some(StoreDamage::Salvaged) => {
-                let cleared = SPACES.map(|space| (space, RawKey::new()..[0xff; 32].into()));
+                let cleared = SPACES.map(|space| (space, all_store_keys()));
                 self.disk.write(rocks, Batch { cleared: cleared.into(), ..Batch::default() });
             }
         }
@@ -106,21 +106,21 @@ impl Trial {
         for _ in 0..ROUNDS {
             self.write_and_sync(&rocks);
             if self.random.random_ratio(1, 3) {
-                self.harm(&self.disk.files(".sst"));
+                self.damage_a_file(&self.disk.files(".sst"));
                 self.disk.assert_right_or_refused(&rocks);
             }
             drop(rocks);
             let mut files = self.disk.files("");
             files.extend(FILES.map(|name| self.disk.path(name)));
-            (0..self.random.random_range(0..4)).for_each(|_| self.harm(&files));
+            (0..self.random.random_range(0..4)).for_each(|_| self.damage_a_file(&files));
             rocks = self.disk.open();
-            self.judge(&rocks);
+            self.check_after_start(&rocks);
         }
     }
 }
 
 /// Whether every readable row is as it is in `rows`.
-fn holds(rocks: &Rocks, rows: &Rows) -> bool {
+fn has_rows(rocks: &RocksEngine, rows: &Rows) -> bool {
     let keys = (0..SHARDS).flat_map(|shard| (0..ROWS).map(move |row| key(shard, row)));
     keys.flat_map(|key| SPACES.map(|space| (space, key.clone())))
         .all(|row| rocks.get(row.0, &row.1).map_or(true, |found| found.as_ref() == rows.get(&row)))

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::*;
-use crate::disk::synced::FILES;
+use crate::disk::synced_position::FILES;
 
 const SHARD: u16 = 3;
 
@@ -16,7 +16,7 @@ fn damage_a_block(disk: &Disk, space: Space) -> PathBuf {
 
 /// Writes, syncs and compactions work, and a restart changes nothing. Clearing the shards ends the refusals.
 #[track_caller]
-fn assert_recovers(disk: &mut Disk, rocks: Arc<Rocks>) {
+fn assert_recovers(disk: &mut Disk, rocks: Arc<RocksEngine>) {
     let unreadable = rocks.unreadable();
     disk.assert_right_or_refused(&rocks);
     disk.write_shard(&rocks, 0, 3);
@@ -39,7 +39,7 @@ fn assert_recovers(disk: &mut Disk, rocks: Arc<Rocks>) {
 
 #[test]
 fn a_bad_block_costs_only_its_own_rows_whoever_finds_it() {
-    let finders: [fn(&Rocks, Space); 5] = [
+    let finders: [fn(&RocksEngine, Space); 5] = [
         |rocks, space| assert!(rocks.get(space, &key(SHARD, 200)).is_err()),
         |rocks, space| assert!(scan(rocks, space, SHARD).1.is_err()),
         |rocks, space| assert!(rocks.snapshot().get_many(space, &[key(0, 0), key(SHARD, 200)]).is_err()),
@@ -79,19 +79,19 @@ fn a_scan_that_meets_the_first_block_of_a_table_from_outside_its_range_goes_on()
 
 #[test]
 fn a_table_that_is_missing_truncated_or_has_a_bad_footer_costs_its_range_of_keys() {
-    let harms: [fn(&Path); 3] = [
+    let faults: [fn(&Path); 3] = [
         |table| fs::remove_file(table).unwrap(),
         |table| edit(table).set_len(length(table) / 2).unwrap(),
         |table| flip(table, length(table) - 3, 0),
     ];
-    for (space, harm) in SPACES.into_iter().flat_map(|space| harms.map(|harm| (space, harm))) {
+    for (space, fault) in SPACES.into_iter().flat_map(|space| faults.map(|fault| (space, fault))) {
         for is_running in [false, true] {
             let mut disk = Disk::with_two_versions();
             let rocks = disk.open();
             disk.write_shard(&rocks, SHARD, 3);
             rocks.flush();
             let running = is_running.then_some(rocks);
-            harm(&disk.find(".sst", space, &key(SHARD, 0), 3).0);
+            fault(&disk.find(".sst", space, &key(SHARD, 0), 3).0);
             let rocks = running.unwrap_or_else(|| disk.open());
             scrub(&rocks);
             assert_eq!(affected(&rocks), [(space, SHARD)]);
@@ -208,7 +208,7 @@ fn losing_the_list_of_unreadable_ranges_makes_every_row_suspect() {
 }
 
 /// A worker that opens after the repair must still learn of the rollback. The bad block holds keys on both sides of the
-/// report's, as a shape and the list of unreadable ranges are.
+/// report's, as a config and the list of unreadable ranges are.
 #[test]
 fn a_repair_of_a_running_store_neither_hides_a_report_nor_brings_a_deleted_one_back() {
     for (is_deleted, read_only) in [(false, false), (false, true), (true, false)] {

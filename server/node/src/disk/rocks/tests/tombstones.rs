@@ -1,3 +1,5 @@
+//! Scans across ranges of deleted rows.
+
 use super::*;
 
 #[test]

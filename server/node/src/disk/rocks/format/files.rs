@@ -1,4 +1,4 @@
-//! The files in a RocksDB folder, by kind and number.
+//! The names of the files in a RocksDB folder, and a listing of them by kind.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -19,23 +19,23 @@ pub fn manifest_name(number: u64) -> String {
     format!("MANIFEST-{number:06}")
 }
 
-/// The contents of the CURRENT file that names this MANIFEST.
+/// Returns the contents of a CURRENT file that names this MANIFEST.
 pub fn current(manifest: u64) -> String {
     manifest_name(manifest) + "\n"
 }
 
-/// Each map gives a file's length by its number.
+/// The files of a store. Each map goes from a file's number to its length in bytes.
 #[derive(Default)]
-pub struct Files {
+pub struct StoreFiles {
     pub tables: BTreeMap<u64, u64>,
     pub wals: BTreeMap<u64, u64>,
     pub manifests: BTreeMap<u64, u64>,
 }
 
-impl Files {
-    /// A missing folder has no files.
-    pub fn list(folder: &Path) -> io::Result<Files> {
-        let mut files = Files::default();
+impl StoreFiles {
+    /// Lists a folder. A folder that does not exist counts as empty.
+    pub fn list(folder: &Path) -> io::Result<StoreFiles> {
+        let mut files = StoreFiles::default();
         let Some(entries) = if_present(fs::read_dir(folder))? else { return Ok(files) };
         for entry in entries {
             let entry = entry?;
@@ -61,6 +61,7 @@ impl Files {
     }
 }
 
+/// Turns the error for a missing file into `None`.
 pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

@@ -1,4 +1,4 @@
-//! RocksDB's options. `journal/store-reads.md` has the measurements behind those for gets.
+//! RocksDB's options. `journal/store-reads.md` has the measurements behind the options that affect gets.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -10,81 +10,86 @@ use rocksdb::{
 
 use crate::memory::StoreBudget;
 
-/// An entry that is truncated while it is still in the log's write buffer never reaches a table.
-const LARGEST_LOG_BUFFER: usize = 32 << 20;
+/// The limit on the memtable of the Raft logs. An entry that is truncated while it is still there never reaches a
+/// table.
+const MAX_LOG_WRITE_BUFFER: usize = 32 << 20;
 
-/// How many new tables of the graph wait at level 0 for a compaction. Each compaction of them rewrites the whole next
-/// level, however few they are, but a get checks the filter of each. So they pile up only while they keep coming.
-pub const USUAL_NEW_TABLES: u64 = 8;
-pub const NEW_TABLES_IN_A_BURST: u64 = 24;
+/// How many of the graph's tables collect at level 0 before they are compacted. Each such compaction rewrites the
+/// whole next level, so more tables make writes cheaper. But a get checks the filter of each, so the higher trigger
+/// applies only during a burst of writes.
+pub const LEVEL_0_TRIGGER: u64 = 8;
+pub const LEVEL_0_TRIGGER_IN_BURST: u64 = 24;
 
-/// What every instance of one store shares.
-pub struct Memory {
+/// The memory budget and the block cache, which all instances of one store share.
+pub struct StoreMemory {
     pub budget: StoreBudget,
     cache: Cache,
-    /// How much of `budget.borrowable` the block cache has now.
+    /// How much of `budget.borrowable` the block cache is using now.
     borrowed: AtomicUsize,
 }
 
-impl Memory {
-    pub fn new(budget: StoreBudget) -> Memory {
+impl StoreMemory {
+    pub fn new(budget: StoreBudget) -> StoreMemory {
         // The capacity that the cache is made with limits how many entries it can ever hold.
         let mut cache = Cache::new_hyper_clock_cache(budget.blocks + budget.borrowable, 0);
         cache.set_capacity(budget.blocks);
-        Memory { budget, cache, borrowed: AtomicUsize::new(0) }
+        StoreMemory { budget, cache, borrowed: AtomicUsize::new(0) }
     }
 
     pub fn borrowed(&self) -> usize {
         self.borrowed.load(Relaxed)
     }
 
-    /// Sizes the block cache so that the indexes and filters of such a graph leave a quarter of it free, if the budget
-    /// allows that. Returns how new tables should keep them.
-    pub fn make_room_for_indexes(&self, keys: u64, file_bytes: u64) -> Indexes {
+    /// Resizes the block cache so that the indexes and filters of a graph of this size leave a quarter of it free, if
+    /// the budget allows that. Returns the layout that new tables should use.
+    pub fn resize_for_indexes(&self, keys: u64, file_bytes: u64) -> IndexLayout {
         // A filter has ten bits for each key, and an index up to about 14 bytes for each block.
         let indexes = (keys / 4 * 5 + file_bytes / 150) as usize;
-        let lacking = (indexes / 3 * 4).saturating_sub(self.budget.blocks);
-        let borrowed = lacking.min(self.budget.borrowable);
+        let shortfall = (indexes / 3 * 4).saturating_sub(self.budget.blocks);
+        let borrowed = shortfall.min(self.budget.borrowable);
         self.borrowed.store(borrowed, Relaxed);
         self.cache.clone().set_capacity(self.budget.blocks + borrowed);
-        if borrowed == lacking { Indexes::Whole } else { Indexes::InPieces }
+        if borrowed == shortfall { IndexLayout::Unpartitioned } else { IndexLayout::Partitioned }
     }
 }
 
-/// How a new file of the graph keeps its index and its filter. Both live in the block cache, so that they
+/// How a new table of the graph stores its index and its Bloom filter. Both are kept in the block cache, so that they
 /// count against the node's memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Indexes {
-    /// They stay there for as long as the file lasts, and a get goes straight to them.
-    Whole,
-    /// In pieces small enough to evict, each of which a get must first look up.
-    InPieces,
+pub enum IndexLayout {
+    /// Each is one block, which is pinned in the cache for as long as the table exists. Gets are fastest this way.
+    Unpartitioned,
+    /// Each is split into partitions that can be evicted. A get must first look up the partition that it needs.
+    Partitioned,
 }
 
-impl Indexes {
-    /// To change a store that is open.
+impl IndexLayout {
+    /// Returns the name and the value of the option that selects this layout in an open database.
     pub fn option(self) -> (&'static str, &'static str) {
         let value = match self {
-            Indexes::Whole => "{index_type=kBinarySearch;partition_filters=false}",
-            Indexes::InPieces => "{index_type=kTwoLevelIndexSearch;partition_filters=true}",
+            IndexLayout::Unpartitioned => "{index_type=kBinarySearch;partition_filters=false}",
+            IndexLayout::Partitioned => "{index_type=kTwoLevelIndexSearch;partition_filters=true}",
         };
         ("block_based_table_factory", value)
     }
 }
 
+/// Returns the options for the whole database.
 pub fn database() -> Result<Options, rocksdb::Error> {
-    // The first option makes each write-ahead log name its predecessor. The second is off because a patched
-    // table has fewer rows than its properties say.
+    // `track_and_verify_wals` makes each write-ahead log name its predecessor. `compaction_verify_record_count` is
+    // off because a patched table has fewer rows than its properties say.
     let mut options = Options::default()
         .get_options_from_string("track_and_verify_wals=true;compaction_verify_record_count=false")?;
     // The inspection has removed any torn end, so whatever RocksDB still objects to must not be skipped.
     options.set_wal_recovery_mode(DBRecoveryMode::AbsoluteConsistency);
     options.set_max_total_wal_size(256 << 20);
-    // Otherwise a whole new table would reach the disk at once, in front of the misses' reads and the log's syncs.
+    // Without this, a whole new table would reach the disk at once, and delay the reads of misses and the log's
+    // syncs.
     options.set_bytes_per_sync(1 << 20);
-    // A quarter of these are for flushes. With only one, the log's would wait behind the graph's, and stop all writes.
+    // RocksDB uses a quarter of these for flushes. With a single flush thread, a flush of the Raft logs would wait
+    // behind a flush of the graph, and that would stop all writes.
     options.set_max_background_jobs(8);
-    // Compaction can wait for an idle core, and a miss cannot.
+    // Compactions run at a low CPU priority, because they can wait for an idle core and a miss cannot.
     let mut env = liana_table_io::environment()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
@@ -94,9 +99,11 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     Ok(options)
 }
 
-/// It starts with [`Indexes::InPieces`], which suits any size.
-pub fn family(space: Space, memory: &Memory) -> Options {
-    let (mut options, mut table) = (with_hints(space), BlockBasedOptions::default());
+/// Returns the options for one space. Its tables start as [`IndexLayout::Partitioned`], which suits a graph of any
+/// size.
+pub fn family(space: Space, memory: &StoreMemory) -> Options {
+    let mut options = with_insert_hints(space);
+    let mut table = BlockBasedOptions::default();
     table.set_block_cache(&memory.cache);
     table.set_cache_index_and_filter_blocks(true);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
@@ -118,19 +125,19 @@ pub fn family(space: Space, memory: &Memory) -> Options {
             options.set_write_buffer_size(rand::random_range(largest / 8 * 7..=largest));
             options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::Lz4);
-            options.set_level_zero_file_num_compaction_trigger(USUAL_NEW_TABLES as i32);
+            options.set_level_zero_file_num_compaction_trigger(LEVEL_0_TRIGGER as i32);
             options.set_level_zero_slowdown_writes_trigger(48);
             options.set_level_zero_stop_writes_trigger(64);
             // Level 0 is also compacted when it reaches this size.
-            options.set_max_bytes_for_level_base(NEW_TABLES_IN_A_BURST * largest as u64);
+            options.set_max_bytes_for_level_base(LEVEL_0_TRIGGER_IN_BURST * largest as u64);
             // A file that is three quarters tombstones comes from a purge. Ordinary traffic stays far below that.
             options.add_compact_on_deletion_collector_factory(0, 0, 0.75);
         }
         Space::Log => {
-            options.set_write_buffer_size(memory.budget.write_buffer.min(LARGEST_LOG_BUFFER));
+            options.set_write_buffer_size(memory.budget.write_buffer.min(MAX_LOG_WRITE_BUFFER));
             options.set_max_write_buffer_number(3);
             options.set_compression_type(DBCompressionType::None);
-            // It is seldom read, so many files cost little, while a stalled write would hold up fills too.
+            // The Raft logs are seldom read, so many tables cost little, whereas a write stall would delay fills too.
             options.set_compaction_style(DBCompactionStyle::Universal);
             options.set_level_zero_file_num_compaction_trigger(32);
             options.set_level_zero_slowdown_writes_trigger(256);
@@ -141,9 +148,10 @@ pub fn family(space: Space, memory: &Memory) -> Options {
     options
 }
 
-/// The memtable remembers where each table of each shard was last written. Half of all keys go just there: the next
-/// entry of a log, the next inverse write, or a shard's progress once more.
-fn with_hints(space: Space) -> Options {
+/// Returns options under which the memtable remembers the last insertion for each key prefix. That skips the search
+/// for half of all keys, which go right there: the next entry of a Raft log, the next row of an outbox, or a shard's
+/// progress.
+fn with_insert_hints(space: Space) -> Options {
     let hints =
         format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", space.table_prefix());
     Options::default().get_options_from_string(hints).expect("RocksDB knows the option")
@@ -157,13 +165,13 @@ mod tests {
     #[test]
     fn growing_indexes_borrow_from_the_cache_of_items_before_they_are_split() {
         let budget = LeaderBudget::new(1 << 30, usize::MAX);
-        let memory = Memory::new(budget.store);
-        let fit = |gib: u64| (memory.make_room_for_indexes(gib * 3_000_000, gib << 30), memory.borrowed());
+        let memory = StoreMemory::new(budget.store);
+        let fit = |gib: u64| (memory.resize_for_indexes(gib * 3_000_000, gib << 30), memory.borrowed());
 
-        assert_eq!(fit(5), (Indexes::Whole, 0));
-        assert!(matches!(fit(30), (Indexes::Whole, borrowed) if borrowed > 0));
-        assert_eq!(fit(100), (Indexes::InPieces, budget.store.borrowable));
+        assert_eq!(fit(5), (IndexLayout::Unpartitioned, 0));
+        assert!(matches!(fit(30), (IndexLayout::Unpartitioned, borrowed) if borrowed > 0));
+        assert_eq!(fit(100), (IndexLayout::Partitioned, budget.store.borrowable));
         assert!(budget.store.borrowable < budget.items);
-        assert_eq!(fit(5), (Indexes::Whole, 0));
+        assert_eq!(fit(5), (IndexLayout::Unpartitioned, 0));
     }
 }

@@ -1,9 +1,14 @@
 //! Finds how much of the write-ahead log can be replayed without skipping a batch.
 //!
-//! The log is a chain of files. Each batch has the sequence number that follows the batch before it, or the tables that
-//! were [ingested](super::ingest) after that batch. Each file names its predecessor, unless it was the first after a
-//! start. The chain ends at the first break. A file that was open at a crash may end in padding, which is no break: the
-//! next file says how long this one should be.
+//! The log is a chain of files, which is held together in two ways:
+//!
+//! - Each batch starts at the sequence number after the previous batch, or after the tables that were
+//!   [ingested](crate::disk::rocks::ingest) since that batch.
+//! - Each file gives the number and the length of the previous file, unless it is the first since RocksDB opened.
+//!
+//! The chain ends at the first break, and whatever follows the break is not replayed. A file that was open at a crash
+//! may end in zeros, which are padding. Padding is not a break, because the next file says how long this file should
+//! be.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,24 +16,29 @@ use std::path::Path;
 
 use super::files::wal_name;
 use super::manifest::Manifest;
-use super::records::{BLOCK, Reader, Record};
+use super::records::{BLOCK_BYTES, Record, RecordReader};
 
+/// The unbroken start of the write-ahead log.
 #[derive(Default)]
 pub struct WalChain {
     /// The number of each file in the chain, and how many of its bytes belong to the chain.
     pub files: Vec<(u64, u64)>,
     /// The sequence number of the last write in the chain.
     pub last_sequence: Option<u64>,
-    /// Whether the chain takes in every byte of every file that is still needed, but for the last file's padding.
-    /// RocksDB skips that if it ends with a block, but would take any other padding for damage.
+    /// Whether RocksDB can replay the files as they are: the chain includes every byte of every file that is still
+    /// needed. The only exception is padding in the last file that ends on a block boundary, which RocksDB skips. It
+    /// would take any other padding for damage.
     pub is_whole: bool,
 }
 
 impl WalChain {
+    /// Reads the files that the MANIFEST still needs, up to the first break. `wals` gives each file's length.
     pub fn follow(store: &Path, wals: &BTreeMap<u64, u64>, manifest: &Manifest) -> io::Result<WalChain> {
-        let (mut chain, mut needs_trimming) = (WalChain::default(), false);
+        let mut chain = WalChain::default();
+        let mut needs_trimming = false;
         for (&number, &file_length) in wals.range(manifest.partly_flushed_logs().start..) {
-            let (mut reader, mut length) = (Reader::open(&store.join(wal_name(number)))?, 0);
+            let mut reader = RecordReader::open(&store.join(wal_name(number)))?;
+            let mut length = 0;
             while reader.read()?.is_some_and(|record| chain.extend(&record, manifest)) {
                 length = reader.position();
             }
@@ -37,35 +47,38 @@ impl WalChain {
                 if !reader.is_padded_from(length)? {
                     return Ok(chain);
                 }
-                needs_trimming |=
-                    wals.keys().next_back() != Some(&number) || !file_length.is_multiple_of(BLOCK as u64);
+                let is_last_file = wals.keys().next_back() == Some(&number);
+                if !is_last_file || !file_length.is_multiple_of(BLOCK_BYTES as u64) {
+                    needs_trimming = true;
+                }
             }
         }
         Ok(WalChain { is_whole: !needs_trimming && chain.missing_end(manifest).is_none(), ..chain })
     }
 
-    /// The newest file that the MANIFEST knows of, if the chain does not reach it. RocksDB needs at least an empty
-    /// file there: it refuses a store with no log, and numbers what it has replayed by the last file it finds.
+    /// Returns the number of the newest log that the MANIFEST knows of, if the chain does not reach that log. RocksDB
+    /// needs at least an empty file there: it refuses a store that has no log, and it records how far it has replayed
+    /// by the last file that it finds.
     pub fn missing_end(&self, manifest: &Manifest) -> Option<u64> {
         let newest = manifest.partly_flushed_logs().end;
         self.files.last().is_none_or(|(number, _)| *number < newest).then_some(newest)
     }
 
-    /// Whether replaying the chain brings both spaces to the same batch. They are flushed separately, so one of
-    /// them may have tables that are newer than the end of a broken chain.
-    pub fn aligns_spaces(&self, manifest: &Manifest) -> bool {
+    /// Returns whether replaying the chain leaves both spaces at the same batch. The spaces are flushed separately,
+    /// so one of them may have tables that are newer than the end of a broken chain.
+    pub fn brings_spaces_to_same_batch(&self, manifest: &Manifest) -> bool {
         let needed = manifest.partly_flushed_logs();
         let starts_in_time = self.files.first().is_some_and(|(number, _)| needed.contains(number));
         let ends_in_time = self.reaches_tables(manifest);
         needed.is_empty() || manifest.last_sequence == 0 || (starts_in_time && ends_in_time)
     }
 
-    /// Whether no write is missing between the end of the chain and the newest table.
+    /// Returns whether no write is missing between the end of the chain and the newest table.
     pub fn reaches_tables(&self, manifest: &Manifest) -> bool {
         manifest.skip_ingested(self.last_sequence.unwrap_or(0)) >= manifest.last_sequence
     }
 
-    /// Returns whether the record continues the chain.
+    /// Adds a record to the chain. Returns false, and changes nothing, if the record does not continue the chain.
     fn extend(&mut self, record: &Record, manifest: &Manifest) -> bool {
         match record {
             Record::Predecessor { number, length } => match self.files.last() {
@@ -73,7 +86,7 @@ impl WalChain {
                 None => *number < manifest.partly_flushed_logs().start,
             },
             Record::Data(batch) => {
-                let Some((first, count)) = header(batch) else { return false };
+                let Some((first, count)) = parse_batch_header(batch) else { return false };
                 let follows = match self.last_sequence {
                     Some(last) => first == manifest.skip_ingested(last) + 1,
                     None => first <= manifest.last_sequence + 1,
@@ -87,8 +100,8 @@ impl WalChain {
     }
 }
 
-/// The sequence number of a batch's first write, and how many writes it has.
-fn header(batch: &[u8]) -> Option<(u64, u64)> {
+/// Returns the sequence number of a batch's first write, and the number of its writes.
+fn parse_batch_header(batch: &[u8]) -> Option<(u64, u64)> {
     let (sequence, rest) = batch.split_first_chunk()?;
     Some((u64::from_le_bytes(*sequence), u32::from_le_bytes(*rest.first_chunk()?).into()))
 }

@@ -1,0 +1,200 @@
+//! A node's data folder: checks that the folder belongs to this node, and locks out other processes.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use liana_model::NodeId;
+use liana_model::cluster::{Role, Topology};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::identity::{self, Identity};
+use super::scratch::ScratchFolder;
+use super::synced_position::{self, SyncedPosition};
+
+pub(super) const STORE: &str = "store";
+/// The name of a repaired store, for the moment before it replaces the original.
+pub(super) const NEXT_STORE: &str = "store.next";
+/// The prefix of the folders in which a repair keeps the damaged originals of the files that it has replaced.
+pub(super) const DAMAGED_PREFIX: &str = "damaged-";
+/// The saved cluster config. The file's name is part of the disk format.
+const CONFIG: &str = "shape.toml";
+const NEW_CONFIG: &str = "shape.tmp";
+/// A marker that a standalone server writes in an empty folder, and removes once its first history is synced.
+const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
+const WRITE_PROBE: &str = "probe.tmp";
+/// A new ext4 volume has this folder, and still counts as empty.
+const LOST_AND_FOUND: &str = "lost+found";
+/// A disk that has failed is tried again once it has this much free space, which is enough to flush the write
+/// buffers.
+const MIN_FREE_BYTES_TO_RESUME: u64 = 128 << 20;
+
+/// A data folder that this process has locked. Dropping the value releases the lock.
+pub struct DataFolder {
+    path: PathBuf,
+    /// The open folder, which holds the lock and is synced after a file has been created or deleted.
+    directory: File,
+}
+
+impl DataFolder {
+    /// Returns the id of the cluster that owns the folder, if the folder has a valid identity.
+    pub fn cluster_id(path: &Path) -> Option<String> {
+        Identity::read(path).map(|identity| identity.cluster)
+    }
+
+    /// Fails unless the node may use the folder. Changes nothing.
+    pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
+        Identity::check_format(path)?;
+        match Identity::read(path) {
+            Some(found) => found.check_matches(&Identity::new(topology, me), path),
+            None => check_has_no_foreign_files(path),
+        }
+    }
+
+    /// Creates the folder if necessary, locks it, and records that it belongs to the node `me`. If the node
+    /// `bootstraps_itself` and the folder is empty, this also marks the folder as [awaiting a
+    /// bootstrap](Self::awaits_bootstrap).
+    pub fn claim(
+        path: &Path,
+        topology: &Topology,
+        me: NodeId,
+        bootstraps_itself: bool,
+    ) -> Result<DataFolder> {
+        let cannot_use = || format!("cannot use the data folder {}", path.display());
+        DataFolder::check(path, topology, me)?;
+        let directory = fs::create_dir_all(path).and_then(|()| File::open(path)).with_context(cannot_use)?;
+        match directory.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("{} is in use by another running node", path.display()),
+            other => other.with_context(cannot_use)?,
+        }
+        let folder = DataFolder { path: path.into(), directory };
+        if bootstraps_itself && folder.is_empty().with_context(cannot_use)? {
+            folder.write_durably(BOOTSTRAP_PENDING, &[]).with_context(cannot_use)?;
+        }
+        if topology.node(me).role == Role::Leader {
+            folder.mark_if_new().with_context(cannot_use)?;
+        }
+        folder.write_identity(&Identity::new(topology, me)).with_context(cannot_use)?;
+        Ok(folder)
+    }
+
+    pub fn awaits_bootstrap(&self) -> bool {
+        self.path.join(BOOTSTRAP_PENDING).exists()
+    }
+
+    pub fn finish_bootstrap(&self) -> Result<()> {
+        fs::remove_file(self.path.join(BOOTSTRAP_PENDING))?;
+        Ok(self.directory.sync_all()?)
+    }
+
+    /// Returns the paths of the folders that keep the originals of damaged files.
+    pub fn damaged_folders(&self) -> Vec<String> {
+        let names =
+            self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
+        names.map(|name| self.path.join(name).display().to_string()).collect()
+    }
+
+    fn is_empty(&self) -> std::io::Result<bool> {
+        Ok(self.names()?.iter().all(|name| name == LOST_AND_FOUND))
+    }
+
+    fn names(&self) -> std::io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// Returns the file with the newest cluster config that the node knows, unless that file is missing or damaged.
+    /// The catalog has the config too, so the node loses nothing by starting from its cluster file instead.
+    pub fn saved_config_file(path: &Path) -> Option<PathBuf> {
+        let file = path.join(CONFIG);
+        let text = fs::read_to_string(&file).ok()?;
+        let (_checksum_line, config) = text.split_once('\n')?;
+        if with_checksum(config) == text { Some(file) } else { None }
+    }
+
+    /// Replaces the saved config atomically.
+    pub fn save_config(&self, config: &Topology) -> Result<()> {
+        self.write_durably(NEW_CONFIG, with_checksum(&toml::to_string(config.spec())?).as_bytes())?;
+        Ok(fs::rename(self.path.join(NEW_CONFIG), self.path.join(CONFIG))?)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Records that a folder which has never been used has no store yet. Only such a folder is given an empty store
+    /// without complaint. In any other folder, a missing store means that data has been lost.
+    fn mark_if_new(&self) -> std::io::Result<()> {
+        let has = |name: &str| self.path.join(name).exists();
+        let was_used = identity::FILES.into_iter().chain([STORE, NEXT_STORE, CONFIG]).any(has);
+        if !was_used && SyncedPosition::read(&self.path)? == SyncedPosition::Unknown {
+            SyncedPosition::NoStore.reset(&self.path)?;
+        }
+        Ok(())
+    }
+
+    fn write_identity(&self, identity: &Identity) -> Result<()> {
+        if Identity::read(&self.path).is_none() && self.path.join(STORE).exists() {
+            tracing::warn!("no file says whose this data folder is; taking it to be {}'s", identity.node);
+        }
+        for name in identity::FILES {
+            if Identity::read_file(&self.path.join(name)).as_ref() != Some(identity) {
+                let written = self.write_durably(name, toml::to_string(identity)?.as_bytes());
+                // While one file is intact, a full disk must not keep the node from serving reads.
+                if Identity::read(&self.path).is_none() {
+                    written?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Tests whether a disk that had failed now has free space, and can write and sync a small file.
+    pub fn accepts_writes(&self) -> bool {
+        let has_space = rustix::fs::fstatvfs(&self.directory)
+            .is_ok_and(|disk| disk.f_bavail * disk.f_frsize >= MIN_FREE_BYTES_TO_RESUME);
+        let is_written = has_space && self.write_durably(WRITE_PROBE, &[0; 4096]).is_ok();
+        let is_removed = fs::remove_file(self.path.join(WRITE_PROBE)).is_ok();
+        is_written && is_removed
+    }
+
+    /// Returns the default limit on the Raft logs: a tenth of the disk, or a quarter of its free space if that is
+    /// less. The margin is needed because the logs can take three times their size until RocksDB has compacted them.
+    pub fn default_raft_log_bytes(&self) -> std::io::Result<usize> {
+        let disk = rustix::fs::fstatvfs(&self.directory)?;
+        Ok(((disk.f_blocks / 10).min(disk.f_bavail / 4) * disk.f_frsize) as usize)
+    }
+
+    fn write_durably(&self, name: &str, bytes: &[u8]) -> std::io::Result<()> {
+        let mut file = File::create(self.path.join(name))?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        self.directory.sync_all()?;
+        // The folder itself may be new.
+        File::open(self.path.join(".."))?.sync_all()
+    }
+}
+
+/// Puts a comment with the text's checksum on the first line.
+fn with_checksum(toml: &str) -> String {
+    format!("# checksum {:016x}\n{toml}", xxh3_64(toml.as_bytes()))
+}
+
+/// Checks a folder that has no valid identity. It must be new, or be a node's folder whose identity has been damaged.
+fn check_has_no_foreign_files(path: &Path) -> Result<()> {
+    let shown = path.display();
+    let entries = match fs::read_dir(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries.with_context(|| format!("cannot use the data folder {shown}"))?,
+    };
+    for entry in entries {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let files = [STORE, NEXT_STORE, CONFIG, NEW_CONFIG, BOOTSTRAP_PENDING, WRITE_PROBE, LOST_AND_FOUND];
+        let ours =
+            files.iter().chain(&identity::FILES).chain(&synced_position::FILES).any(|ours| *ours == name)
+                || name.starts_with(DAMAGED_PREFIX)
+                || ScratchFolder::is_name(&name);
+        ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
+    }
+    Ok(())
+}

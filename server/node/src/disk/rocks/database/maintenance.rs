@@ -1,0 +1,78 @@
+//! The periodic adjustments of an open database to its size and its load, and the metrics that are read from it.
+
+use liana_store::engine::{Result, Space};
+use rocksdb::Options;
+use rocksdb::properties::{
+    ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
+};
+
+use super::instance::{Instance, SPACES};
+use super::tuning::{self, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
+use crate::disk::rocks::errors::classify;
+use crate::metrics::DiskMetrics;
+
+const WRITE_STALLS: &str = "rocksdb.cf-write-stall-stats";
+
+impl Instance {
+    pub fn tables_at_level_0(&self) -> u64 {
+        self.property(Space::Graph, &num_files_at_level(0))
+    }
+
+    /// Returns the options for a table of the graph that is written outside the database, in order to be ingested.
+    pub fn options_for_new_table(&self, memory: &StoreMemory) -> Result<Options> {
+        let (name, value) = self.index_layout.lock().expect("a panic ends the process").option();
+        let mut options = tuning::family(Space::Graph, memory);
+        // Without this, the whole file would reach the disk in one sync, and the log's syncs would wait behind it.
+        options.set_bytes_per_sync(1 << 20);
+        options.get_options_from_string(format!("{name}={value}")).map_err(classify)
+    }
+
+    /// Compacts in larger steps during a burst of writes, such as a bulk load. There is a burst if the number of tables at
+    /// level 0 has changed since the last call.
+    pub fn pace_compaction(&self) {
+        let tables = self.tables_at_level_0();
+        let mut level_0 = self.level_0.lock().expect("a panic ends the process");
+        let trigger = if tables == level_0.tables { LEVEL_0_TRIGGER } else { LEVEL_0_TRIGGER_IN_BURST };
+        level_0.tables = tables;
+        let option = ("level0_file_num_compaction_trigger", &*trigger.to_string());
+        if level_0.trigger != trigger && self.db.set_options_cf(self.family(Space::Graph), &[option]).is_ok()
+        {
+            level_0.trigger = trigger;
+        }
+    }
+
+    /// Adapts three things to the size of the graph: the size of the block cache, the index layout of new tables, and
+    /// whether reads use the page cache.
+    pub fn fit_to_memory(&self, memory: &StoreMemory) {
+        let keys = self.property(Space::Graph, ESTIMATE_NUM_KEYS);
+        let bytes = self.property(Space::Graph, LIVE_SST_FILES_SIZE);
+        // A page cache that holds only a small part of the store saves few reads, and makes all other reads cost more.
+        liana_table_io::bypass_page_cache(bytes > memory.budget.page_cache as u64);
+        let wanted = memory.resize_for_indexes(keys, bytes);
+        let mut layout = self.index_layout.lock().expect("a panic ends the process");
+        if *layout != wanted && self.db.set_options_cf(self.family(Space::Graph), &[wanted.option()]).is_ok()
+        {
+            *layout = wanted;
+        }
+    }
+
+    pub fn report(&self, metrics: &DiskMetrics) {
+        let texts = SPACES.map(|space| self.db.property_value_cf(self.family(space), WRITE_STALLS));
+        let stalls: u64 = texts.into_iter().flatten().flatten().map(|text| count_stalls(&text)).sum();
+        let already_reported = self.reported_stalls.swap(stalls, std::sync::atomic::Ordering::Relaxed);
+        metrics.write_stalls.inc_by(stalls.saturating_sub(already_reported));
+        let total = |property| SPACES.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
+        metrics.table_bytes.set(total(LIVE_SST_FILES_SIZE));
+        metrics.compaction_backlog.set(total(ESTIMATE_PENDING_COMPACTION_BYTES));
+    }
+
+    fn property(&self, space: Space, name: &PropName) -> u64 {
+        self.db.property_int_value_cf(self.family(space), name).ok().flatten().unwrap_or(0)
+    }
+}
+
+/// Parses RocksDB's counts of write stalls by cause, which end like this: `total-delays: 1, total-stops: 2`.
+fn count_stalls(text: &str) -> u64 {
+    let totals = text.split(", ").filter(|field| field.starts_with("total-"));
+    totals.filter_map(|field| field.split_once(": ")?.1.trim().parse::<u64>().ok()).sum()
+}

@@ -11,7 +11,7 @@
 //!   scratch-RANDOM/                     work in progress, deleted at the next start     scratch
 //! ```
 //!
-//! A follower has only the identity and the cluster config. A leader's workers never wait for the disk themselves:
+//! A follower has only the identity and the cluster config. A leader's workers must not wait for the disk:
 //! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
 mod data_folder;

@@ -1,25 +1,26 @@
-//! Divides a worker's time between its inputs and a backlog of log entries.
+//! Divides a worker's time between its inputs and a backlog of committed entries that have yet to be applied.
 //!
-//! One flush applies only a little of the log, so that misses need not wait. A flood of misses would then starve the
-//! log, so a worker goes on flushing for a time in proportion to what the turn's inputs took.
+//! One flush applies only a small part of the backlog, so that cache misses need not wait for all of it. A flood of
+//! misses could then starve the writes. So a worker keeps flushing for a time that is proportional to the time that
+//! it has just spent on inputs.
 
 use std::time::{Duration, Instant};
 
 use liana_store::engine::Result;
 
-/// A backlog gets this many times as long as the rest of the turn took, up to a limit.
-const SHARE: u32 = 3;
-const LONGEST: Duration = Duration::from_millis(100);
+/// The backlog gets this many times as long as the iteration's inputs took, up to [`MAX_BACKLOG_TIME`].
+const BACKLOG_TIME_FACTOR: u32 = 3;
+const MAX_BACKLOG_TIME: Duration = Duration::from_millis(100);
 
-/// Flushes at least once, and then for as long as the backlog lasts and its share of the turn allows. `flush` returns
+/// Flushes at least once, and then until the backlog is empty or has had its share of the iteration. `flush` returns
 /// whether another flush could apply more.
 pub fn flush_within_share(
-    turn_began: Instant,
+    iteration_began: Instant,
     clock: impl Fn() -> Instant,
     mut flush: impl FnMut() -> Result<bool>,
 ) -> Result<()> {
     let now = clock();
-    let until = now + ((now - turn_began) * SHARE).min(LONGEST);
+    let until = now + ((now - iteration_began) * BACKLOG_TIME_FACTOR).min(MAX_BACKLOG_TIME);
     while flush()? && clock() < until {}
     Ok(())
 }
@@ -30,10 +31,12 @@ mod tests {
 
     use super::*;
 
-    /// How many flushes of a millisecond each follow inputs that took `inputs_ms`, if the backlog needs `needed`.
+    /// Returns how many flushes of one millisecond follow inputs that took `inputs_ms`, if the backlog needs
+    /// `needed`.
     fn flushes(inputs_ms: u64, needed: u32) -> u32 {
         let began = Instant::now();
-        let (now, mut done) = (Cell::new(began + Duration::from_millis(inputs_ms)), 0);
+        let now = Cell::new(began + Duration::from_millis(inputs_ms));
+        let mut done = 0;
         let flush = || {
             now.set(now.get() + Duration::from_millis(1));
             done += 1;
@@ -54,12 +57,12 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_that_has_stalled_does_not_make_misses_wait_much_longer() {
+    fn a_stalled_iteration_does_not_make_misses_wait_much_longer() {
         assert_eq!(flushes(2000, u32::MAX), 100);
     }
 
     #[test]
-    fn the_turn_ends_as_soon_as_the_backlog_does() {
+    fn the_iteration_ends_as_soon_as_the_backlog_is_empty() {
         assert_eq!([flushes(10, 1), flushes(10, 7)], [1, 7]);
     }
 }

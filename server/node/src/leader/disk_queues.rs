@@ -1,4 +1,4 @@
-//! The queues by which workers give work to the [disk threads](super::disk_threads).
+//! The queues through which workers give work to the [disk threads](super::disk_threads).
 
 use std::sync::Arc;
 
@@ -8,82 +8,83 @@ use liana_model::ShardId;
 
 use crate::disk::ReaderPool;
 
-pub enum Upkeep {
-    /// Frees the room of a replica that was deleted. Left alone, RocksDB might never look at those keys again.
-    Sweep(ShardId),
-    /// Spares the next start from replaying the write-ahead log, while the region's misses wait.
+pub enum MaintenanceTask {
+    /// Frees the disk space of a deleted replica. RocksDB might otherwise never compact those keys.
+    CompactReplica(ShardId),
+    /// Flushes the memtables before a shutdown, so that the next start need not replay the write-ahead log.
     Flush,
 }
 
 pub enum SyncRequest {
+    /// Makes one worker's writes durable, and then puts the number `sync` in its mailbox.
     Worker { worker: usize, sync: u64 },
+    /// Makes all workers' writes durable, and then signals `done`.
     Everything { done: Sender<()> },
 }
 
-/// The threads end when its last clone is dropped. The queues to them need no bound of their own: each worker limits
-/// its unfinished reads, and its unsynced proposals.
+/// The sending ends of the queues. The disk threads end when the last clone has been dropped.
+///
+/// The queues need no bounds of their own, because each worker limits its unfinished reads and its unsynced
+/// proposals.
 #[derive(Clone)]
-pub struct DiskThreads {
+pub struct DiskSenders {
     syncs: Sender<SyncRequest>,
-    quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
+    fast_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     slow_reads: Sender<(usize, ReadBatch)>,
     snapshots: Sender<(usize, ReadBatch)>,
-    upkeep: Sender<Upkeep>,
+    maintenance: Sender<MaintenanceTask>,
 }
 
-/// The other ends of those queues, before the threads have started.
-pub struct DiskQueues {
+/// The receiving ends of the queues, until the threads have been started. Each read carries its worker's number.
+pub struct DiskReceivers {
     pub syncs: Receiver<SyncRequest>,
-    pub quick_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
+    pub fast_reads: Arc<ReaderPool<(usize, ReadBatch)>>,
     pub slow_reads: Receiver<(usize, ReadBatch)>,
     pub snapshots: Receiver<(usize, ReadBatch)>,
-    pub upkeep: Receiver<Upkeep>,
+    pub maintenance: Receiver<MaintenanceTask>,
 }
 
-impl DiskThreads {
-    pub fn new() -> (DiskThreads, DiskQueues) {
-        let (syncs, slow, snapshots, upkeep) = (unbounded(), unbounded(), unbounded(), unbounded());
-        let quick = Arc::new(ReaderPool::new());
-        (
-            DiskThreads {
-                syncs: syncs.0,
-                quick_reads: quick.clone(),
-                slow_reads: slow.0,
-                snapshots: snapshots.0,
-                upkeep: upkeep.0,
-            },
-            DiskQueues {
-                syncs: syncs.1,
-                quick_reads: quick,
-                slow_reads: slow.1,
-                snapshots: snapshots.1,
-                upkeep: upkeep.1,
-            },
-        )
+impl DiskSenders {
+    pub fn new() -> (DiskSenders, DiskReceivers) {
+        let (sync_sender, syncs) = unbounded();
+        let (slow_read_sender, slow_reads) = unbounded();
+        let (snapshot_sender, snapshots) = unbounded();
+        let (maintenance_sender, maintenance) = unbounded();
+        let fast_reads = Arc::new(ReaderPool::new());
+        let senders = DiskSenders {
+            syncs: sync_sender,
+            fast_reads: fast_reads.clone(),
+            slow_reads: slow_read_sender,
+            snapshots: snapshot_sender,
+            maintenance: maintenance_sender,
+        };
+        (senders, DiskReceivers { syncs, fast_reads, slow_reads, snapshots, maintenance })
     }
 
     pub fn sync(&self, worker: usize, sync: u64) {
         _ = self.syncs.send(SyncRequest::Worker { worker, sync });
     }
 
-    /// Waits until all that the workers have written is durable. Returns false if the disk failed.
+    /// Blocks until everything that the workers have written is durable. Returns false if the disk has failed.
     pub fn sync_everything(&self) -> bool {
         let (done, finished) = bounded(1);
         _ = self.syncs.send(SyncRequest::Everything { done });
         finished.recv().is_ok()
     }
 
-    pub fn see_to(&self, task: Upkeep) {
-        _ = self.upkeep.send(task);
+    pub fn request_maintenance(&self, task: MaintenanceTask) {
+        _ = self.maintenance.send(task);
     }
 
+    /// Queues a read. Snapshots and long reads have threads of their own, so that cache misses never wait behind
+    /// them.
     pub fn read(&self, worker: usize, batch: ReadBatch) {
         if batch.is_for_snapshot() {
             _ = self.snapshots.send((worker, batch));
         } else if batch.is_slow() {
             _ = self.slow_reads.send((worker, batch));
         } else {
-            self.quick_reads.push((worker, batch));
+            self.fast_reads.push((worker, batch));
         }
     }
 }

@@ -1,4 +1,5 @@
-//! The threads that wait for the disk, so that the workers need not. All workers share them.
+//! The threads that wait for the disk on behalf of all workers: the readers, the sync thread and the maintenance
+//! thread.
 
 use std::collections::BTreeSet;
 use std::thread::Scope;
@@ -8,34 +9,34 @@ use crossbeam_channel::{Receiver, RecvTimeoutError};
 use liana_leader::ReadBatch;
 use liana_store::engine::{Result, keys_of_replica};
 
-use super::disk_queues::{DiskQueues, SyncRequest, Upkeep};
-use super::node::Node;
+use super::disk_queues::{DiskReceivers, MaintenanceTask, SyncRequest};
 use super::scheduler::Scheduler;
+use super::shared::LeaderNode;
 use crate::clock;
 use crate::pacing::Pacer;
 use crate::slow_steps::SlowStepTimer;
 
-const FIT_TO_MEMORY_EVERY: Duration = Duration::from_secs(2);
-/// One of them reads or writes over 100 MB of a snapshot in a second.
-const MOST_SNAPSHOT_THREADS: usize = 4;
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// Each snapshot thread reads or writes over 100 MB a second, so more threads would not help.
+const MAX_SNAPSHOT_THREADS: usize = 4;
 
-impl DiskQueues {
+impl DiskReceivers {
     pub fn start_threads<'s>(self, scope: &'s Scope<'s, '_>, scheduler: &'s Scheduler, readers: usize) {
         let node = scheduler.node;
         for _ in 0..readers {
-            let batches = self.quick_reads.add_reader();
+            let batches = self.fast_reads.add_reader();
             node.spawn(scope, "read", move || {
                 liana_table_io::observe_waits(batches.observer());
                 Ok(run_reads(scheduler, batches)?)
             });
         }
         node.spawn(scope, "slow-read", move || Ok(run_reads(scheduler, self.slow_reads.into_iter())?));
-        let snapshot_threads = node.write_queues.len().clamp(2, MOST_SNAPSHOT_THREADS);
+        let snapshot_threads = node.write_queues.len().clamp(2, MAX_SNAPSHOT_THREADS);
         for work in std::iter::repeat_n(self.snapshots, snapshot_threads) {
             node.spawn(scope, "snapshot", move || Ok(run_reads(scheduler, work.into_iter())?));
         }
         node.spawn(scope, "sync", move || Ok(run_syncs(scheduler, self.syncs)?));
-        node.spawn(scope, "upkeep", move || Ok(run_upkeep(node, self.upkeep)?));
+        node.spawn(scope, "maintenance", move || Ok(run_maintenance(node, self.maintenance)?));
     }
 }
 
@@ -43,12 +44,13 @@ fn run_reads(scheduler: &Scheduler, mut batches: impl Iterator<Item = (usize, Re
     batches.try_for_each(|(worker, batch)| run_read(scheduler, worker, batch))
 }
 
-/// Runs one batch, and has its worker take the results.
+/// Runs one batch of reads, and delivers the results to its worker.
 pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()> {
-    let watch = (!batch.is_slow()).then(|| SlowStepTimer::for_reads("a read of the store"));
-    let (is_small, mailbox) = (batch.is_small(), &scheduler.node.mailboxes[worker]);
+    let timer = (!batch.is_slow()).then(|| SlowStepTimer::for_reads("a read of the store"));
+    let is_small = batch.is_small();
+    let mailbox = &scheduler.node.mailboxes[worker];
     let results = batch.run()?;
-    drop(watch);
+    drop(timer);
     mailbox.put_read(results);
     if is_small {
         return scheduler.run_and_send(worker);
@@ -57,14 +59,15 @@ pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Resul
     Ok(())
 }
 
-/// One sync covers everything that any worker wrote while the last was running: the group commit.
+/// The sync thread, which does group commit: one sync covers all requests that arrived during the previous sync.
 fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<()> {
     let node = scheduler.node;
-    let mut spacing = Pacer::for_syncs(&node.context.topology, node.context.me);
+    let mut pacer = Pacer::for_syncs(&node.context.topology, node.context.me);
     for first in &requests {
-        std::thread::sleep(Duration::from_millis(spacing.wait(clock::now().steady)));
-        spacing.note(clock::now().steady);
+        std::thread::sleep(Duration::from_millis(pacer.wait(clock::now().steady)));
+        pacer.note(clock::now().steady);
         let covered: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();
+        // A sync covers only the batches that RocksDB has, so the write queues must deliver theirs first.
         for request in &covered {
             match *request {
                 SyncRequest::Worker { worker, .. } => node.write_queues[worker].catch_up()?,
@@ -82,35 +85,37 @@ fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<(
                 SyncRequest::Everything { done } => _ = done.send(()),
             }
         }
-        // A turn on this thread must not delay a sync that is already wanted.
-        let own = if requests.is_empty() { workers.pop_first() } else { None };
+        // Run one of the workers on this thread, which saves a wake-up, unless that would delay a sync that is
+        // waiting.
+        let run_here = if requests.is_empty() { workers.pop_first() } else { None };
         workers.into_iter().for_each(|worker| node.mailboxes[worker].wake());
-        if let Some(worker) = own {
+        if let Some(worker) = run_here {
             scheduler.run_and_send(worker)?;
         }
     }
     Ok(())
 }
 
-fn run_upkeep(node: &Node, tasks: Receiver<Upkeep>) -> Result<()> {
+/// The maintenance thread, which tunes RocksDB every few seconds, and runs compactions and flushes on request.
+fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Result<()> {
     loop {
         node.fit_to_memory();
         node.rocks.report();
         node.rocks.pace_compaction();
         node.rocks.purge_tombstones();
-        let task = match tasks.recv_timeout(FIT_TO_MEMORY_EVERY) {
+        let task = match tasks.recv_timeout(MAINTENANCE_INTERVAL) {
             Ok(task) => task,
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
         catch_up(node)?;
         match task {
-            Upkeep::Sweep(shard) => node.rocks.compact(keys_of_replica(shard)),
-            Upkeep::Flush => node.rocks.flush(),
+            MaintenanceTask::CompactReplica(shard) => node.rocks.compact(keys_of_replica(shard)),
+            MaintenanceTask::Flush => node.rocks.flush(),
         }
     }
 }
 
-fn catch_up(node: &Node) -> Result<()> {
+fn catch_up(node: &LeaderNode) -> Result<()> {
     node.write_queues.iter().try_for_each(|queue| queue.catch_up())
 }

@@ -1,5 +1,7 @@
-//! How the network thread and the disk threads reach a worker. To leave work in its mailbox does not wake the
-//! worker: the sender then does that, or [runs the turn itself](super::scheduler).
+//! The queues through which the network thread and the disk threads reach a worker.
+//!
+//! Putting work in a mailbox does not wake the worker. The sender then either wakes it, or [runs its iteration
+//! itself](super::worker_set).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -9,27 +11,31 @@ use crossbeam_utils::sync::Unparker;
 use liana_leader::{Input, ReadResults};
 use mio::Waker;
 
-/// With this much input waiting for any worker, the network thread reads no more, and TCP holds the senders back.
+/// While more input than this waits for any worker, the network thread stops reading its sockets.
 const MAX_INPUT_BYTES: usize = 4 << 20;
-/// This much input takes about as long to handle as a thread takes to wake.
-pub const LITTLE_INPUT_BYTES: usize = 4 << 10;
-/// With this many results waiting, the readers wait too.
+/// Handling this much input takes about as long as waking a thread does.
+pub const SMALL_INPUT_BYTES: usize = 4 << 10;
+/// While this many read results wait for a worker, a reader that has another result blocks.
 const MAX_READ_RESULTS: usize = 16;
 
+/// How to wake the worker's owner.
 pub enum Wake {
     /// The worker runs on the network thread.
     Poll(Arc<Waker>),
+    /// The worker has a thread of its own.
     Thread(Unparker),
 }
 
+/// The sending end of a worker's queues.
 pub struct Mailbox {
+    /// Batches of inputs, each with its size in bytes.
     inputs: Sender<(Vec<Input>, usize)>,
     reads: Sender<ReadResults>,
     shared: Arc<Shared>,
     wake: Wake,
 }
 
-/// The worker's end. Once it is dropped, whatever is sent is lost.
+/// The worker's end of its queues. After it has been dropped, anything that is sent is discarded.
 pub struct Inbox {
     inputs: Receiver<(Vec<Input>, usize)>,
     reads: Receiver<ReadResults>,
@@ -40,13 +46,14 @@ pub struct Inbox {
 struct Shared {
     input_bytes: AtomicUsize,
     synced: AtomicU64,
-    /// A flag and not a count, because missed ticks must not be made up.
+    /// This is a flag and not a count, because a worker that has missed ticks must not run them all at once.
     tick_is_due: AtomicBool,
 }
 
 impl Mailbox {
     pub fn new(wake: Wake) -> (Mailbox, Inbox) {
-        let ((inputs, received), (reads, results)) = (unbounded(), bounded(MAX_READ_RESULTS));
+        let (inputs, received) = unbounded();
+        let (reads, results) = bounded(MAX_READ_RESULTS);
         let shared = Arc::<Shared>::default();
         (
             Mailbox { inputs, reads, shared: shared.clone(), wake },
@@ -58,25 +65,27 @@ impl Mailbox {
         self.shared.input_bytes.load(Ordering::Relaxed) > MAX_INPUT_BYTES
     }
 
-    /// Whether the next turn will be short. A tick's is not, since it visits every replica.
-    pub fn has_little_work(&self) -> bool {
-        self.shared.input_bytes.load(Ordering::Relaxed) <= LITTLE_INPUT_BYTES
+    /// Returns whether the next iteration will be short. An iteration with a tick is not, because it visits every
+    /// replica.
+    pub fn has_only_small_work(&self) -> bool {
+        self.shared.input_bytes.load(Ordering::Relaxed) <= SMALL_INPUT_BYTES
             && self.reads.len() <= 1
             && !self.shared.tick_is_due.load(Ordering::Relaxed)
     }
 
-    /// Returns the size of the inputs.
-    pub fn put_inputs(&self, inputs: Vec<Input>, ticking: bool) -> usize {
+    /// Queues inputs, and a tick if one is due. Returns the size of the inputs in bytes.
+    pub fn put_inputs(&self, inputs: Vec<Input>, is_tick: bool) -> usize {
         let bytes = inputs.iter().map(Input::size).sum();
         self.shared.input_bytes.fetch_add(bytes, Ordering::Relaxed);
         _ = self.inputs.send((inputs, bytes));
-        self.shared.tick_is_due.fetch_or(ticking, Ordering::Release);
+        self.shared.tick_is_due.fetch_or(is_tick, Ordering::Release);
         bytes
     }
 
     pub fn put_read(&self, results: ReadResults) {
         if let Err(TrySendError::Full(results)) = self.reads.try_send(results) {
-            // The wait must be announced, because the caller may be the very thread that empties this mailbox.
+            // Announce the wait, because the caller may be the network thread, which also runs the only worker. The
+            // standby must then take over and empty this mailbox.
             liana_table_io::waiting(|| _ = self.reads.send(results));
         }
     }
@@ -94,7 +103,7 @@ impl Mailbox {
 }
 
 impl Inbox {
-    /// Only what has come already, so that a turn ends however fast more comes.
+    /// Takes only the inputs that are already queued, so that the iteration ends however fast more arrive.
     pub fn take_inputs(&self) -> impl Iterator<Item = Vec<Input>> {
         self.inputs.try_iter().take(self.inputs.len()).map(|(inputs, bytes)| {
             self.shared.input_bytes.fetch_sub(bytes, Ordering::Relaxed);
@@ -110,7 +119,7 @@ impl Inbox {
         self.shared.tick_is_due.swap(false, Ordering::Acquire)
     }
 
-    /// The last of the worker's syncs that has finished.
+    /// Returns the number of the worker's last sync that has finished.
     pub fn synced(&self) -> u64 {
         self.shared.synced.load(Ordering::Acquire)
     }

@@ -1,19 +1,72 @@
-//! A leader node. When its disk refuses a write it starts afresh within the process, as it would after a crash, and
-//! is read-only until the disk works again. Damage does not come this far: the engine and the store deal with it.
+//! The threads of a leader node.
+//!
+//! The shards are divided among *workers*. A worker is a [`liana_leader::Leader`], which holds the Raft replicas, the
+//! item cache and the streams of its shards, and which does no I/O. Everything that can block runs on other threads,
+//! so that a slow disk delays neither heartbeats nor the cache misses that memory can answer.
+//!
+//! ```text
+//!                     followers and other leaders
+//!                                 ▲ │
+//!                     ┌───────────┴─▼───────────┐
+//!                     │ network thread          │  sockets, TLS, gossip and ticks
+//!                     │ (and its standby)       │
+//!                     └───────────▲─┬───────────┘
+//!                         outputs │ │ inputs, to each worker's mailbox
+//! ┌────────────┐      ┌───────────┴─▼───────────┐
+//! │ supervisor │─────►│ workers, one thread each│◄───────────────┬────────────────┐
+//! └────────────┘ locks└───┬───────────┬───────┬─┘       "synced" │   read results │
+//!  reports, orders        │ batches   │ syncs │ reads            │                │
+//!  and shutdown           │           │       └──────────────────│──────┐         │
+//!                ┌────────▼──────┐  ┌─▼──────────────────────────┴─┐  ┌─▼─────────┴──┐
+//!                │ write threads,│  │ sync thread: one fsync for   │  │ reader       │
+//!                │ one per worker│  │ all workers (group commit)   │  │ threads      │
+//!                └────────┬──────┘  └─┬────────────────────────────┘  └─┬────────────┘
+//!                         ▼           ▼                                 ▼
+//!                       one RocksDB database  ◄── the maintenance thread and the scrub
+//! ```
+//!
+//! | Thread | How many | Module |
+//! |---|---|---|
+//! | `network` | two, of which one is the standby | [`network`], [`polling`] |
+//! | `worker` | one for each worker; none if there is only one worker, which the network thread runs | [`worker`] |
+//! | `write` | one for each worker | [`crate::disk::WriteQueue`] |
+//! | `sync` | one | [`disk_threads`] |
+//! | `read`, `slow-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads; a few for snapshots | [`disk_threads`] |
+//! | `maintenance`, `scrub` | one each | [`disk_threads`], [`crate::disk::Scrub`] |
+//! | supervisor | the thread that calls [`run`] | [`supervisor`] |
+//!
+//! **A cache miss.** The network thread puts the request in the mailbox of the shard's worker. If the worker's cache
+//! lacks the item, the worker sends a read to the readers. The result returns through the mailbox, and the worker's
+//! next iteration puts the fill in its output, which the network sends.
+//!
+//! **A write.** The primary's worker appends the entry to its Raft log through its write queue, asks for a sync, and
+//! outputs the entry for the other replicas. The sync thread reports back through the mailbox. Once a majority has
+//! synced the entry, a later iteration applies it, and outputs the reply and the changes.
+//!
+//! The diagram shows a leader under load. Under a light load, the thread that has the work runs the worker's
+//! iteration itself and sends its output, which saves most wake-ups ([`worker_set`], [`scheduler`]).
+//!
+//! # When the disk fails
+//!
+//! If the disk refuses a write, the workers' memory is ahead of the store and cannot be trusted. So [`run`] ends all
+//! threads and reopens the store, exactly as after a crash. The leader is read-only until the disk accepts writes
+//! again, and then reopens once more. Damaged data does not cause this, because the engine and the store handle
+//! damage while they run.
 
-mod assembly;
 mod backlog;
 mod disk_queues;
 mod disk_threads;
 mod mailbox;
 mod network;
-mod node;
 mod orders;
 mod polling;
 mod polling_role;
 mod scheduler;
+mod shared;
+mod startup;
 mod supervisor;
 mod worker;
+mod worker_set;
 
 use std::net::TcpListener;
 use std::time::Duration;
@@ -23,10 +76,14 @@ use liana_model::cluster::Role;
 use liana_store::StartMode;
 use liana_store::engine::DiskError;
 
-use self::node::Stop;
+use self::shared::Failure;
 use crate::context::NodeContext;
 use crate::disk::DataFolder;
 
+/// How often a disk is tested while its store can be opened neither for writing nor for reading.
+const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs the leader until the node stops, and reopens its store whenever the disk fails or recovers.
 pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
     let mut start = if context.options.trust_disk { StartMode::Trusted } else { StartMode::Recovering };
     if start == StartMode::Trusted {
@@ -34,33 +91,34 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
     }
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
-        let stop = assembly::run(context, folder, listener, start);
+        let outcome = startup::run(context, folder, listener, start);
         context.metrics.tier(Role::Leader).ready.set(0);
-        start = match stop {
+        start = match outcome {
             Ok(()) => StartMode::Recovering,
-            Err(Stop::Disk(error @ DiskError::Invalid(_))) => {
+            Err(Failure::Disk(error @ DiskError::Invalid(_))) => {
                 bail!(
                     "{error}. Nothing was changed; run the release that wrote {}",
                     context.options.data.display()
                 )
             }
-            Err(Stop::Network(error)) => return Err(error.into()),
-            Err(Stop::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {
+            Err(Failure::Network(error)) => return Err(error.into()),
+            Err(Failure::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {
                 return Err(error.into());
             }
-            Err(Stop::Disk(error @ DiskError::Failed(_))) => {
+            Err(Failure::Disk(error @ DiskError::Failed(_))) => {
                 tracing::error!(
                     "{error}. This node takes no writes until {} has room and works",
                     context.options.data.display()
                 );
                 StartMode::ReadOnly
             }
-            // The store is new or needs a repair, and either way must be written to before it can be read.
-            Err(Stop::Disk(DiskError::Damaged(_))) if start == StartMode::ReadOnly => {
-                std::thread::sleep(Duration::from_secs(1));
+            // The store is new or needs a repair. Either way it cannot be read until the disk has accepted some
+            // writes.
+            Err(Failure::Disk(DiskError::Damaged(_))) if start == StartMode::ReadOnly => {
+                std::thread::sleep(DISK_RETRY_INTERVAL);
                 if folder.accepts_writes() { StartMode::Recovering } else { StartMode::ReadOnly }
             }
-            Err(Stop::Disk(error @ DiskError::Damaged(_))) => {
+            Err(Failure::Disk(error @ DiskError::Damaged(_))) => {
                 bail!("{error}. Nothing was deleted from {}", context.options.data.display())
             }
         };

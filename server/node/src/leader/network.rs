@@ -1,5 +1,7 @@
-//! A leader's sockets, and the thread that waits for them. That thread also keeps the time for all workers, so that they
-//! beat together and their entries share packets and syncs.
+//! The network thread's iteration: read the sockets, give the workers their inputs, and send their outputs.
+//!
+//! This thread also makes the ticks for all workers. Their heartbeats therefore leave together, and share packets and
+//! syncs.
 
 use std::time::Duration;
 
@@ -10,74 +12,82 @@ use liana_store::TICK;
 use liana_store::engine;
 use mio::Events;
 
-use super::mailbox::{LITTLE_INPUT_BYTES, Mailbox};
-use super::node::Node;
-use super::scheduler::Scheduler;
+use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
+use super::shared::LeaderNode;
+use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::net::Mesh;
 
+/// A leader's connections, and the dispatcher that routes their messages to and from the workers.
 pub struct Network<'a> {
-    node: &'a Node<'a>,
+    node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
     ticker: Ticker,
-    /// When the network thread's present sleep ends, at the latest.
+    /// The latest time at which the network thread wakes from its current sleep.
     wakes_at: Millis,
 }
 
 impl<'a> Network<'a> {
-    pub fn new(node: &'a Node, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
+    pub fn new(node: &'a LeaderNode, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
         mesh.follow(dispatcher.mux.topology());
         Network { node, dispatcher, mesh, ticker: Ticker::new(TICK), wakes_at: 0 }
     }
 
-    /// Sends the workers' outputs while the network thread sleeps. Returns whether that thread may go on sleeping.
-    pub fn send_for_sleeper(&mut self, scheduler: &Scheduler) -> bool {
+    /// Sends the workers' outputs from another thread. Returns false if the network thread must be woken, because
+    /// something is now due before its sleep ends.
+    pub fn send_while_asleep(&mut self, workers: &WorkerSet) -> bool {
         self.dispatch();
-        self.send(scheduler, clock::now());
-        clock::after(self.patience()) >= self.wakes_at
+        self.send(workers, clock::now());
+        clock::after(self.time_until_next_send()) >= self.wakes_at
     }
 
-    /// Returns how long the thread may sleep.
-    pub fn take_turn(&mut self, events: &Events, scheduler: &Scheduler) -> engine::Result<Duration> {
+    /// Handles the result of one poll, and returns how long the thread may sleep.
+    pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> engine::Result<Duration> {
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.note(event, now));
+        // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
             self.mesh.receive(now);
         }
-        let ticking = self.ticker.fires(now);
-        if ticking {
+        let is_tick = self.ticker.fires(now);
+        if is_tick {
             self.mesh.tick(self.dispatcher.mux.connections(), now);
             self.report();
         }
         self.dispatch();
-        let worker_timeout = self.feed_workers(ticking, scheduler)?;
-        self.send(scheduler, now);
-        let patience =
-            if may_read || self.dispatcher.mux.has_inputs() { self.patience() } else { DEFERRED_WORK_DELAY };
-        let timeout = patience.min(worker_timeout).min(self.ticker.timeout(false));
+        let worker_timeout = self.deliver_inputs(is_tick, workers)?;
+        self.send(workers, now);
+        let network_timeout = if may_read || self.dispatcher.mux.has_inputs() {
+            self.time_until_next_send()
+        } else {
+            DEFERRED_WORK_DELAY
+        };
+        let timeout = network_timeout.min(worker_timeout).min(self.ticker.timeout(false));
         self.wakes_at = clock::after(timeout);
         Ok(timeout)
     }
 
-    /// Returns how long this thread may sleep as the owner of a worker.
-    fn feed_workers(&mut self, ticking: bool, scheduler: &Scheduler) -> engine::Result<Duration> {
-        let (mut fed, mut bytes) = (Vec::new(), 0);
+    /// Puts the inputs and any tick in the workers' mailboxes, and runs or wakes those workers. If this thread owns a
+    /// worker, it returns that worker's timeout.
+    fn deliver_inputs(&mut self, is_tick: bool, workers: &WorkerSet) -> engine::Result<Duration> {
+        let mut with_inputs = Vec::new();
+        let mut bytes = 0;
         for (worker, mailbox) in self.node.mailboxes.iter().enumerate() {
             let inputs = self.dispatcher.mux.take_inputs(worker);
-            if ticking || !inputs.is_empty() {
-                bytes += mailbox.put_inputs(inputs, ticking);
-                fed.push(worker);
+            if is_tick || !inputs.is_empty() {
+                bytes += mailbox.put_inputs(inputs, is_tick);
+                with_inputs.push(worker);
             }
         }
-        // This thread owns a node's only worker, which saves two wake-ups for each batch.
+        // If the node has only one worker, this thread is its owner, which saves two wake-ups for each batch.
         if self.node.mailboxes.len() == 1 {
-            return scheduler.run_as_owner(0);
+            return workers.run_as_owner(0);
         }
-        for worker in fed {
-            if bytes <= LITTLE_INPUT_BYTES {
-                scheduler.run_or_wake(worker)?;
+        for worker in with_inputs {
+            if bytes <= SMALL_INPUT_BYTES {
+                workers.run_or_wake(worker)?;
             } else {
                 self.node.mailboxes[worker].wake();
             }
@@ -89,14 +99,14 @@ impl<'a> Network<'a> {
         self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
     }
 
-    fn send(&mut self, scheduler: &Scheduler, now: Now) {
-        scheduler.take_outputs().for_each(|output| self.dispatcher.collect(output));
+    fn send(&mut self, workers: &WorkerSet, now: Now) {
+        workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
         self.mesh.follow(self.dispatcher.mux.topology());
         self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();
     }
 
-    fn patience(&self) -> Duration {
+    fn time_until_next_send(&self) -> Duration {
         if self.dispatcher.mux.has_inputs() { Duration::ZERO } else { self.mesh.patience() }
     }
 

@@ -1,34 +1,37 @@
-//! Carries out an operator's orders, and answers each once it is on the disk.
+//! Carries out an operator's orders, and answers each order only after its effect is durable.
 
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
 use liana_store::engine::Result;
 
-use super::disk_queues::DiskThreads;
-use super::node::Node;
+use super::disk_queues::DiskSenders;
+use super::shared::LeaderNode;
 use crate::admin::Request;
 use crate::clock;
 use crate::disk::DataFolder;
 
-/// Lives as long as one opening of the store. If the store fails, the order in hand is dropped unanswered.
-pub struct Orders<'a> {
-    node: &'a Node<'a>,
+/// Handles admin requests during one opening of the store. If the store fails, the current order gets no answer.
+pub struct OrderHandler<'a> {
+    node: &'a LeaderNode<'a>,
     folder: &'a DataFolder,
-    disk: DiskThreads,
+    disk: DiskSenders,
+    /// A random number that each order must repeat from the inventory. It keeps a delayed or replayed order from
+    /// acting on a store that has been reopened since the operator saw it.
     boot_nonce: u64,
 }
 
-impl<'a> Orders<'a> {
-    pub fn new(node: &'a Node, folder: &'a DataFolder, disk: DiskThreads) -> Self {
-        Orders { node, folder, disk, boot_nonce: rand::random() }
+impl<'a> OrderHandler<'a> {
+    pub fn new(node: &'a LeaderNode, folder: &'a DataFolder, disk: DiskSenders) -> Self {
+        OrderHandler { node, folder, disk, boot_nonce: rand::random() }
     }
 
     pub fn serve(&self, request: Request) -> Result<()> {
         match request {
             Request::Inventory(reply) => _ = reply.send(self.inventory()?),
-            // The operator has given up, and may have decided otherwise since.
+            // The operator has stopped waiting, and may have made a different decision since.
             Request::Order(_, reply) if reply.is_closed() => {}
             Request::Order(order, reply) => match self.carry_out(order)? {
+                // If the sync fails, the order must not be reported as done.
                 Outcome::Done if !self.disk.sync_everything() => {}
                 outcome => _ = reply.send(outcome),
             },

@@ -1,12 +1,14 @@
-//! The network thread's loop, and the reads of the store that it makes itself when it has time to spare.
+//! The network thread's event loop, and the reads of the store that this thread makes itself when it has spare time.
 //!
-//! While the store is in the page cache, a lone read takes less time than a reader takes to wake. So a network thread
-//! that has just slept volunteers as a reader before its iteration, and afterwards runs the batches which that iteration
-//! made. A saturated network thread never sleeps, so under load the readers work beside it.
+//! While the store is in the page cache, a single read takes less time than waking a reader does. So a network thread
+//! that has just slept volunteers as a reader before its iteration, and afterwards runs the read batches that the
+//! iteration has made. A saturated network thread never sleeps, so under load the reader threads do all reads.
 //!
-//! Nobody can know beforehand whether a read will wait for the disk, and heartbeats must not wait with it. So two threads
-//! run this loop, and the one that holds the [`PollingRole`] is the network thread. Just before its read would wait, it
-//! passes the role to the other, and finishes the batch as an ordinary reader. This is the leader/followers pattern.
+//! No thread can know in advance whether a read will wait for the disk, and heartbeats must never wait for the disk.
+//! So two threads run this loop. The thread that holds the [`PollingRole`] is the network thread, and the other is
+//! its standby. Just before a read would block, the network thread passes the role to the standby, and finishes the
+//! batch as an ordinary reader. This is the Leader/Followers concurrency pattern, which has nothing to do with
+//! Liana's tiers.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -18,9 +20,9 @@ use mio::{Events, Poll};
 use parking_lot::Mutex;
 
 use super::disk_threads::run_read;
-use super::node::Stop;
 use super::polling_role::{Claim, PollingRole};
 use super::scheduler::Scheduler;
+use super::shared::Failure;
 use crate::disk::Volunteers;
 
 /// The network thread and its standby.
@@ -30,7 +32,7 @@ const SHORTEST_SLEEP: Duration = Duration::from_micros(30);
 /// After reading for this long, the network thread leaves any further batches to the readers.
 const TIME_FOR_READS: Duration = Duration::from_micros(300);
 
-/// What the two threads share.
+/// The state that the network thread and its standby share.
 pub struct Polling {
     /// Only the holder of the role takes this lock.
     poll: Mutex<Poll>,
@@ -38,7 +40,7 @@ pub struct Polling {
     volunteers: Volunteers<(usize, ReadBatch)>,
 }
 
-/// Gives up the role when a read is about to wait.
+/// Passes the polling role to the standby when a read is about to block.
 struct Handover {
     claim: Claim,
     pool: Arc<dyn WaitObserver + Send + Sync>,
@@ -49,8 +51,8 @@ impl Polling {
         Polling { poll: Mutex::new(poll), role: Arc::default(), volunteers }
     }
 
-    /// The loop of each of the two threads.
-    pub fn run(&self, scheduler: &Scheduler) -> Result<(), Stop> {
+    /// The event loop, which both threads run.
+    pub fn run(&self, scheduler: &Scheduler) -> Result<(), Failure> {
         let mut events = Events::with_capacity(1024);
         while scheduler.node.is_running() {
             let handover = Arc::new(Handover { claim: self.role.claim(), pool: self.volunteers.observer() });
@@ -60,15 +62,15 @@ impl Polling {
                 timeout = if has_slept && self.role.has_standby() {
                     self.iterate_and_read(&events, scheduler, &handover)?
                 } else {
-                    scheduler.lock_network().take_turn(&events, scheduler)?
+                    scheduler.run_network(&events)?
                 };
             }
         }
         Ok(())
     }
 
-    /// Returns whether the thread slept.
-    fn wait(&self, events: &mut Events, timeout: Duration) -> Result<bool, Stop> {
+    /// Polls the sockets, and returns whether the thread slept.
+    fn wait(&self, events: &mut Events, timeout: Duration) -> Result<bool, Failure> {
         let began = Instant::now();
         match self.poll.lock().poll(events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
@@ -77,15 +79,15 @@ impl Polling {
         Ok(began.elapsed() >= SHORTEST_SLEEP)
     }
 
-    /// Returns how long the thread may sleep.
+    /// Runs an iteration, and then the reads that the iteration has made. Returns how long the thread may sleep.
     fn iterate_and_read(
         &self,
         events: &Events,
         scheduler: &Scheduler,
         handover: &Arc<Handover>,
-    ) -> Result<Duration, Stop> {
+    ) -> Result<Duration, Failure> {
         let volunteer = self.volunteers.join();
-        let timeout = scheduler.lock_network().take_turn(events, scheduler)?;
+        let timeout = scheduler.run_network(events)?;
         let Some(volunteer) = volunteer else { return Ok(timeout) };
         let began = Instant::now();
         while handover.claim.is_held()

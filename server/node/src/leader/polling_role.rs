@@ -1,4 +1,4 @@
-//! Says which of a leader's two [polling](super::polling) threads is the network thread. The other is the standby.
+//! Decides which of a leader's two [polling](super::polling) threads is the network thread. The other is the standby.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -26,7 +26,7 @@ pub struct Claim {
 }
 
 impl PollingRole {
-    /// Waits until the role is free.
+    /// Waits until the role is free, and takes it.
     pub fn claim(self: &Arc<Self>) -> Claim {
         let mut state = self.state.lock();
         state.standbys += 1;
@@ -36,7 +36,8 @@ impl PollingRole {
         Claim { role: self.clone(), is_held: AtomicBool::new(true) }
     }
 
-    /// Whether another thread would take over at once. It is false while that thread is still busy with a slow read.
+    /// Returns whether another thread is waiting to take the role. None is while the other thread finishes a slow
+    /// read.
     pub fn has_standby(&self) -> bool {
         self.state.lock().standbys > 0
     }
@@ -47,7 +48,7 @@ impl Claim {
         self.is_held.load(Relaxed)
     }
 
-    /// Only the first call does anything, because the role may belong to another thread by the second.
+    /// Gives up the role. Later calls do nothing, because by then the role may belong to another thread.
     pub fn release(&self) {
         if self.is_held.swap(false, Relaxed) {
             self.role.state.lock().is_taken = false;

@@ -1,5 +1,7 @@
-//! Does what concerns all of a leader's workers at once: reports, an operator's orders, and stopping. It locks each
-//! worker between two of its turns, so a worker that is stuck stops the reports, and the node shows as falling behind.
+//! The supervisor does what concerns all of a leader's workers at once: reports, an operator's orders, and shutdown.
+//!
+//! It locks each worker between two iterations. A stuck worker therefore stops the reports, which is intended: the
+//! node's lag rises, and eventually its liveness probe fails.
 
 use std::time::Duration;
 
@@ -10,39 +12,48 @@ use liana_model::history::HistoryId;
 use liana_model::{Millis, Now};
 use liana_store::TICK;
 
-use super::disk_queues::{DiskThreads, Upkeep};
-use super::node::{Node, Stop};
-use super::orders::Orders;
+use super::disk_queues::{DiskSenders, MaintenanceTask};
+use super::orders::OrderHandler;
+use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
 use crate::disk::DataFolder;
 use crate::metrics::REPORT_INTERVAL;
 
-const TRY_DISK_EVERY: Millis = 3000;
+/// How often a read-only leader tests whether its disk accepts writes again.
+const DISK_PROBE_INTERVAL: Millis = 3000;
 
 pub struct Supervisor<'a> {
-    node: &'a Node<'a>,
+    node: &'a LeaderNode<'a>,
     folder: &'a DataFolder,
-    disk: DiskThreads,
+    disk: DiskSenders,
     is_stopping: bool,
-    posting: Ticker,
-    reported: Stats,
+    report_ticker: Ticker,
+    /// The workers' statistics at the last report, from which the counters' increments are computed.
+    last_stats: Stats,
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(node: &'a Node, folder: &'a DataFolder, disk: DiskThreads) -> Self {
-        let (posting, reported) = (Ticker::new(REPORT_INTERVAL), Stats::default());
-        Supervisor { node, folder, disk, is_stopping: false, posting, reported }
+    pub fn new(node: &'a LeaderNode, folder: &'a DataFolder, disk: DiskSenders) -> Self {
+        Supervisor {
+            node,
+            folder,
+            disk,
+            is_stopping: false,
+            report_ticker: Ticker::new(REPORT_INTERVAL),
+            last_stats: Stats::default(),
+        }
     }
 
     /// Returns when the node is stopping, or when a disk that had failed works again.
-    pub fn run(mut self, read_only: bool) -> Result<(), Stop> {
-        let orders = Orders::new(self.node, self.folder, self.disk.clone());
-        let mut disk_trial = Ticker::new(TRY_DISK_EVERY);
-        disk_trial.fires(clock::now());
+    pub fn run(mut self, read_only: bool) -> Result<(), Failure> {
+        let orders = OrderHandler::new(self.node, self.folder, self.disk.clone());
+        let mut disk_probe = Ticker::new(DISK_PROBE_INTERVAL);
+        // Skip the first tick, so that the disk is not tested straight after it has failed.
+        disk_probe.fires(clock::now());
         while self.node.is_running() {
-            self.attend_to_life();
+            self.update_lifecycle();
             self.report(clock::now());
-            if read_only && disk_trial.fires(clock::now()) && self.folder.accepts_writes() {
+            if read_only && disk_probe.fires(clock::now()) && self.folder.accepts_writes() {
                 tracing::info!("the disk works again");
                 break;
             }
@@ -53,21 +64,25 @@ impl<'a> Supervisor<'a> {
         Ok(())
     }
 
-    fn attend_to_life(&mut self) {
-        let (life, leaders) = (&self.node.context.lifecycle, &self.node.leaders);
-        if life.is_leaving() && !self.is_stopping {
+    /// Begins the handover of primaries if the node is leaving, and tells the main thread how far that has got.
+    fn update_lifecycle(&mut self) {
+        let lifecycle = &self.node.context.lifecycle;
+        let leaders = &self.node.leaders;
+        if lifecycle.is_leaving() && !self.is_stopping {
             self.is_stopping = true;
             leaders.iter().for_each(|leader| leader.lock().begin_stopping());
-            self.disk.see_to(Upkeep::Flush);
+            self.disk.request_maintenance(MaintenanceTask::Flush);
         }
-        life.set_leader_ready_to_stop(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
-        life.observe_config(&self.node.topology());
+        lifecycle.set_leader_ready_to_stop(leaders.iter().all(|leader| leader.lock().is_ready_to_stop()));
+        lifecycle.observe_config(&self.node.topology());
     }
 
+    /// Copies the workers' statistics to the metrics. Publishes a report if one is due, or if any replica's state has
+    /// changed.
     fn report(&mut self, now: Now) {
         let metrics = &self.node.context.metrics;
         let stats: Stats = self.node.leaders.iter().map(|leader| leader.lock().stats(clock::now())).sum();
-        let before = std::mem::replace(&mut self.reported, stats);
+        let before = std::mem::replace(&mut self.last_stats, stats);
         metrics.fills.inc_by(stats.fills - before.fills);
         metrics.store_reads.inc_by(stats.store_reads - before.store_reads);
         metrics.blocking_reads.inc_by(stats.blocking_reads.saturating_sub(before.blocking_reads));
@@ -81,15 +96,17 @@ impl<'a> Supervisor<'a> {
         tier.cache_bytes.set(stats.cache_bytes as i64);
         tier.cache_entries.set(stats.cache_entries as i64);
         tier.ready.set((stats.replicas_current == stats.replicas).into());
-        let standing = |stats: Stats| (stats.replicas_current, stats.replicas_primary, stats.replicas_lost);
-        if self.posting.fires(now) || standing(stats) != standing(before) {
-            self.post(&stats);
+        let replica_states =
+            |stats: Stats| (stats.replicas_current, stats.replicas_primary, stats.replicas_lost);
+        if self.report_ticker.fires(now) || replica_states(stats) != replica_states(before) {
+            self.publish_report(&stats);
         }
     }
 
-    fn post(&self, stats: &Stats) {
+    fn publish_report(&self, stats: &Stats) {
         let context = self.node.context;
-        // A lone server answers nobody before its first history, so if it has none, it has lost it.
+        // A standalone server serves no client before its first history, so if it has none now, it has lost its
+        // history and needs a recovery, not a bootstrap.
         let mut has_history = context.is_standalone || stats.copies_quarantined > 0;
         let mut replicas = Vec::new();
         for leader in &self.node.leaders {

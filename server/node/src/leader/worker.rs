@@ -1,4 +1,8 @@
-//! One worker's turns: everything that has come since the last turn goes in, and one flush ends it.
+//! One iteration of a worker: it hands the logic everything that has arrived since the last iteration, and then
+//! flushes.
+//!
+//! A *flush* makes the logic write its Raft entries and apply its committed entries. It returns the reads that the
+//! logic needs. Flushing once for many inputs is what batches the writes, the syncs and the packets.
 
 use std::time::{Duration, Instant};
 
@@ -8,60 +12,72 @@ use liana_store::TICK;
 use liana_store::engine::Result;
 
 use super::backlog::flush_within_share;
-use super::disk_queues::{DiskThreads, Upkeep};
+use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::mailbox::Inbox;
-use super::node::Node;
+use super::shared::LeaderNode;
 use crate::clock::{self, DEFERRED_WORK_DELAY};
 use crate::slow_steps::SlowStepTimer;
 
-/// How soon a worker looks again at a write queue that has backed up.
-const RECHECK_QUEUE: Duration = Duration::from_millis(1);
+/// How soon a worker tries again when its write queue has backed up.
+const BACKED_UP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
+/// The state of one worker's event loop. The worker's logic is in [`LeaderNode::leaders`].
 pub struct Worker<'a> {
-    node: &'a Node<'a>,
+    node: &'a LeaderNode<'a>,
+    /// The worker's index in the vectors of [`LeaderNode`].
     number: usize,
     inbox: Inbox,
-    disk: DiskThreads,
+    disk: DiskSenders,
+    /// The logic numbers its syncs. This is the last number that was sent to the sync thread.
     sync_requested: u64,
+    /// The last sync of whose completion the logic has been told.
     synced: u64,
-    /// How long the next turn may wait for something to come.
+    /// How long the worker may sleep before its next iteration, if nothing arrives.
     pub timeout: Duration,
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(node: &'a Node, number: usize, inbox: Inbox, disk: DiskThreads) -> Self {
+    pub fn new(node: &'a LeaderNode, number: usize, inbox: Inbox, disk: DiskSenders) -> Self {
         Worker { node, number, inbox, disk, sync_requested: 0, synced: 0, timeout: Duration::ZERO }
     }
 
-    /// Whether the last turn left work for the next.
+    /// Returns whether the last iteration left work for the next.
     pub fn is_busy(&self) -> bool {
-        self.timeout <= RECHECK_QUEUE
+        self.timeout <= BACKED_UP_RETRY_INTERVAL
     }
 
-    pub fn take_turn(&mut self, leader: &mut Leader) -> Result<Output> {
-        let (now, began, _timer) = (clock::now(), Instant::now(), SlowStepTimer::for_reads("a turn"));
-        let ticking = self.inbox.take_tick();
+    pub fn run_iteration(&mut self, leader: &mut Leader) -> Result<Output> {
+        let now = clock::now();
+        let began = Instant::now();
+        let _timer = SlowStepTimer::for_reads("an iteration of a leader's worker");
+        let is_tick = self.inbox.take_tick();
         for inputs in self.inbox.take_inputs() {
             inputs.iter().for_each(|input| leader.prefetch(input));
             inputs.into_iter().try_for_each(|input| leader.handle(input, now))?;
         }
-        self.hear_disk(leader);
-        if ticking {
+        self.take_disk_results(leader);
+        if is_tick {
             leader.tick(now);
         }
         let is_backed_up = self.flush(leader, began, now)?;
-        leader.take_deleted().into_iter().for_each(|shard| self.disk.see_to(Upkeep::Sweep(shard)));
-        self.timeout = match (leader.store().is_busy(), leader.has_deferred_work()) {
-            (true, _) if is_backed_up => RECHECK_QUEUE,
-            (true, _) => Duration::ZERO,
-            (false, true) => DEFERRED_WORK_DELAY,
-            (false, false) => Duration::from_millis(2 * TICK),
+        leader
+            .take_deleted()
+            .into_iter()
+            .for_each(|shard| self.disk.request_maintenance(MaintenanceTask::CompactReplica(shard)));
+        self.timeout = if leader.store().is_busy() {
+            if is_backed_up { BACKED_UP_RETRY_INTERVAL } else { Duration::ZERO }
+        } else if leader.has_deferred_work() {
+            DEFERRED_WORK_DELAY
+        } else {
+            // The network thread wakes the worker at every tick, so this timeout is only a safeguard.
+            Duration::from_millis(2 * TICK)
         };
         Ok(leader.take_output())
     }
 
-    fn hear_disk(&mut self, leader: &mut Leader) {
+    fn take_disk_results(&mut self, leader: &mut Leader) {
         let synced = self.inbox.synced();
+        debug_assert!(synced <= self.sync_requested, "only a sync that was requested can finish");
         if synced > self.synced {
             self.synced = synced;
             leader.synced(synced);
@@ -69,7 +85,8 @@ impl<'a> Worker<'a> {
         self.inbox.take_reads().for_each(|results| leader.read_done(results));
     }
 
-    /// Returns whether the write queue has backed up.
+    /// Flushes the logic, and passes its syncs and reads to the disk threads. Returns whether the write queue has
+    /// backed up.
     fn flush(&mut self, leader: &mut Leader, began: Instant, now: Now) -> Result<bool> {
         let mut is_backed_up = false;
         flush_within_share(began, Instant::now, || {

@@ -1,4 +1,4 @@
-//! Opens the store and starts a leader's threads. They all end together, when the first of them does.
+//! Opens the store and starts a leader's threads. When any of the threads ends, all of them end.
 
 use std::net::TcpListener;
 
@@ -6,25 +6,27 @@ use liana_leader::{Dispatcher, Settings};
 use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
-use super::disk_queues::DiskThreads;
+use super::disk_queues::DiskSenders;
 use super::network::Network;
-use super::node::{Node, Receiving, Stop};
 use super::polling::{POLLING_THREADS, Polling};
 use super::scheduler::Scheduler;
+use super::shared::{Failure, LeaderNode, WorkerInbox};
 use super::supervisor::Supervisor;
 use super::worker::Worker;
+use super::worker_set::WorkerSet;
 use crate::context::NodeContext;
 use crate::disk::{DataFolder, RocksEngine, Scrub, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
-/// Returns when the node is stopping, or when a disk that had failed works again.
+/// Runs the leader for one opening of its store. Returns `Ok` when the node is stopping, or when a disk that had
+/// failed works again.
 pub fn run(
     context: &NodeContext,
     folder: &DataFolder,
     listener: &TcpListener,
     start: StartMode,
-) -> Result<(), Stop> {
+) -> Result<(), Failure> {
     let budget = LeaderBudget::new(context.options.memory, memory::available());
     let read_only = start == StartMode::ReadOnly;
     let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
@@ -44,27 +46,28 @@ pub fn run(
             ..Default::default()
         },
     };
-    let (assignment, poll) =
-        (WorkerAssignment::balanced(&context.topology, context.me, context.options.workers), Poll::new()?);
-    let (node, inboxes) = Node::open(context, rocks, &assignment, settings, &poll)?;
+    let assignment = WorkerAssignment::balanced(&context.topology, context.me, context.options.workers);
+    let poll = Poll::new()?;
+    let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
     let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
     let network = Network::new(&node, Dispatcher::new(context.me, node.topology(), assignment), mesh);
-    run_threads(&node, folder, inboxes, (network, poll), read_only);
-    node.ending.into_inner().expect("the supervisor has ended")
+    run_threads(&node, folder, inboxes, network, poll, read_only);
+    node.outcome.into_inner().expect("the supervisor has ended")
 }
 
 fn run_threads<'a>(
-    node: &'a Node,
+    node: &'a LeaderNode,
     folder: &DataFolder,
-    inboxes: Vec<Receiving>,
-    (network, poll): (Network<'a>, Poll),
+    inboxes: Vec<WorkerInbox>,
+    network: Network<'a>,
+    poll: Poll,
     read_only: bool,
 ) {
-    let (disk, disk_queues) = DiskThreads::new();
+    let (disk, disk_queues) = DiskSenders::new();
     let (inboxes, parkers): (Vec<_>, Vec<_>) = inboxes.into_iter().unzip();
     let workers = (0..).zip(inboxes).map(|(number, inbox)| Worker::new(node, number, inbox, disk.clone()));
-    let scheduler = &Scheduler::new(node, workers, network);
-    let polling = &Polling::new(poll, disk_queues.quick_reads.volunteers());
+    let scheduler = &Scheduler::new(node, WorkerSet::new(node, workers), network);
+    let polling = &Polling::new(poll, disk_queues.fast_reads.volunteers());
     std::thread::scope(|scope| {
         disk_queues.start_threads(scope, scheduler, reader_count(node.leaders.len(), folder));
         for (worker, parker) in parkers.into_iter().flatten().enumerate() {

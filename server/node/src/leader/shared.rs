@@ -1,4 +1,4 @@
-//! The state that all of a leader's threads share, and the reasons for which they stop.
+//! The state that all of a leader's threads share, and the failures that end them.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -16,54 +16,60 @@ use super::mailbox::{Inbox, Mailbox, Wake};
 use crate::context::NodeContext;
 use crate::disk::{RocksEngine, WriteQueue};
 
-pub enum Stop {
+/// An error that ends all of a leader's threads.
+pub enum Failure {
     Disk(DiskError),
     Network(io::Error),
 }
 
-impl From<DiskError> for Stop {
-    fn from(error: DiskError) -> Stop {
-        Stop::Disk(error)
+impl From<DiskError> for Failure {
+    fn from(error: DiskError) -> Failure {
+        Failure::Disk(error)
     }
 }
 
-impl From<io::Error> for Stop {
-    fn from(error: io::Error) -> Stop {
-        Stop::Network(error)
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Failure {
+        Failure::Network(error)
     }
 }
 
-/// What a leader's threads share, for one opening of its store. The vectors have an element for each worker.
-pub struct Node<'a> {
+/// What a leader's threads share during one opening of its store. Each vector has one element for each worker.
+pub struct LeaderNode<'a> {
     pub context: &'a NodeContext,
     pub rocks: Arc<RocksEngine>,
-    /// A worker's lock is held for each turn. Only the supervisor and the upkeep thread compete for it, and the lock is
-    /// fair, so a busy worker cannot keep them out.
+    /// The logic of each worker, which is locked during each iteration. The supervisor and the maintenance thread
+    /// lock it between iterations. The lock is fair, so a busy worker cannot starve them.
     pub leaders: Vec<Mutex<Leader>>,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
     network_waker: Arc<Waker>,
-    /// For all workers' caches together, before the store borrows any.
+    /// The memory for all workers' item caches together, before the store borrows any of it.
     cache_bytes: usize,
-    /// How the first thread to end did so.
-    pub ending: OnceLock<Result<(), Stop>>,
+    /// The result of the first thread to end. Setting it tells all other threads to end.
+    pub outcome: OnceLock<Result<(), Failure>>,
 }
 
-/// A worker's inbox, with what its thread sleeps on if it is to have a thread of its own.
-pub type Receiving = (Inbox, Option<Parker>);
+/// A worker's inbox, and the parker on which the worker's thread sleeps, if the worker has a thread of its own.
+pub type WorkerInbox = (Inbox, Option<Parker>);
 
-impl<'a> Node<'a> {
+impl<'a> LeaderNode<'a> {
+    /// Opens each worker's replicas, and creates its write queue and its mailbox.
     pub fn open(
         context: &'a NodeContext,
         rocks: Arc<RocksEngine>,
         assignment: &WorkerAssignment,
         settings: Settings,
         poll: &Poll,
-    ) -> Result<(Self, Vec<Receiving>), Stop> {
+    ) -> Result<(Self, Vec<WorkerInbox>), Failure> {
         let network_waker = Arc::new(Waker::new(poll.registry(), Token(0))?);
-        let (mut leaders, mut write_queues, mut mailboxes, mut inboxes) = (vec![], vec![], vec![], vec![]);
+        let mut leaders = Vec::new();
+        let mut write_queues = Vec::new();
+        let mut mailboxes = Vec::new();
+        let mut inboxes = Vec::new();
         for shards in assignment.sets() {
-            let (queue, topology) = (Arc::new(WriteQueue::start(rocks.clone())), context.topology.clone());
+            let queue = Arc::new(WriteQueue::start(rocks.clone()));
+            let topology = context.topology.clone();
             let leader =
                 Leader::open(queue.clone(), topology, (context.me, shards), rand::random(), settings)?;
             queue.catch_up()?;
@@ -77,25 +83,31 @@ impl<'a> Node<'a> {
             mailboxes.push(mailbox);
             inboxes.push((inbox, parker));
         }
-        let (cache_bytes, ending) = (settings.cache_bytes, OnceLock::new());
-        Ok((
-            Node { context, rocks, leaders, write_queues, mailboxes, network_waker, cache_bytes, ending },
-            inboxes,
-        ))
+        let node = LeaderNode {
+            context,
+            rocks,
+            leaders,
+            write_queues,
+            mailboxes,
+            network_waker,
+            cache_bytes: settings.cache_bytes,
+            outcome: OnceLock::new(),
+        };
+        Ok((node, inboxes))
     }
 
     pub fn is_running(&self) -> bool {
-        self.ending.get().is_none() && !self.context.is_stopping()
+        self.outcome.get().is_none() && !self.context.is_stopping()
     }
 
     pub fn wake_network(&self) {
         _ = self.network_waker.wake();
     }
 
-    /// The latest shape that every worker has adopted.
+    /// Returns the newest cluster config that every worker has adopted.
     pub fn topology(&self) -> Arc<Topology> {
-        let shapes = self.leaders.iter().map(|leader| leader.lock().topology().clone());
-        shapes.min_by_key(|shape| shape.epoch()).expect("a leader has a worker")
+        let configs = self.leaders.iter().map(|leader| leader.lock().topology().clone());
+        configs.min_by_key(|config| config.epoch()).expect("a leader has a worker")
     }
 
     /// Gives the store's indexes the memory that they need now, and the workers' caches the rest.
@@ -109,25 +121,28 @@ impl<'a> Node<'a> {
         }
     }
 
-    /// Holds every worker between two turns, and has each take a turn afterwards.
+    /// Runs `act` while every worker is paused between two iterations. Each worker runs an iteration afterwards, to
+    /// write and send whatever `act` has changed.
     pub fn with_all_workers<T>(&self, act: impl FnOnce(&mut [&mut Leader]) -> T) -> T {
         let mut guards: Vec<_> = self.leaders.iter().map(Mutex::lock).collect();
         self.mailboxes.iter().for_each(Mailbox::wake);
         act(&mut guards.iter_mut().map(|guard| &mut **guard).collect::<Vec<_>>())
     }
 
+    /// Starts a thread whose end, for any reason, ends all of the leader's threads.
     pub fn spawn<'s>(
         &'s self,
         scope: &'s Scope<'s, '_>,
         name: &str,
-        work: impl FnOnce() -> Result<(), Stop> + Send + 's,
+        work: impl FnOnce() -> Result<(), Failure> + Send + 's,
     ) {
         let thread = std::thread::Builder::new().name(name.into());
         thread.spawn_scoped(scope, move || self.end(work())).expect("a thread can be started");
     }
 
-    pub fn end(&self, result: Result<(), Stop>) {
-        if self.ending.set(result).is_ok() {
+    /// Tells all threads to end. Only the first call's result is kept.
+    pub fn end(&self, result: Result<(), Failure>) {
+        if self.outcome.set(result).is_ok() {
             self.mailboxes.iter().for_each(Mailbox::wake);
             self.wake_network();
         }

@@ -143,7 +143,7 @@ Every read that named a priority was shed because of another connection's backlo
 
 - **Symptom.** One `OBJ.MERGE` of 400 bytes, into an object of a megabyte that was nested 62 deep, took 0.66 s. At the top level, it took 0.02 s. Seventeen such merges occupied the leader for about 9 s, and its follower dropped the connection. Every replica would have done the same work.
 - **Cause.** Each level was parsed from its text and written back to text, while the limit on a write's work counts the object's size only once.
-- **Fix.** The patch and the object are each parsed once, and the result is written once (`core/model/src/json.rs`). That merge now takes 0.014 s, and the seventeen take 0.18 s. The worst case that we found is an object of 100,000 members, for which seventeen merges take 0.5 s at any depth.
+- **Fix.** The patch and the object are each parsed once, and the result is written once (`core/model/src/graph/json.rs`). That merge now takes 0.014 s, and the seventeen take 0.18 s. The worst case that we found is an object of 100,000 members, for which seventeen merges take 0.5 s at any depth.
 
 ## Two small wrong answers, and tests that could pass without testing
 

@@ -4,7 +4,7 @@
 still, its changes rose with the cluster: 58 a second with 10 followers in a region, and 446 with 80.
 
 **Routing comes first**, since without it all followers hold the same items. Ids fall into 4,096 slots, and each slot goes to
-a follower by a hash (and since then, [by its leader](../core/model/src/owners/mod.rs)). Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
+a follower by a hash (and since then, [by its leader](../core/model/src/cluster/owners/mod.rs)). Routing by shard was rejected on paper: 20 shards do not divide evenly among 2 followers,
 or at all among 80. Slots are cut from the same hash as shards, so a slot lies within one shard or two. (Since then, they have become [Redis Cluster's 16,384](redis-cluster.md).)
 
 ## The first two designs

@@ -24,7 +24,7 @@ would have to wait 27 ms, three times in a render. Each step below kept those be
 The machines varied from minute to minute, as the third row shows, so only the large steps are certain.
 
 **Who owns a slot** is now the server's to say, by `SLOTS`, since only it knows where shards are. Followers are dealt to leaders, and then
-slots to followers, by the highest hash that has room ([owners](../core/model/src/owners/mod.rs)). Cutting the sorted slots into equal runs
+slots to followers, by the highest hash that has room ([owners](../core/model/src/cluster/owners/mod.rs)). Cutting the sorted slots into equal runs
 is simpler, but a new follower would move half of them. Fixed groups are uneven unless the numbers divide. A leader now sent 340 packets a
 second to each of four followers, and about 10 to each other one.
 

@@ -1,33 +1,54 @@
-//! The words that every other crate speaks: ids, objects, links, versions, tokens and placement.
+//! The types that every other crate shares: the graph's data model, the cluster config, and what a shard's log holds.
 //!
-//! An *item* is an object or a list. Its *state* is a string of bytes, the same in the store, on
-//! the wire and in both caches, so a fill is a copy and never a conversion. The empty string is the
-//! state of an absent object, and of a list that was never written.
+//! # The data model
+//!
+//! Liana stores a graph, as TAO does. An *object* is an id, a type and some bytes. A *link* (TAO's association) goes
+//! from `id1` to `id2`, and has a type, a time and some bytes. All the links with the same `id1` and type form a
+//! *list*, newest first.
+//!
+//! ```text
+//!  id 7 --+-- object        Key { id: 7, kind: 0 }   version, "post", data
+//!         +-- list "likes"  Key { id: 7, kind: 1 }   version, count, the newest links
+//!         +-- list "tags"   Key { id: 7, kind: 2 }   version, count, the newest links
+//!    |
+//!    +--> slot (CRC16 of "7") --> shard (a range of slots) --> one Raft group
+//! ```
+//!
+//! An *item* is an object or a list, and a [`Key`] names one. The item is the unit of caching and of versioning:
+//!
+//! - An item's *state* is a string of bytes ([`object`], [`list`]). It has the same form in the store, on the wire
+//!   and in both tiers of cache, so a cache is filled by copying. The empty string is the state of an absent
+//!   object, and of a list that was never written.
+//! - A list's state holds its count and a prefix of its links. A [`query`] either is answered exactly from that
+//!   prefix, or reports that it needs more.
+//! - All of an id's items lie on one shard ([`slot`]). The shard's log orders its writes, and gives each a
+//!   [`Version`]. A copy of the shard is the log applied up to some version, which is that copy's [`Watermark`].
+//! - A committed write yields a [`change`] for each item that it touched. Caches apply changes in place, where
+//!   TAO's would invalidate and refill.
+//! - A write's reply carries a session [`token`] with its version. A later read with that token waits until the
+//!   watermark has reached the version, which gives read-your-writes at any follower.
+//!
+//! # The folders
+//!
+//! Each folder uses only those above it. Their modules are exported from the crate's root.
+//!
+//! | Folder | What it holds |
+//! |---|---|
+//! | `graph` | The data model above. It knows nothing of nodes. |
+//! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
+//! | `replication` | Log [commands](command), [tokens](token), [subscriptions], [histories](history), [recovery] and [scans](scan). |
 
-pub mod bloom;
-pub mod catalog;
-pub mod change;
+#![warn(missing_docs)]
+
 pub mod cluster;
-pub mod command;
-pub mod history;
-pub mod json;
-pub mod list;
-pub mod name;
-pub mod object;
-pub mod owners;
-pub mod query;
-pub mod recovery;
-pub mod scan;
-pub mod slot;
-pub mod subscriptions;
-pub mod token;
+mod graph;
+mod replication;
 
-mod clock;
-mod key;
-mod varint;
+pub use cluster::owners;
+pub use graph::clock::{Millis, Now, Version, Watermark};
+pub use graph::key::{Id, Key, MAX_NUMBER, NodeId, RegionId, ShardId, TypeId};
+pub use graph::{bloom, catalog, change, json, list, name, object, query, slot};
+pub use replication::{command, history, recovery, scan, subscriptions, token};
 
-pub use clock::{Millis, Now, Version, Watermark};
-pub use key::{Id, Key, MAX_NUMBER, NodeId, RegionId, ShardId, TypeId};
-
-/// A hash map that behaves the same in every run, so that a simulation replays exactly.
+/// A hash map that iterates in the same order in every run, so that a simulation replays exactly.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,4 +1,4 @@
-//! Where replicas should be, given where they are: evenly over each region's leaders, with few moves.
+//! Computes where replicas should be, given where they are: spread evenly over each region's leaders, with few moves.
 
 use std::collections::BTreeMap;
 
@@ -8,81 +8,99 @@ use super::spec::Role;
 use super::topology::Topology;
 use crate::{NodeId, RegionId, ShardId};
 
-/// The group that each shard should have. If every shard has it already, nothing changes.
-pub fn groups(topology: &Topology) -> Vec<Group> {
-    let (spec, drained) = (topology.spec(), &topology.changes().drained);
-    let order = |shard| {
-        let nearest = placement::nearest(spec, topology.placement(shard).home);
-        let home = nearest.into_iter().find(|region| !drained.contains(region)).expect("one is not drained");
-        let mut regions = placement::nearest(spec, home);
-        regions.sort_by_key(|region| drained.contains(region));
-        regions
+/// Returns the group that each shard should have. A cluster that already has those groups gets the same result.
+pub fn desired_groups(topology: &Topology) -> Vec<Group> {
+    let spec = topology.spec();
+    let region_orders: Vec<_> = topology.shards().map(|shard| regions_by_rank(topology, shard)).collect();
+    let assign_region = |region| {
+        let copies =
+            region_orders.iter().map(|regions| placement::copies_in_region(spec, regions[0] == region));
+        RegionAssignment::new(topology, region, copies.collect())
     };
-    let orders: Vec<_> = topology.shards().map(order).collect();
-    let seats = |region| {
-        let copies = orders.iter().map(|order| placement::copies(spec, order[0] == region));
-        Seating::new(topology, region, copies.collect()).seats
+    let assignments: Vec<_> = (0..spec.regions.len() as RegionId).map(assign_region).collect();
+    let group_of = |(shard, regions): (usize, &Vec<RegionId>)| {
+        let replicas = regions.iter().flat_map(|&region| &assignments[usize::from(region)].replicas[shard]);
+        placement::group_of(spec.survive, replicas.copied().collect())
     };
-    let seats: Vec<_> = (0..spec.regions.len() as RegionId).map(seats).collect();
-    let group = |(shard, order): (usize, &Vec<RegionId>)| {
-        let replicas = order.iter().flat_map(|&region| &seats[usize::from(region)][shard]);
-        placement::group(spec.survive, replicas.copied().collect())
-    };
-    orders.iter().enumerate().map(group).collect()
+    region_orders.iter().enumerate().map(group_of).collect()
 }
 
-/// One region's replicas.
-struct Seating {
-    /// For each shard, by rank.
-    seats: Vec<Vec<NodeId>>,
+/// Orders the regions for one shard: its home, then the others by distance, and last the drained ones. If the home
+/// is drained, the nearest undrained region takes its place.
+fn regions_by_rank(topology: &Topology, shard: ShardId) -> Vec<RegionId> {
+    let drained = &topology.changes().drained;
+    let home = placement::regions_by_distance(topology.spec(), topology.placement(shard).home)
+        .into_iter()
+        .find(|region| !drained.contains(region))
+        .expect("a valid config has an undrained region");
+    let mut regions = placement::regions_by_distance(topology.spec(), home);
+    regions.sort_by_key(|region| drained.contains(region));
+    regions
+}
+
+/// Which of one region's leaders hold each shard.
+struct RegionAssignment {
+    /// For each shard, its leaders in the order of their ranks.
+    replicas: Vec<Vec<NodeId>>,
+    /// How many replicas each leader holds.
     loads: BTreeMap<NodeId, usize>,
 }
 
-impl Seating {
-    fn new(topology: &Topology, region: RegionId, copies: Vec<usize>) -> Seating {
-        let stays = |&node: &NodeId| {
+impl RegionAssignment {
+    /// Keeps the replicas that may stay, places the missing ones, and then evens out the loads. `copies` says how
+    /// many replicas each shard needs in this region.
+    fn new(topology: &Topology, region: RegionId, copies: Vec<usize>) -> RegionAssignment {
+        let is_eligible = |&node: &NodeId| {
             topology.node(node).role == Role::Leader
                 && topology.region_of(node) == region
                 && topology.changes().is_staying(node)
         };
-        let loads = (0..topology.nodes().len() as NodeId).filter(stays).map(|node| (node, 0)).collect();
-        let kept = |(shard, &copies): (ShardId, _)| {
-            topology.group(shard).replicas().filter(stays).take(copies).collect()
+        let kept_replicas = |(shard, &copies): (ShardId, _)| {
+            topology.group(shard).replicas().filter(is_eligible).take(copies).collect()
         };
-        let mut seating = Seating { seats: topology.shards().zip(&copies).map(kept).collect(), loads };
-        for &node in seating.seats.iter().flatten() {
-            *seating.loads.entry(node).or_default() += 1;
+        let mut assignment = RegionAssignment {
+            replicas: topology.shards().zip(&copies).map(kept_replicas).collect(),
+            loads: (0..topology.nodes().len() as NodeId).filter(is_eligible).map(|node| (node, 0)).collect(),
+        };
+        for &node in assignment.replicas.iter().flatten() {
+            *assignment.loads.entry(node).or_default() += 1;
         }
-        let share = copies.iter().sum::<usize>() / seating.loads.len().max(1);
-        (0..).zip(copies).for_each(|(shard, copies)| seating.fill(shard, copies, share));
-        while seating.even_out().is_some() {}
-        seating
+        let fair_share = copies.iter().sum::<usize>() / assignment.loads.len().max(1);
+        for (shard, copies) in copies.into_iter().enumerate() {
+            assignment.place_missing(shard, copies, fair_share);
+        }
+        while assignment.move_one_replica() {}
+        assignment
     }
 
-    /// Leaders are brought up to their `share` one after another, so that each gets a run of adjacent shards. A drained
-    /// region may have too few leaders for all its copies.
-    fn fill(&mut self, shard: usize, copies: usize, share: usize) {
-        let seats = &mut self.seats[shard];
-        while seats.len() < copies {
-            let free = self.loads.iter_mut().filter(|(node, _)| !seats.contains(node));
-            let Some((&node, load)) =
-                free.min_by_key(|(_, load)| load.saturating_sub(share.saturating_sub(1)))
-            else {
-                return;
-            };
+    /// All the leaders below their fair share count as equally empty, so they are filled one after another, and each
+    /// gets a run of adjacent shards. A drained region may have too few leaders for all of its copies.
+    fn place_missing(&mut self, shard: usize, copies: usize, fair_share: usize) {
+        let replicas = &mut self.replicas[shard];
+        while replicas.len() < copies {
+            let candidates = self.loads.iter_mut().filter(|(node, _)| !replicas.contains(node));
+            let emptiest =
+                candidates.min_by_key(|(_, load)| load.saturating_sub(fair_share.saturating_sub(1)));
+            let Some((&node, load)) = emptiest else { return };
             *load += 1;
-            seats.push(node);
+            replicas.push(node);
         }
     }
 
-    /// Moves one replica from the fullest leader to the emptiest, if that makes them more even.
-    fn even_out(&mut self) -> Option<()> {
-        let (&emptiest, &least) = self.loads.iter().min_by_key(|(_, load)| **load)?;
-        let (&fullest, &most) = self.loads.iter().max_by_key(|(_, load)| **load)?;
-        let movable = |seats: &&mut Vec<NodeId>| seats.contains(&fullest) && !seats.contains(&emptiest);
-        let seats = self.seats.iter_mut().find(movable).filter(|_| most > least + 1)?;
-        *seats.iter_mut().find(|node| **node == fullest)? = emptiest;
-        self.loads.extend([(emptiest, least + 1), (fullest, most - 1)]);
-        Some(())
+    /// Moves one replica from the fullest leader to the emptiest. Returns false if no move would make them more even.
+    fn move_one_replica(&mut self) -> bool {
+        let Some((&emptiest, &least)) = self.loads.iter().min_by_key(|(_, load)| **load) else {
+            return false;
+        };
+        let Some((&fullest, &most)) = self.loads.iter().max_by_key(|(_, load)| **load) else { return false };
+        if most <= least + 1 {
+            return false;
+        }
+        let movable_shards = self.replicas.iter_mut().filter(|replicas| !replicas.contains(&emptiest));
+        let Some(replica) = movable_shards.flatten().find(|node| **node == fullest) else { return false };
+        *replica = emptiest;
+        self.loads.insert(emptiest, least + 1);
+        self.loads.insert(fullest, most - 1);
+        true
     }
 }

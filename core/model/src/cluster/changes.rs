@@ -1,7 +1,4 @@
-//! What has been done to a cluster since it was made. With it, a cluster file is the present *shape*.
-//!
-//! Shapes are numbered by *epoch*, and the catalog's shard orders them. Nodes are only ever appended, so an
-//! id means the same node in every shape.
+//! The part of a cluster config that `liana reconfigure` writes: all that has changed since the cluster was created.
 
 use std::collections::BTreeSet;
 
@@ -10,56 +7,62 @@ use serde::{Deserialize, Serialize};
 use super::group::Group;
 use crate::{NodeId, RegionId};
 
+/// The desired state of a cluster, beyond what its first cluster file says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ConfigChanges {
+    /// Numbers the configs. The first cluster file is epoch 0, and each change adds one.
     pub epoch: u64,
-    /// The cluster was made with this many nodes. Each shard's log begins with a group drawn from them.
+    /// How many nodes the cluster was created with. Each shard's initial group is drawn from those nodes.
     pub first_nodes: usize,
-    /// Leaders that are to hold nothing.
+    /// The leaders that are being emptied of their replicas, and will then be removed.
     pub leaving: BTreeSet<NodeId>,
-    /// Nodes that nobody lists or admits.
+    /// The nodes that no longer belong to the cluster. Other nodes refuse their connections.
     pub removed: BTreeSet<NodeId>,
-    /// A follower for each time that one was added or removed, in order. It decides who owns which slots.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub turnover: Vec<NodeId>,
-    /// Regions that are to lead nothing, and to vote only where no other can.
+    /// Lists a follower each time that it is added or removed, in order. Slot ownership is computed by replaying this.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", rename = "turnover")]
+    pub follower_changes: Vec<NodeId>,
+    /// The regions that should hold no primary, and should vote only where too few other regions can.
     pub drained: BTreeSet<RegionId>,
-    /// One for each shard of the graph, and last the catalog's.
+    /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,
 }
 
+/// Where one shard should be.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
-    /// Where the shard is to be led from, unless that region is drained.
+    /// The region that should hold the shard's primary, unless that region is drained.
     pub home: RegionId,
-    /// What the shard's Raft group is, or is on its way to be.
+    /// The Raft group that the shard has, or is moving to.
     pub target: Group,
-    /// While it is on its way: the nodes that held it before. They keep their replicas until it has arrived.
+    /// During a move, the nodes that held the shard before. They keep their replicas until the shard has arrived.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub from: Vec<NodeId>,
-    /// Where its log stood when it last arrived. It stands in for the memory of the replicas that were then
-    /// deleted: no candidate that lacks this entry gets a vote.
+    /// The shard's log position at the end of its last move. The replicas that were then deleted can no longer refuse a
+    /// stale candidate, so every voter refuses a candidate that lacks this entry.
     pub arrived: LogPosition,
 }
 
-/// A committed entry. A log holds it if its own last entry is no less.
+/// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogPosition {
+    /// The term in which the entry was proposed.
     pub term: u64,
+    /// The entry's index in the log.
     pub index: u64,
 }
 
 impl ConfigChanges {
-    /// Whether the node may be given replicas.
+    /// Whether the node is neither leaving nor removed, so that it may be given replicas.
     pub fn is_staying(&self, node: NodeId) -> bool {
         !self.leaving.contains(&node) && !self.removed.contains(&node)
     }
 }
 
 impl Placement {
+    /// Whether the shard has yet to arrive at its target group.
     pub fn is_moving(&self) -> bool {
         !self.from.is_empty()
     }
@@ -71,7 +74,7 @@ impl Placement {
         self.arrived = arrived;
     }
 
-    /// Every node that keeps a replica.
+    /// Every node that keeps a replica: the target group, and during a move the previous nodes too.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.target.replicas().chain(self.from.iter().copied().filter(|&node| !self.target.has(node)))
     }

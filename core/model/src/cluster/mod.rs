@@ -1,22 +1,37 @@
-//! The shape of a cluster: what the operator writes down, where that puts each shard, and how it changes.
+//! The cluster config: which nodes there are, which of them should hold each shard, and how that changes.
+//!
+//! An operator writes a cluster file, which is a [`ClusterSpec`]. A [`Topology`] is that spec once it has been
+//! validated and its shards have been placed, and it is the form of the cluster config that the rest of Liana uses.
+//!
+//! The config describes a *desired state*. It says which Raft [`Group`] each shard should have, and each shard's
+//! primary works towards that group by membership changes. A reconfiguration goes like this:
+//!
+//! 1. An [`Edit`], such as adding a leader, yields a config with the next *epoch*. The catalog's shard commits
+//!    configs in the order of their epochs, and the nodes then gossip them.
+//! 2. [`Topology::next_step`] yields a further config, in which a few shards have new target groups. Their old
+//!    replicas are kept for now.
+//! 3. When a shard's group matches its target, the shard has *arrived*. The next step records that, lets the old
+//!    replicas go, and starts more moves.
+//!
+//! The number of shards never changes, and nodes are only ever appended, so an id means the same in every config.
 
 mod addresses;
 mod balance;
 mod changes;
-mod checks;
 mod edit;
 mod group;
+pub mod owners;
 mod placement;
 mod spec;
 #[cfg(test)]
 mod tests;
 mod topology;
+mod validation;
 
 pub use addresses::host_and_port;
 pub use changes::{ConfigChanges, LogPosition, Placement};
-pub use checks::InvalidCluster;
 pub use edit::Edit;
 pub use group::Group;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
-pub(crate) use topology::scramble;
+pub use validation::InvalidCluster;

@@ -1,61 +1,75 @@
-//! The cluster file.
+//! The contents of a cluster file.
 
 use serde::{Deserialize, Serialize};
 
 use super::changes::ConfigChanges;
 use crate::NodeId;
 
-/// A cluster file. A node may be started with any of its cluster's that names it, and learns of later ones.
+const SHARDS_PER_LEADER: usize = 4;
+const MAX_DEFAULT_SHARDS: usize = 4096;
+const SHARDS_FOR_GROWTH: usize = 256;
+
+/// A cluster file, not yet validated. A node may be started with any file of its cluster that names it, and it then
+/// learns of later configs from the other nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
     /// A random name that keeps this cluster's nodes, disks and tokens apart from any other's.
     pub id: String,
+    /// The largest failure that acknowledged writes must survive.
     pub survive: Survive,
-    /// Fixed for the cluster's life.
+    /// How many shards the graph has, not counting the catalog. It is fixed for the cluster's life.
     pub shards: u16,
-    /// Copies of each shard in each region.
+    /// How many replicas of each shard each region has: 1 or 2.
     pub copies: usize,
+    /// The regions' names. A [`RegionId`](crate::RegionId) is an index into this list.
     pub regions: Vec<String>,
-    /// Round trips in the order of `regions`. They only rank regions by nearness.
+    /// The round-trip times between regions, in the order of `regions`. They serve only to rank regions by distance.
     pub rtt_ms: Vec<Vec<f64>>,
+    /// Every node that the cluster has ever had. A [`NodeId`] is an index into this list.
     #[serde(rename = "node")]
     pub nodes: Vec<NodeSpec>,
-    /// Written by `liana reconfigure`, never by hand.
+    /// Absent until the first reconfiguration. Only `liana reconfigure` should write it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub changes: Option<ConfigChanges>,
 }
 
-/// The largest loss that writes must outlive. It decides where a shard's voters go.
+/// The largest failure that acknowledged writes must survive. It decides where a shard's voters go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Survive {
-    /// Voters in three regions or more.
+    /// The voters are spread over three regions or more, so every write crosses regions.
     Region,
-    /// Three voters in the home region.
+    /// Three voters are in the shard's home region.
     Node,
-    /// One voter.
+    /// The shard has one voter.
     Nothing,
 }
 
+/// The kind of a node. These are TAO's tiers, and not Raft's roles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// Stores replicas on its disk, and serves its region's followers.
     Leader,
+    /// Holds only a cache, and serves clients.
     Follower,
 }
 
-/// One process. Addresses are `host:port`.
+/// One node of a cluster file. Its addresses have the form `host:port`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSpec {
+    /// Unique in the cluster, and never used again after the node is removed.
     pub name: String,
+    /// Whether the node is a leader or a follower.
     pub role: Role,
+    /// The name of one of the cluster's regions.
     pub region: String,
-    /// Where other nodes reach a leader. Nobody dials a follower.
+    /// Where other nodes reach a leader. A follower has no such address, because it opens all of its own connections.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
-    /// Where a leader listens for them, if a proxy or NAT stands between.
+    /// Where a leader listens for other nodes, if a proxy or NAT makes that differ from `peer`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer_listen: Option<String>,
     /// Where clients reach a follower.
@@ -64,11 +78,13 @@ pub struct NodeSpec {
     /// The follower's cluster port, which `CLUSTER SLOTS` names to Redis Cluster clients.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_client: Option<String>,
+    /// Where the node serves the HTTP API, the console and its metrics.
     pub http: String,
 }
 
 impl NodeSpec {
-    /// The `service` address is for peers if the node is a leader, and otherwise for clients.
+    /// Describes a node whose `service` address is its peer address if it is a leader, and otherwise its client
+    /// address.
     pub fn new(name: String, role: Role, region: &str, service: String, http: String) -> NodeSpec {
         let (peer, client) = match role {
             Role::Leader => (Some(service), None),
@@ -80,6 +96,7 @@ impl NodeSpec {
 }
 
 impl Role {
+    /// The role's name in cluster files and on the command line.
     pub fn as_str(self) -> &'static str {
         match self {
             Role::Leader => "leader",
@@ -100,26 +117,27 @@ impl std::str::FromStr for Role {
 }
 
 impl Survive {
-    /// The fewest leader nodes that each region must have.
+    /// The fewest leaders that each region must have, to hold this many copies and to survive this failure.
     pub fn leaders_needed(self, copies: usize) -> usize {
         if self == Survive::Node { copies.max(3) } else { copies }
     }
 }
 
 impl ClusterSpec {
-    /// Enough shards to spread over `leaders` nodes in all, and to give each region as many homes.
+    /// Enough shards to spread evenly over `leaders` nodes in all, and to give each region the same number of homes.
     pub fn default_shards(regions: usize, leaders: usize) -> u16 {
-        (4 * leaders).next_multiple_of(regions.max(1)).min(4096) as u16
+        (SHARDS_PER_LEADER * leaders).next_multiple_of(regions.max(1)).min(MAX_DEFAULT_SHARDS) as u16
     }
 
-    /// Enough shards for a real cluster to grow to over a hundred leaders in each region. Up to this many, every follower keeps every
-    /// stream open, and `journal/idle-shards.md` shows that they cost little.
+    /// Enough shards for a cluster to grow to over a hundred leaders in each region. With up to 256 shards, every
+    /// follower keeps every stream open, and `journal/idle-shards.md` shows that they cost little.
     pub fn shards_for_growth(regions: usize, leaders: usize) -> u16 {
         let regions = regions.max(1);
-        Self::default_shards(regions, leaders).max((256 / regions * regions) as u16)
+        Self::default_shards(regions, leaders).max((SHARDS_FOR_GROWTH / regions * regions) as u16)
     }
 
-    /// Like regions in a row, 40 ms apart, with made-up addresses: a cluster for tests.
+    /// A cluster for tests, with made-up addresses. Its regions lie in a row, 40 ms apart. Each has this many leaders
+    /// and followers, and is home to one shard.
     pub fn uniform(regions: usize, leaders: usize, followers: usize, survive: Survive) -> ClusterSpec {
         let names: Vec<_> = (0..regions).map(|region| format!("r{region}")).collect();
         let mut nodes = Vec::new();
@@ -127,13 +145,15 @@ impl ClusterSpec {
             for (role, count) in [(Role::Leader, leaders), (Role::Follower, followers)] {
                 nodes.extend((1..=count).map(|number| {
                     let name = format!("{region}-{}-{number}", role.as_str());
-                    let (service, http) = (format!("{name}:1"), format!("{name}:2"));
+                    let service = format!("{name}:1");
+                    let http = format!("{name}:2");
                     NodeSpec::new(name, role, region, service, http)
                 }));
             }
         }
         let row = |from: usize| (0..regions).map(|to| 40.0 * from.abs_diff(to) as f64).collect();
-        let (shards, rtt_ms) = (regions as u16, (0..regions).map(row).collect());
+        let shards = regions as u16;
+        let rtt_ms = (0..regions).map(row).collect();
         ClusterSpec {
             id: "uniform".into(),
             survive,
@@ -146,21 +166,21 @@ impl ClusterSpec {
         }
     }
 
-    /// Each region's leaders when the cluster was made.
+    /// Each region's leaders when the cluster was created.
     pub(super) fn first_leaders(&self) -> Vec<Vec<NodeId>> {
         self.leaders(|node| {
             self.changes.as_ref().is_none_or(|changes| usize::from(node) < changes.first_nodes)
         })
     }
 
-    /// Those of each region's leaders that count.
-    pub(super) fn leaders(&self, counts: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
-        let of = |region: &String| {
+    /// For each region, the leaders for which `is_wanted` returns true.
+    pub(super) fn leaders(&self, is_wanted: impl Fn(NodeId) -> bool) -> Vec<Vec<NodeId>> {
+        let leaders_in = |region: &String| {
             let nodes = (0..)
                 .zip(&self.nodes)
                 .filter(|(_, node)| node.role == Role::Leader && node.region == *region);
-            nodes.map(|(id, _)| id).filter(|&id| counts(id)).collect()
+            nodes.map(|(id, _)| id).filter(|&id| is_wanted(id)).collect()
         };
-        self.regions.iter().map(of).collect()
+        self.regions.iter().map(leaders_in).collect()
     }
 }

@@ -10,8 +10,8 @@ fn losing_any_region_leaves_every_shard_a_majority_and_every_region_has_its_copi
         let spec = ClusterSpec { copies, ..ClusterSpec::uniform(regions, 3, 1, Survive::Region) };
         let topology = Topology::new(spec).unwrap();
         for (shard, region) in topology.shards().flat_map(|s| (0..regions as u8).map(move |r| (s, r))) {
-            let (group, inside) =
-                (topology.group(shard), |node: &NodeId| topology.region_of(*node) == region);
+            let group = topology.group(shard);
+            let inside = |node: &NodeId| topology.region_of(*node) == region;
             assert!(group.voters.iter().copied().filter(inside).count() * 2 < group.voters.len());
             assert_eq!(group.replicas().filter(inside).count(), copies);
             assert_eq!(topology.region_of(group.voters[0]), topology.home(shard));
@@ -30,18 +30,20 @@ fn surviving_a_node_keeps_three_voters_at_home() {
 }
 
 #[test]
-fn a_shard_drawn_for_a_home_is_homed_there_and_is_not_the_catalogs() {
+fn a_shard_chosen_for_a_home_has_that_home_and_is_not_the_catalog() {
     let spec = ClusterSpec { shards: 7, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
     let topology = Topology::new(spec).unwrap();
-    for (home, lot) in (0..3).flat_map(|home| (0..9).map(move |lot| (home, lot))) {
-        let shard = topology.shard_in(home, lot);
+    for (home, choice) in (0..3).flat_map(|home| (0..9).map(move |choice| (home, choice))) {
+        let shard = topology.shard_in(home, choice);
         assert!(shard < 7 && topology.home(shard) == home);
     }
 }
 
-fn leader(name: &str, region: &str) -> Edit {
-    let (peer, http) = (Some(format!("{name}:1")), format!("{name}:2"));
-    let (name, region) = (name.into(), region.into());
+fn add_leader(name: &str, region: &str) -> Edit {
+    let peer = Some(format!("{name}:1"));
+    let http = format!("{name}:2");
+    let name = name.into();
+    let region = region.into();
     Edit::Add(NodeSpec {
         name,
         role: Role::Leader,
@@ -54,9 +56,10 @@ fn leader(name: &str, region: &str) -> Edit {
     })
 }
 
-/// Makes the edits, and takes steps until none is left. Returns the shape, and how many moves it took.
+/// Makes the edits, and takes steps until none is left. Returns the last config, and how many moves were made.
 fn carry_out(topology: &Topology, edits: &[Edit]) -> (Topology, usize) {
-    let (mut topology, mut moves) = (topology.edited(edits).unwrap().unwrap(), 0);
+    let mut topology = topology.edited(edits).unwrap().unwrap();
+    let mut moves = 0;
     loop {
         let arrivals: BTreeMap<_, _> =
             topology.moving().map(|shard| (shard, LogPosition::default())).collect();
@@ -80,30 +83,30 @@ fn regions(count: usize, leaders: usize) -> Topology {
 
 #[test]
 fn a_new_leader_gets_its_share_and_nothing_else_moves() {
-    let (grown, moves) = carry_out(&regions(3, 2), &[leader("new", "r1")]);
+    let (grown, moves) = carry_out(&regions(3, 2), &[add_leader("new", "r1")]);
     assert_eq!((load(&grown, "new"), moves), (10, 10));
-    assert!(grown.edited(&[leader("new", "r1")]).unwrap().is_none());
+    assert!(grown.edited(&[add_leader("new", "r1")]).unwrap().is_none());
     assert_eq!(grown.fingerprint(), regions(3, 2).fingerprint());
 }
 
 #[test]
-fn a_regions_only_leader_can_be_replaced_but_not_removed_and_its_name_is_spent() {
+fn a_regions_only_leader_can_be_replaced_but_not_removed_and_its_name_cannot_be_reused() {
     let topology = regions(3, 1);
     let old = Edit::Remove(topology.find_node("r2-leader-1").unwrap());
     assert!(topology.edited(std::slice::from_ref(&old)).unwrap_err().to_string().contains("needs 1"));
-    let (repaired, _) = carry_out(&topology, &[old, leader("new", "r2")]);
+    let (repaired, _) = carry_out(&topology, &[old, add_leader("new", "r2")]);
     assert_eq!((load(&repaired, "new"), load(&repaired, "r2-leader-1")), (31, 0));
     assert!(repaired.present_nodes().all(|node| node.name != "r2-leader-1"));
-    assert!(repaired.edited(&[leader("r2-leader-1", "r2")]).is_err());
+    assert!(repaired.edited(&[add_leader("r2-leader-1", "r2")]).is_err());
 }
 
 #[test]
-fn a_drained_region_leads_nothing_and_gets_its_shards_back() {
+fn a_drained_region_has_no_voters_and_gets_its_shards_back() {
     let topology = regions(4, 1);
     let (drained, _) = carry_out(&topology, &[Edit::Drain(1)]);
     let mut voters = drained.shards().flat_map(|shard| &drained.group(shard).voters);
     assert!(voters.all(|&voter| drained.region_of(voter) != 1));
-    assert!((0..99).all(|lot| drained.shard_for_key(1, lot) == topology.shard_for_key(1, lot)));
+    assert!((0..99).all(|choice| drained.shard_for_key(1, choice) == topology.shard_for_key(1, choice)));
     let (restored, _) = carry_out(&drained, &[Edit::Undrain(1)]);
     assert!(topology.shards().all(|shard| restored.group(shard) == topology.group(shard)));
 }

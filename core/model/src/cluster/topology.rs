@@ -1,31 +1,34 @@
-//! One shape of a cluster, checked, with its shards placed.
+//! A validated cluster config, with the lookups that the rest of Liana needs.
 
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{ConfigChanges, LogPosition, Placement};
-use super::checks::InvalidCluster;
 use super::group::Group;
 use super::placement;
 use super::spec::{ClusterSpec, NodeSpec, Role};
-use crate::command::{AdminCommand, Operation};
+use super::validation::InvalidCluster;
+use crate::graph::hash::mix64;
 use crate::slot::{SLOTS, Slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
+/// One cluster config: a validated [`ClusterSpec`], with its shards placed. It is immutable, and a reconfiguration
+/// replaces it as a whole.
 #[derive(Debug)]
 pub struct Topology {
     spec: ClusterSpec,
     salt: u64,
     regions_of_nodes: Vec<RegionId>,
-    /// As they are at epoch 0, if the file has none.
+    /// The spec's changes, or those of epoch 0 if it has none.
     changes: ConfigChanges,
     first_groups: Vec<Group>,
-    /// For each region, the shards of the graph that are homed there.
+    /// For each region, the graph's shards whose home it is.
     homed: Vec<Vec<ShardId>>,
 }
 
 impl Topology {
+    /// Validates the spec, and places its shards.
     pub fn new(spec: ClusterSpec) -> Result<Topology, InvalidCluster> {
         spec.validate()?;
         let region = |node: &NodeSpec| spec.regions.iter().position(|name| *name == node.region);
@@ -33,8 +36,8 @@ impl Topology {
             spec.nodes.iter().map(|node| region(node).expect("validated") as RegionId).collect();
         let leaders = spec.first_leaders();
         let first_groups: Vec<_> =
-            (0..=spec.shards.into()).map(|shard| placement::first(&spec, &leaders, shard)).collect();
-        let unmoved = |(shard, group): (usize, &Group)| Placement {
+            (0..=spec.shards.into()).map(|shard| placement::initial_group(&spec, &leaders, shard)).collect();
+        let initial_placement = |(shard, group): (usize, &Group)| Placement {
             home: (shard % leaders.len()) as RegionId,
             target: group.clone(),
             from: Vec::new(),
@@ -42,10 +45,11 @@ impl Topology {
         };
         let changes = spec.changes.clone().unwrap_or_else(|| ConfigChanges {
             first_nodes: spec.nodes.len(),
-            shards: first_groups.iter().enumerate().map(unmoved).collect(),
+            shards: first_groups.iter().enumerate().map(initial_placement).collect(),
             ..ConfigChanges::default()
         });
-        let (salt, homed) = (xxh3_64(spec.id.as_bytes()), vec![Vec::new(); leaders.len()]);
+        let salt = xxh3_64(spec.id.as_bytes());
+        let homed = vec![Vec::new(); leaders.len()];
         let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_groups, homed };
         for shard in 0..topology.catalog_shard() {
             let home = topology.home(shard);
@@ -54,35 +58,39 @@ impl Topology {
         Ok(topology)
     }
 
-    /// As JSON, which is how a shape travels and is stored.
+    /// Encodes the config as JSON, which is how it is sent and stored.
     pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(&self.spec).expect("a shape always encodes")
+        serde_json::to_vec(&self.spec).expect("a cluster config always encodes")
     }
 
+    /// Parses and validates what [`Topology::encode`] wrote.
     pub fn decode(bytes: &[u8]) -> Result<Topology, InvalidCluster> {
         let spec = serde_json::from_slice(bytes);
-        Topology::new(spec.map_err(|error| InvalidCluster(format!("it is not a shape: {error}")))?)
+        Topology::new(spec.map_err(|error| InvalidCluster(format!("it is not a cluster config: {error}")))?)
     }
 
+    /// The config's number. Of two configs of one cluster, the one with the higher epoch is the later.
     pub fn epoch(&self) -> u64 {
         self.changes.epoch
     }
 
+    /// The desired state that reconfigurations have recorded. At epoch 0, it holds the initial placement.
     pub fn changes(&self) -> &ConfigChanges {
         &self.changes
     }
 
+    /// The cluster file that this config was made from.
     pub fn spec(&self) -> &ClusterSpec {
         &self.spec
     }
 
-    /// Differs from cluster to cluster.
+    /// A hash of the cluster's id. It is mixed into checksums, so that one cluster refuses another's tokens.
     pub fn salt(&self) -> u64 {
         self.salt
     }
 
-    /// The same for all of a cluster's shapes. It differs between first cluster files that would disagree about
-    /// which node is which, or holds what; but addresses may change.
+    /// A hash of the first cluster file's regions, node names and placement, which is the same in all of a cluster's
+    /// configs. Nodes compare it to detect files that disagree on which node is which. Addresses are left out.
     pub fn fingerprint(&self) -> u64 {
         let mut text = self.spec.regions.join(",");
         text.extend(self.nodes()[..self.changes.first_nodes].iter().map(|node| format!(" {}", node.name)));
@@ -90,10 +98,12 @@ impl Topology {
         xxh3_64(text.as_bytes())
     }
 
+    /// The regions' names, indexed by [`RegionId`].
     pub fn regions(&self) -> &[String] {
         &self.spec.regions
     }
 
+    /// The nodes that have not been removed.
     pub fn present_nodes(&self) -> impl Iterator<Item = &NodeSpec> {
         (0..).zip(self.nodes()).filter(|&(id, _)| !self.is_removed(id)).map(|(_, node)| node)
     }
@@ -104,77 +114,90 @@ impl Topology {
         (0..self.nodes().len() as NodeId).filter(is_wanted).filter(|&id| !self.is_removed(id))
     }
 
+    /// Whether the node has left the cluster for good. Its id is never used again.
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.changes.removed.contains(&node)
     }
 
-    /// By id, so the removed ones too.
+    /// Every node, indexed by [`NodeId`]. The removed nodes are included.
     pub fn nodes(&self) -> &[NodeSpec] {
         &self.spec.nodes
     }
 
+    /// Looks a node up by its id, and panics if this config has no such node.
     pub fn node(&self, id: NodeId) -> &NodeSpec {
         &self.spec.nodes[usize::from(id)]
     }
 
+    /// Looks a node up by its name. A removed node is found too.
     pub fn find_node(&self, name: &str) -> Option<NodeId> {
         self.spec.nodes.iter().position(|node| node.name == name).map(|id| id as NodeId)
     }
 
+    /// Looks a region up by its name.
     pub fn find_region(&self, name: &[u8]) -> Option<RegionId> {
         self.spec.regions.iter().position(|region| region.as_bytes() == name).map(|id| id as RegionId)
     }
 
+    /// The node's region, which never changes.
     pub fn region_of(&self, node: NodeId) -> RegionId {
         self.regions_of_nodes[usize::from(node)]
     }
 
-    /// Orders nodes by how far they are from `from`: 0 within a region, and more for any other.
+    /// A number for sorting nodes by their distance from `from`: 0 within its region, and otherwise one more than the
+    /// round-trip time in milliseconds.
     pub fn distance(&self, from: NodeId, to: NodeId) -> u64 {
-        let (from, to) = (usize::from(self.region_of(from)), usize::from(self.region_of(to)));
+        let from = usize::from(self.region_of(from));
+        let to = usize::from(self.region_of(to));
         if from == to { 0 } else { 1 + self.spec.rtt_ms[from][to] as u64 }
     }
 
-    /// Every shard, the catalog's included.
+    /// Every shard, including the catalog.
     pub fn shards(&self) -> Range<ShardId> {
         0..self.spec.shards + 1
     }
 
+    /// The catalog comes after the graph's shards, so its number is also their count.
     pub fn catalog_shard(&self) -> ShardId {
         self.spec.shards
     }
 
+    /// Where the shard should be, and where it is moving from.
     pub fn placement(&self, shard: ShardId) -> &Placement {
         &self.changes.shards[usize::from(shard)]
     }
 
-    /// What the shard's group is to be. What it is just now, only its own log can say.
+    /// The group that the shard should have. Only the shard's own log knows its members at this moment.
     pub fn group(&self, shard: ShardId) -> &Group {
         &self.placement(shard).target
     }
 
+    /// The group with which the shard's log began.
     pub fn first_group(&self, shard: ShardId) -> &Group {
         &self.first_groups[usize::from(shard)]
     }
 
-    /// The shard's replicas, nearest to `node` first. Nodes break ties differently, to share the load.
+    /// The nodes that hold the shard, nearest to `node` first. Each node breaks ties differently, to spread the load.
     pub fn replicas_near(&self, shard: ShardId, node: NodeId) -> Vec<NodeId> {
         let mut replicas: Vec<_> = self.placement(shard).holders().collect();
-        let tie = |replica| scramble(u64::from(shard) << 32 | u64::from(node) << 16 | u64::from(replica));
-        replicas.sort_by_key(|&replica| (self.distance(node, replica), tie(replica)));
+        let tie_breaker =
+            |replica| mix64(u64::from(shard) << 32 | u64::from(node) << 16 | u64::from(replica));
+        replicas.sort_by_key(|&replica| (self.distance(node, replica), tie_breaker(replica)));
         replicas
     }
 
+    /// The region of the shard's best-ranked voter, where its primary should be.
     pub fn home(&self, shard: ShardId) -> RegionId {
         self.region_of(self.group(shard).voters[0])
     }
 
-    /// It never changes, so tokens can be filed by it.
+    /// The shard's home when the cluster was created. It never changes, so tokens group shards by it.
     #[inline]
     pub fn first_home(&self, shard: ShardId) -> RegionId {
         (usize::from(shard) % self.spec.regions.len()) as RegionId
     }
 
+    /// The shard that holds the id's object and lists.
     #[inline]
     pub fn shard_of(&self, id: Id) -> ShardId {
         if id == Key::CATALOG.id {
@@ -183,60 +206,34 @@ impl Topology {
         self.shard_of_slot(slot_of(id))
     }
 
-    /// Shards divide the slots into ranges, as evenly as they can.
+    /// The shards divide the slots into ranges, as evenly as they can.
     #[inline]
     pub fn shard_of_slot(&self, slot: Slot) -> ShardId {
         (usize::from(slot) * usize::from(self.spec.shards) / SLOTS) as ShardId
     }
 
-    /// The catalog's shard has none.
+    /// The shard's range of slots. The catalog's is empty.
     pub fn slots_of(&self, shard: ShardId) -> Range<Slot> {
         let start = |shard: usize| (shard * SLOTS).div_ceil(self.spec.shards.into()).min(SLOTS) as Slot;
         start(shard.into())..start(usize::from(shard) + 1)
     }
 
-    /// One of the shards homed in a region, chosen by `lot`; or if it has none, one that it had at first.
-    pub fn shard_in(&self, home: RegionId, lot: u64) -> ShardId {
+    /// Uses the number `choice` to pick one of the shards whose home is the region. If the region has none, it picks
+    /// one that the region had at first.
+    pub fn shard_in(&self, home: RegionId, choice: u64) -> ShardId {
         let homed = &self.homed[usize::from(home)];
-        lot.checked_rem(homed.len() as u64)
-            .map_or_else(|| self.shard_for_key(home, lot), |at| homed[at as usize])
+        if homed.is_empty() {
+            return self.shard_for_key(home, choice);
+        }
+        homed[(choice % homed.len() as u64) as usize]
     }
 
-    /// One of the shards first homed in a region. It is the same in every shape, so a retry meets its first attempt.
-    pub fn shard_for_key(&self, home: RegionId, lot: u64) -> ShardId {
-        let (home, regions) = (u64::from(home), self.spec.regions.len() as u64);
+    /// Uses `choice` to pick one of the shards whose first home was the region. The result is the same in every config,
+    /// so the retry of an `OBJ.ADD` with a `ONCE` key goes to the same shard as the first attempt.
+    pub fn shard_for_key(&self, home: RegionId, choice: u64) -> ShardId {
+        let home = u64::from(home);
+        let regions = self.spec.regions.len() as u64;
         let homed = (u64::from(self.spec.shards) - home).div_ceil(regions);
-        (home + lot % homed * regions) as ShardId
+        (home + choice % homed * regions) as ShardId
     }
-
-    /// The shard that orders a write, and the one that must mirror it. `None` for [`Operation::Add`],
-    /// which any shard can take.
-    pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
-        Some(match *operation {
-            Operation::Add { .. } => return None,
-            Operation::Define { .. } | Operation::Reconfigure { .. } => (self.catalog_shard(), None),
-            Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
-                (shard, Some(to))
-            }
-            Operation::AdminCommand { shard, .. } => (shard, None),
-            Operation::Object { id, .. } => (self.shard_of(id), None),
-            Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),
-            Operation::Link { id1, id2, .. } => {
-                // Chosen from the unordered pair, so that writes from both ends meet in one log.
-                let (low, high) = (id1.min(id2), id1.max(id2));
-                let (near, far) =
-                    if scramble(low ^ scramble(high)) & 1 == 0 { (low, high) } else { (high, low) };
-                let (near, far) = (self.shard_of(near), self.shard_of(far));
-                (near, (far != near).then_some(far))
-            }
-        })
-    }
-}
-
-/// SplitMix64's finalizer. It chooses the shard that orders a link with an inverse, so it must never change.
-#[inline]
-pub(crate) fn scramble(value: u64) -> u64 {
-    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
 }

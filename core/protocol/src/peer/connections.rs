@@ -1,5 +1,7 @@
-//! The logic's end of its links: bytes waiting to go out, and the peers that it would like to reach.
-//! Whoever drives the logic, on sockets or in a simulation, carries the bytes and dials the peers.
+//! The logic's side of a node's connections: the bytes that wait to go out, and the peers that it needs to reach.
+//!
+//! The logic only appends to these buffers. The *driver*, which is the server or the simulator, carries the bytes and
+//! dials the peers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,90 +11,102 @@ use super::codec::encode;
 use super::message::Message;
 use crate::buffer::discard;
 
-/// Past this, a peer is sent only what cannot be asked for again.
-const CONGESTED: usize = 16 << 20;
-/// Past this, the link is broken: a slow peer costs bounded memory, and catches up on a new link.
-const OVERFLOWING: usize = 128 << 20;
+/// With more bytes pending than this, a peer is sent only what it cannot ask for again.
+const CONGESTED_BYTES: usize = 16 << 20;
+/// With more bytes pending than this, the connection is closed. A slow peer thus costs bounded memory, and catches up
+/// on a new connection.
+const OVERFLOWING_BYTES: usize = 128 << 20;
 const MAX_RESERVED: usize = 64 << 10;
 
-/// What the driver tells the logic.
+/// What the driver tells the logic about the connection to one peer.
 #[derive(Debug)]
 pub enum ConnectionEvent {
-    /// Always follows a `Down` for any earlier link to that peer. The peer may have restarted.
+    /// A new connection is open, and the peer may have restarted. Any earlier connection has had its `Down`.
     Up,
+    /// The connection has closed, and whatever was in flight may be lost.
     Down,
+    /// The peer's next message has arrived.
     Message(Message),
 }
 
-/// Whole messages on their way from a worker's [`Links`] to the one that holds the real link.
+/// Whole messages on their way from a worker's [`Connections`] to the one that the driver sends from.
 pub struct Outgoing {
+    /// The node that the messages are for.
     pub peer: NodeId,
     generation: u64,
     bytes: Vec<u8>,
 }
 
 #[derive(Default)]
-struct Link {
+struct Connection {
     up: bool,
-    /// How many times a link to this peer has come up or gone down.
+    /// How many times a connection to this peer has come up or gone down.
     generation: u64,
-    /// The real link is congested, though these bytes may be few.
+    /// This is a worker's buffer, and the node's real connection is congested.
     is_congested_downstream: bool,
     bytes: Vec<u8>,
-    /// How many of `bytes` have gone.
+    /// How many of `bytes` the driver has taken.
     sent: usize,
 }
 
+/// An output buffer for each peer, indexed by node id.
 pub struct Connections {
-    links: Vec<Link>,
+    connections: Vec<Connection>,
+    /// The peers that have been given bytes since the driver last asked.
     unsent: BTreeSet<NodeId>,
+    /// The peers that the driver should dial.
     wanted: BTreeSet<NodeId>,
-    congested_past: usize,
-    carried: BTreeMap<NodeId, u64>,
+    congestion_limit: usize,
+    bytes_sent: BTreeMap<NodeId, u64>,
 }
 
 impl Connections {
+    /// Creates the buffers for a cluster of this many nodes, with every connection down.
     pub fn new(nodes: usize) -> Connections {
-        let links = std::iter::repeat_with(Link::default).take(nodes).collect();
+        let connections = std::iter::repeat_with(Connection::default).take(nodes).collect();
         Connections {
-            links,
+            connections,
             unsent: BTreeSet::new(),
             wanted: BTreeSet::new(),
-            congested_past: CONGESTED,
-            carried: BTreeMap::new(),
+            congestion_limit: CONGESTED_BYTES,
+            bytes_sent: BTreeMap::new(),
         }
     }
 
-    /// The cluster has this many nodes now.
+    /// Makes room for the nodes that a new cluster config has added.
     pub fn grow(&mut self, nodes: usize) {
-        self.links.resize_with(nodes.max(self.links.len()), Link::default);
+        self.connections.resize_with(nodes.max(self.connections.len()), Connection::default);
     }
 
-    /// Whatever was meant for an earlier link is dropped: the peer may no longer be who it was.
+    /// Records that a connection has come up or gone down. Any bytes for the earlier connection are dropped, because
+    /// the peer may have restarted since they were written.
     pub fn set_connected(&mut self, peer: NodeId, up: bool) {
-        let link = &mut self.links[usize::from(peer)];
-        *link = Link { up, generation: link.generation + 1, ..Link::default() };
+        let connection = &mut self.connections[usize::from(peer)];
+        *connection = Connection { up, generation: connection.generation + 1, ..Connection::default() };
         self.unsent.remove(&peer);
     }
 
+    /// Whether a message to the peer would be sent, and not dropped.
     pub fn is_up(&self, peer: NodeId) -> bool {
-        self.links.get(usize::from(peer)).is_some_and(|link| link.up)
+        self.connections.get(usize::from(peer)).is_some_and(|connection| connection.up)
     }
 
-    /// Asks for a link to be made, if there is none. Returns whether there is one.
+    /// Asks the driver to dial the peer, if there is no connection. Returns whether there is one already.
     pub fn want(&mut self, peer: NodeId) -> bool {
-        if !self.is_up(peer) && usize::from(peer) < self.links.len() {
+        if !self.is_up(peer) && usize::from(peer) < self.connections.len() {
             self.wanted.insert(peer);
         }
         self.is_up(peer)
     }
 
-    /// Returns false if there is no link, in which case the message is dropped.
+    /// Queues the message. If there is no connection, it drops the message, asks for one, and returns false.
     pub fn send(&mut self, peer: NodeId, message: &Message) -> bool {
-        self.buffer(peer).map(|bytes| encode(message, bytes)).is_some()
+        let Some(bytes) = self.buffer(peer) else { return false };
+        encode(message, bytes);
+        true
     }
 
-    /// Encodes the message only once.
+    /// Sends the message to each of the peers, and encodes it only once.
     pub fn broadcast(&mut self, peers: impl Iterator<Item = NodeId>, message: &Message) {
         let mut encoded = Vec::new();
         for peer in peers {
@@ -105,90 +119,106 @@ impl Connections {
         }
     }
 
-    /// Lets a simulation congest the links with a few bytes. `None` is the usual limit.
+    /// Lets a simulation congest connections with only a few bytes. `None` restores the usual limit.
     pub fn set_congestion_limit(&mut self, bytes: Option<usize>) {
-        self.congested_past = bytes.unwrap_or(CONGESTED);
+        self.congestion_limit = bytes.unwrap_or(CONGESTED_BYTES);
     }
 
+    /// Whether so many bytes wait for the peer that its requests should be shed.
     pub fn is_congested(&self, peer: NodeId) -> bool {
         self.is_congested_locally(peer)
-            || self.links.get(usize::from(peer)).is_some_and(|link| link.is_congested_downstream)
+            || self
+                .connections
+                .get(usize::from(peer))
+                .is_some_and(|connection| connection.is_congested_downstream)
     }
 
-    /// Whether the bytes that are pending here congest the link by themselves.
+    /// Whether the bytes in this buffer alone congest the connection.
     pub fn is_congested_locally(&self, peer: NodeId) -> bool {
-        self.pending(peer).len() > self.congested_past
+        self.pending(peer).len() > self.congestion_limit
     }
 
+    /// Tells a worker's buffer whether the node's real connection is congested.
     pub fn set_congested_downstream(&mut self, peer: NodeId, is_congested: bool) {
-        self.links[usize::from(peer)].is_congested_downstream = is_congested;
+        self.connections[usize::from(peer)].is_congested_downstream = is_congested;
     }
 
-    /// Takes all pending bytes, for [`Links::forward`] of a `Links` that is told of the same link events.
+    /// Takes all pending bytes, to be [forwarded](Connections::forward) to another `Connections` that is told of the
+    /// same connection events.
     pub fn take_outgoing(&mut self) -> Vec<Outgoing> {
         let take = |peer: NodeId| {
-            let link = &mut self.links[usize::from(peer)];
-            assert_eq!(link.sent, 0, "bytes are either consumed here or forwarded");
-            // The next turn is likely to write as much.
-            let next = Vec::with_capacity(link.bytes.len().min(MAX_RESERVED));
-            Outgoing { peer, generation: link.generation, bytes: std::mem::replace(&mut link.bytes, next) }
+            let connection = &mut self.connections[usize::from(peer)];
+            assert_eq!(connection.sent, 0, "bytes are either consumed here or forwarded");
+            // The next iteration is likely to write as much.
+            let next = Vec::with_capacity(connection.bytes.len().min(MAX_RESERVED));
+            Outgoing {
+                peer,
+                generation: connection.generation,
+                bytes: std::mem::replace(&mut connection.bytes, next),
+            }
         };
         std::mem::take(&mut self.unsent).into_iter().map(take).collect()
     }
 
-    /// Drops the bytes if they were written for an earlier link.
+    /// Appends a worker's bytes, unless they were written for an earlier connection.
     pub fn forward(&mut self, Outgoing { peer, generation, bytes }: Outgoing) {
-        let link = &mut self.links[usize::from(peer)];
-        if link.generation != generation {
+        let connection = &mut self.connections[usize::from(peer)];
+        if connection.generation != generation {
             return;
         }
-        if link.bytes.is_empty() {
-            link.bytes = bytes;
+        if connection.bytes.is_empty() {
+            connection.bytes = bytes;
         } else {
-            link.bytes.extend_from_slice(&bytes);
+            connection.bytes.extend_from_slice(&bytes);
         }
         self.unsent.insert(peer);
     }
 
-    /// The driver must break such a link.
+    /// Whether so many bytes are pending that the driver must close the connection.
     pub fn is_overflowing(&self, peer: NodeId) -> bool {
-        self.pending(peer).len() > OVERFLOWING
+        self.pending(peer).len() > OVERFLOWING_BYTES
     }
 
-    /// The peers that were given bytes since the last call.
+    /// The peers that have been given bytes since the last call.
     pub fn take_unsent(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.unsent)
     }
 
-    /// The peers that were wanted, and had no link, since the last call.
+    /// The peers that the logic has needed, and had no connection to, since the last call.
     pub fn take_wanted(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.wanted)
     }
 
-    /// How many bytes have gone to each peer since the last call.
+    /// How many bytes the driver has sent to each peer since the last call.
     pub fn take_bytes_sent(&mut self) -> BTreeMap<NodeId, u64> {
-        std::mem::take(&mut self.carried)
+        std::mem::take(&mut self.bytes_sent)
     }
 
+    /// The bytes that the driver has yet to send to the peer.
     pub fn pending(&self, peer: NodeId) -> &[u8] {
-        self.links.get(usize::from(peer)).map_or(&[], |link| &link.bytes[link.sent..])
+        self.connections.get(usize::from(peer)).map_or(&[], |connection| &connection.bytes[connection.sent..])
     }
 
-    /// The first `count` pending bytes have gone.
+    /// Records that the driver has sent the first `count` pending bytes.
     pub fn consume(&mut self, peer: NodeId, count: usize) {
-        let link = &mut self.links[usize::from(peer)];
-        link.sent += count;
-        *self.carried.entry(peer).or_default() += count as u64;
-        if link.sent * 2 >= link.bytes.len() {
-            discard(&mut link.bytes, link.sent);
-            link.sent = 0;
+        let connection = &mut self.connections[usize::from(peer)];
+        connection.sent += count;
+        debug_assert!(
+            connection.sent <= connection.bytes.len(),
+            "the driver sent more bytes than were pending"
+        );
+        *self.bytes_sent.entry(peer).or_default() += count as u64;
+        if connection.sent * 2 >= connection.bytes.len() {
+            discard(&mut connection.bytes, connection.sent);
+            connection.sent = 0;
         }
     }
 
     fn buffer(&mut self, peer: NodeId) -> Option<&mut Vec<u8>> {
-        self.want(peer).then(|| {
-            self.unsent.insert(peer);
-            &mut self.links[usize::from(peer)].bytes
-        })
+        if !self.want(peer) {
+            return None;
+        }
+        self.unsent.insert(peer);
+        Some(&mut self.connections[usize::from(peer)].bytes)
     }
 }

@@ -1,235 +1,239 @@
-//! The messages.
+//! Every message between two nodes.
+//!
+//! A variant's place in its enum is its number on the wire, so new variants go at the end. That is why the messages
+//! are not in the order of their topics:
+//!
+//! | Topic | Follower to leader | Leader to follower |
+//! |---|---|---|
+//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `Followers` |
+//! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
+//! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
+//! | Writes | `Propose` | `Outcome`, `ForwardingFailed` |
+//! | Detecting old disks | `LastReported`, `FurthestSeen` | |
+//! | Scans | `Scan` | `Scanned` |
+//!
+//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. Any node may send `Ping`, `Epoch` and
+//! `ClusterConfig`.
 
 use bytes::Bytes;
-use liana_model::change::Change;
 use liana_model::command::{Command, Outcome};
 use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::subscriptions::{Subscription, Subscriptions};
-use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
+use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::raft::{GroupMessage, SharedHeartbeat};
+use super::stream::{Health, StreamEvent};
 
+/// What one node sends to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// Breaks the silence on an idle link.
+    /// Keeps an idle connection from timing out.
     Ping,
 
-    /// A follower asks for the status of the leader's replicas of these shards. `stamp` is the follower's own clock.
+    /// A follower asks how far the leader's replicas have come, and how healthy they are.
     HeartbeatRequest {
+        /// The follower's steady time, by which it will know how old the reply is.
         stamp: Millis,
+        /// The shards to report on.
         shards: Vec<ShardId>,
     },
-    /// Echoes the request's stamp, and has a status for each of its shards.
+    /// The reply to a `HeartbeatRequest`. Each of a leader's workers replies for its own shards.
     Heartbeat {
+        /// The request's stamp.
         stamp: Millis,
+        /// One entry for each shard that this reply covers.
         replicas: Vec<HeartbeatEntry>,
     },
 
-    /// Asks for the shard's stream, continuing after `from` if it can. The stream opens once the replica has reached
-    /// the version `at_least`. `subscriptions` has every item of the shard that the follower may hold, and it is sent only
-    /// their changes.
+    /// A follower asks for a shard's stream, which will begin with [`StreamEvent::Opened`].
     Subscribe {
+        /// The shard to stream.
         shard: ShardId,
+        /// A number by which the follower tells the new stream from its earlier ones.
         stream: u64,
+        /// How far the follower's cache has come. The leader replays the changes after this if it can.
         from: ShardPosition,
+        /// The stream opens only once the replica has reached this version.
         at_least: Version,
+        /// Covers every item of the shard that the follower may have cached. Only their changes are sent.
         subscriptions: Subscriptions,
     },
-    /// Asks to be told at once, and not on the next beat, when the watermark comes to this version.
+    /// A follower asks to be sent the watermark as soon as it reaches a version, because a client waits for it.
     AwaitWatermark {
+        /// The shard whose watermark is awaited.
         shard: ShardId,
+        /// The version that the client needs.
         version: Version,
     },
+    /// A follower closes a stream.
     Unsubscribe {
+        /// The shard whose stream ends.
         shard: ShardId,
     },
-    /// Asks for a fill that holds at least `depth` links.
+    /// A follower asks for an item to cache. The reply is a [`StreamEvent::Fill`].
     Fetch {
+        /// The item that was missed.
         key: Key,
+        /// For a list, the least number of its newest links to send.
         depth: u64,
     },
-    /// Asks about links that lie too deep to cache.
+    /// A follower asks about links that lie too deep to cache. The reply is a [`StreamEvent::Answer`].
     Query {
+        /// The follower's number for the request, which the reply repeats.
         request: u64,
+        /// The list to read.
         key: Key,
+        /// What to read of the list. All are answered from one version.
         queries: Vec<Query>,
-        /// The answer may be cut short once its links take more bytes than this.
+        /// The answer may be truncated once its links take more bytes than this.
         max_bytes: u32,
     },
+    /// The next event of a shard's stream, from a leader to a follower.
     Stream {
+        /// The shard whose stream this is.
         shard: ShardId,
+        /// What the follower is told.
         event: StreamEvent,
     },
 
+    /// A command for a shard's log. The reply is an `Outcome`.
     Propose(Proposal),
-    /// Travels back the way that the proposal came.
+    /// What came of a proposal. It travels back along the path that the proposal took.
     Outcome {
+        /// The proposal's shard.
         shard: ShardId,
+        /// The node that made the proposal, and to which the outcome must be passed on.
         origin: NodeId,
+        /// The origin's number for the proposal.
         request: u64,
+        /// Whether the command took effect, and its result.
         outcome: Outcome,
     },
 
-    /// Between the replicas of a shard.
+    /// A message between two members of a Raft group.
     Group {
+        /// The shard that the group replicates.
         shard: ShardId,
+        /// The message for that shard's replica.
         message: GroupMessage,
     },
 
-    /// Asks any replica for a page of a pinned shard. It needs no stream.
+    /// A follower asks any replica for one page of a scan. This needs no stream.
     Scan {
+        /// The follower's number for the request, which the reply repeats.
         request: u64,
+        /// Which page to read.
         scan: Scan,
     },
+    /// The reply to a `Scan`.
     Scanned {
+        /// The request's number.
         request: u64,
+        /// The page, or why there is none.
         page: Result<Page, ScanError>,
     },
 
-    /// The epoch of the sender's shape.
+    /// The epoch of the sender's cluster config.
     Epoch(u64),
+    /// The sender's encoded cluster config, for a peer that has named an earlier epoch.
     ClusterConfig(Bytes),
 
-    /// The sender's link to that leader broke, so no proposal that it had passed on to it will be answered.
+    /// A leader tells its followers that the proposals which it had forwarded to another leader will get no outcome.
     ForwardingFailed {
+        /// The leader to which the sender's connection broke.
         leader: NodeId,
     },
 
-    /// Asks to hear no more of these items.
+    /// A follower asks to be sent no more changes to some items. The reply is [`StreamEvent::SubscriptionDropped`].
     DropSubscription {
+        /// The shard whose stream carries the changes.
         shard: ShardId,
+        /// The item or slot to drop.
         subscription: Subscription,
     },
 
-    /// Tells a restarted replica the position that it had last reported. It may have forgotten that so much was committed,
-    /// and if its log still reaches that far, it may answer again.
+    /// A follower reminds a restarted replica of what the replica reported before the restart. The replica may have
+    /// forgotten that so much was committed. If its log still reaches that far, it may answer reads again.
     LastReported {
+        /// The replica's shard.
         shard: ShardId,
+        /// The last position that this same replica reported to the follower.
         reported: ShardPosition,
     },
-    /// Tells a replica the furthest position that the follower has seen, so that it notices if its history has lost it.
+    /// A follower tells a replica how far it has seen the shard, so that the replica notices if writes were lost.
     FurthestSeen {
+        /// The replica's shard.
         shard: ShardId,
+        /// The furthest position that any replica has shown to the follower.
         position: ShardPosition,
     },
 
-    /// Between two leaders, for the idle shards that they share.
+    /// One heartbeat between two leaders, for all the idle shards that they share.
     SharedHeartbeat(SharedHeartbeat),
 
-    /// Asks a replica that is not the follower's source about one item. It needs no stream.
+    /// A follower asks a replica other than its source about one item. This needs no stream.
     Hedge(Hedge),
+    /// The reply to a `Hedge`.
     HedgeAnswer(HedgeAnswer),
 
-    /// The followers of the receiver's region that the leader is linked to. It is sent whenever they change.
+    /// The followers of the receiver's region that the leader is connected to. It is sent whenever they change.
     Followers(Vec<NodeId>),
 }
 
+/// A second request for an item that the follower's source has been slow to supply.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hedge {
+    /// The follower's number for the request, which the reply repeats.
     pub request: u64,
+    /// The item that was missed.
     pub key: Key,
+    /// What to read of the item, if it is a list.
     pub queries: Vec<Query>,
-    /// The follower's position. A replica that has not passed through it refuses.
+    /// The follower's position. A replica that has not reached it refuses.
     pub from: ShardPosition,
 }
 
+/// The reply to a [`Hedge`]. It is not part of a stream, so the follower must not cache it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HedgeAnswer {
+    /// The item's shard.
     pub shard: ShardId,
+    /// The request's number.
     pub request: u64,
-    /// An object's state, or one state for each query of a list, all of one version. A refusal has none.
+    /// An object's state, or one state for each query of a list, all of one version. A refusal has no states.
     pub states: Vec<Bytes>,
     /// The states were read at this version of the shard, or earlier.
     pub watermark: Version,
 }
 
-/// One replica's part of a heartbeat.
+/// One replica's part of a [`Message::Heartbeat`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeartbeatEntry {
+    /// The replica's shard.
     pub shard: ShardId,
+    /// How far the replica has applied its log.
     pub position: ShardPosition,
+    /// How good a source the replica is.
     pub health: Health,
-    /// Whether it would open a stream. One that has restarted would not until it has caught up.
+    /// Whether the replica would open a stream. After a restart, it does not until it has caught up.
     pub may_answer: bool,
 }
 
-/// What a leader tells a follower about a shard, all in one order. Whatever an event says about an
-/// item is true at the watermark of the last `Opened` or `Advance` before it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum StreamEvent {
-    /// If `missed` is `None`, the gap is too long to replay, and what the follower holds is worthless.
-    Opened {
-        stream: u64,
-        watermark: Watermark,
-        applied: ShardPosition,
-        missed: Option<Vec<Change>>,
-        health: Health,
-    },
-    /// Every change after the version `follows`, up to `watermark`, to the items that the follower holds. While the
-    /// shard is idle, only the watermark's wall time advances.
-    Advance {
-        follows: Version,
-        watermark: Watermark,
-        /// The entry that brought the replica to that watermark.
-        applied: ShardPosition,
-        changes: Vec<Change>,
-        health: Health,
-    },
-    Primary(Option<Primary>),
-    Fill {
-        key: Key,
-        depth: u64,
-        state: Bytes,
-    },
-    /// One state for each query, all of one version. Unlike a fill, it may be older than the stream's watermark, though no older than the question.
-    Answer {
-        request: u64,
-        states: Vec<Bytes>,
-        /// The room ran out. The last state may lack its last links, and the queries after it have no states.
-        is_truncated: bool,
-    },
-    /// The fetch, or the numbered question, was shed. It may be sent again.
-    Busy {
-        key: Key,
-        request: Option<u64>,
-    },
-    Closed,
-    /// No more of these items' changes will come, so their entries must go.
-    SubscriptionDropped(Subscription),
-}
-
-/// How good a source a replica is, from worst to best.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Health {
-    /// The shard has lost more than its voters can make up for, and refuses until an operator recovers it.
-    Lost,
-    /// Its node cannot write to its disk, and takes no part in the group.
-    ReadOnly,
-    /// It has not caught up since it started, so its disk may be old.
-    Recovering,
-    /// It is not known to have what the group committed a moment ago.
-    Behind,
-    Current,
-}
-
-/// Who orders a shard's writes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Primary {
-    pub node: NodeId,
-    pub term: u64,
-}
-
-/// A command on its way to a shard's log, through at most one other replica.
+/// A command on its way to a shard's primary, through at most one other replica.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proposal {
+    /// The shard whose log should order the command.
     pub shard: ShardId,
+    /// The node that awaits the outcome.
     pub origin: NodeId,
+    /// The origin's number for the proposal, which the outcome repeats.
     pub request: u64,
-    /// If set, only the leader of this term may take it. That keeps a follower's writes on one path,
-    /// and so in one order.
+    /// If set, only the primary of this term may take the command. That keeps a follower's writes on one path, and
+    /// so in one order.
     pub term: Option<u64>,
+    /// What to put in the log.
     pub command: Command,
 }

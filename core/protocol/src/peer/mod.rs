@@ -1,7 +1,14 @@
-//! What nodes say to each other.
+//! The protocol between nodes.
 //!
-//! Two nodes share at most one *link* at a time. It delivers messages in order, and loses them only
-//! by breaking. Both ends learn of each new link before anything travels on it.
+//! Two nodes share at most one connection at a time, which carries all of their shards. It opens with a [`Hello`] line
+//! each way, and then carries length-prefixed [`Message`]s. It delivers them in order, and loses them only by breaking.
+//! Both ends get a [`ConnectionEvent`] for each new connection before anything travels on it. So the logic never
+//! retransmits on a live connection, and resets what it knows of a peer whenever the connection changes.
+//!
+//! ```text
+//!  worker --> Connections --+
+//!  worker --> Connections --+--> Multiplexer --> Connections --> sockets, or the simulator's network
+//! ```
 
 mod codec;
 mod connections;
@@ -10,10 +17,12 @@ mod hello;
 mod message;
 mod multiplexer;
 pub mod raft;
+mod stream;
 pub mod timing;
 
 pub use codec::{Malformed, decode, encode};
 pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use hello::Hello;
-pub use message::{Health, HeartbeatEntry, Hedge, HedgeAnswer, Message, Primary, Proposal, StreamEvent};
+pub use message::{HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
 pub use multiplexer::{ConnectionInput, Multiplexer};
+pub use stream::{Health, Primary, StreamEvent};

@@ -1,8 +1,8 @@
-//! Shares a node's links among its workers: a leader's workers, or a follower's partitions.
+//! Shares a node's connections among its workers, which are a leader's workers or a follower's cache partitions.
 //!
-//! Every worker is told of every link that comes up or goes down, and keeps a [`Links`] of its own. What a slow worker
-//! wrote for a link that has since been replaced is [dropped](Links::forward). Only the multiplexer gossips. Each tier's
-//! dispatcher decides which worker a message concerns.
+//! Every worker is told of every connection that comes up or goes down, and has a [`Connections`] of its own. Both sides
+//! count those events, so whatever a slow worker wrote for an earlier connection is [dropped](Connections::forward).
+//! Only the multiplexer gossips. Each tier has a dispatcher, which decides which worker a message concerns.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,108 +10,120 @@ use std::sync::Arc;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 
-use super::{ConnectionEvent, Connections, Message, Outgoing, gossip};
+use super::connections::{ConnectionEvent, Connections, Outgoing};
+use super::gossip;
+use super::message::Message;
 
-/// What a worker is told about its node's links.
+/// What a worker is told about its node's connections.
 #[derive(Debug)]
 pub enum ConnectionInput {
+    /// The connection to a peer has come up, gone down, or delivered a message.
     Connection(NodeId, ConnectionEvent),
-    /// Whether the peer's link now holds so many unsent bytes that it should be given only what is essential.
+    /// Says whether the peer's connection now has so many unsent bytes that it should be given only what is essential.
     Congested(NodeId, bool),
+    /// The node has adopted a later cluster config.
     ClusterConfig(Arc<Topology>),
 }
 
+/// A node's real connections, and a queue of inputs for each of its workers.
 pub struct Multiplexer<Input> {
     topology: Arc<Topology>,
-    links: Connections,
-    /// The peers whose links the workers have been told are congested.
+    connections: Connections,
+    /// The peers whose connections the workers have been told are congested.
     congested: BTreeSet<NodeId>,
-    /// What each worker has yet to be given.
+    /// The inputs that each worker has yet to be given.
     inputs: Vec<Vec<Input>>,
 }
 
 impl<Input: From<ConnectionInput>> Multiplexer<Input> {
-    /// `topology` is the shape with which the workers have opened.
+    /// Creates a multiplexer for workers that have opened with the cluster config `topology`.
     pub fn new(topology: Arc<Topology>, workers: usize) -> Self {
-        let (links, inputs) =
-            (Connections::new(topology.nodes().len()), (0..workers).map(|_| Vec::new()).collect());
-        Multiplexer { topology, links, congested: BTreeSet::new(), inputs }
+        let connections = Connections::new(topology.nodes().len());
+        let inputs = (0..workers).map(|_| Vec::new()).collect();
+        Multiplexer { topology, connections, congested: BTreeSet::new(), inputs }
     }
 
+    /// The buffers from which the driver sends.
     pub fn connections(&mut self) -> &mut Connections {
-        &mut self.links
+        &mut self.connections
     }
 
-    /// No worker has an earlier shape, once it has handled its inputs.
+    /// The node's latest cluster config. Every worker has it too, once the worker has handled its inputs.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
     }
 
+    /// Whether any worker has inputs waiting.
     pub fn has_inputs(&self) -> bool {
         self.inputs.iter().any(|inputs| !inputs.is_empty())
     }
 
-    /// What the worker has yet to be given, for the caller to add to or to take.
+    /// The worker's waiting inputs, for the caller to add to or to drain.
     #[inline]
     pub fn inputs(&mut self, worker: usize) -> &mut Vec<Input> {
         &mut self.inputs[worker]
     }
 
+    /// Takes the worker's waiting inputs, to be sent to its thread.
     pub fn take_inputs(&mut self, worker: usize) -> Vec<Input> {
         let inputs = &mut self.inputs[worker];
         // The next batch is likely to be of the same size.
         std::mem::replace(inputs, Vec::with_capacity(inputs.len()))
     }
 
+    /// Queues a peer's message for one worker.
     #[inline]
     pub fn pass(&mut self, worker: usize, peer: NodeId, message: Message) {
         self.inputs[worker].push(ConnectionInput::Connection(peer, ConnectionEvent::Message(message)).into());
     }
 
+    /// Queues the same input for every worker.
     pub fn tell_all(&mut self, input: impl Fn() -> ConnectionInput) {
         self.inputs.iter_mut().for_each(|inputs| inputs.push(input().into()));
     }
 
+    /// Records that a connection has come up or gone down, and tells every worker.
     pub fn connection_changed(&mut self, peer: NodeId, up: bool) {
-        self.links.set_connected(peer, up);
+        self.connections.set_connected(peer, up);
         self.congested.remove(&peer);
-        gossip::greet(peer, &self.topology, &mut self.links);
+        gossip::announce_epoch(peer, &self.topology, &mut self.connections);
         self.tell_all(|| {
             ConnectionInput::Connection(peer, if up { ConnectionEvent::Up } else { ConnectionEvent::Down })
         });
     }
 
-    /// Ignores a message that is not about shapes.
+    /// Handles a message about cluster configs, and ignores any other.
     pub fn handle_gossip(&mut self, from: NodeId, message: &Message) {
-        if let Some(next) = gossip::hear(from, message, &self.topology, &mut self.links) {
+        if let Some(next) = gossip::handle(from, message, &self.topology, &mut self.connections) {
             self.adopt(Arc::new(next));
         }
     }
 
+    /// Switches to a later cluster config, and tells the peers and the workers.
     pub fn adopt(&mut self, topology: Arc<Topology>) {
-        gossip::spread(&topology, &mut self.links);
+        gossip::announce_to_all(&topology, &mut self.connections);
         self.tell_all(|| ConnectionInput::ClusterConfig(topology.clone()));
         self.topology = topology;
     }
 
-    /// Takes the bytes that a worker has written, and the peers to which it wants links.
+    /// Takes the bytes that a worker has written, and the peers to which it needs connections.
     pub fn forward(&mut self, outgoing: Vec<Outgoing>, wanted: BTreeSet<NodeId>) {
         for bytes in outgoing {
             let peer = bytes.peer;
-            self.links.forward(bytes);
-            if self.links.is_congested_locally(peer) && self.congested.insert(peer) {
+            self.connections.forward(bytes);
+            if self.connections.is_congested_locally(peer) && self.congested.insert(peer) {
                 self.tell_all(|| ConnectionInput::Congested(peer, true));
             }
         }
         for peer in wanted {
-            self.links.want(peer);
+            self.connections.want(peer);
         }
     }
 
-    /// To be called after the links have been written to.
+    /// Tells the workers which connections are no longer congested. The driver must call it after sending.
     pub fn note_sent(&mut self) {
         for peer in std::mem::take(&mut self.congested) {
-            if self.links.is_congested_locally(peer) {
+            if self.connections.is_congested_locally(peer) {
                 self.congested.insert(peer);
             } else {
                 self.tell_all(|| ConnectionInput::Congested(peer, false));

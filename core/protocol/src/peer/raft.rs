@@ -1,31 +1,40 @@
-//! What the replicas of one shard say to each other.
+//! The messages between the replicas of one shard.
 //!
-//! Raft's messages are restated here, so that no byte from the network meets a protobuf parser, and
-//! so that the kinds we never use (read-index above all) cannot be sent at all.
+//! Raft's messages are restated here, and not sent in raft-rs's own format. So no byte from the network meets a protobuf
+//! parser, and the kinds of message that Liana does not use, such as read-index, cannot be sent at all.
 
 use bytes::{Buf, Bytes};
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+/// A message from one member of a Raft group to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GroupMessage {
+    /// An ordinary Raft message.
     Raft(RaftMessage),
-    /// A voter at home is fit to lead, and asks the leader to hand over.
+    /// A better-ranked voter is ready to be the primary, and asks the present primary to hand over.
     RequestHandover,
+    /// The next piece of a snapshot.
     Snapshot(SnapshotChunk),
-    /// The receiver has the transfer's first `chunks` chunks; `None` means that it gave up.
+    /// Acknowledges the chunks of a snapshot.
     Received {
+        /// The transfer that the chunks belong to.
         transfer: u64,
+        /// How many chunks the receiver has, or `None` if it has given up the transfer.
         chunks: Option<u64>,
     },
+    /// What the sender knows that may show that the shard has lost writes.
     Status(ReplicaStatus),
-    /// From the primary to the replica that is to send the snapshot.
+    /// The primary asks a replica to send its snapshot to another replica.
     SendSnapshot(SnapshotOrder),
+    /// That replica reports back to the primary.
     SnapshotProgress(SnapshotOrder, SnapshotProgress),
-    /// To the primary of that term: the sender's answer is waiting for its disk. `stamp` is the sender's steady time.
+    /// Tells the primary that the sender is alive, and that its acknowledgment is waiting for its disk.
     Syncing {
+        /// The primary's term.
         term: u64,
+        /// The sender's steady time.
         stamp: u64,
     },
 }
@@ -46,124 +55,171 @@ impl GroupMessage {
     }
 }
 
-/// One step by which many idle shards show that they are current, with no entry in their logs.
+/// One step of a round of heartbeats, by which many idle shards show that they are current without writing to their
+/// logs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SharedHeartbeat {
+    /// The step, which is the same for all of the shards.
     pub step: HeartbeatStep,
     /// Each shard comes with its primary's term or, in a confirmation, with the index of its last entry.
     pub shards: Vec<(ShardId, u64)>,
 }
 
+/// A round is a request from the primaries, a response from each secondary, and a confirmation once a majority has
+/// responded.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum HeartbeatStep {
+    /// The sender is the primary of the shards, and asks whether the receiver still agrees.
     Request(HeartbeatRound),
-    /// The sender follows the receiver in those terms. `stamp` is the sender's steady time.
+    /// The sender is still the receiver's secondary in those terms.
     Response {
+        /// The round of the request.
         round: HeartbeatRound,
+        /// The sender's steady time.
         stamp: Millis,
     },
-    /// The sender needs an entry instead.
+    /// The sender cannot take part, and needs a log entry instead.
     Declined,
-    /// Nothing more had been committed at that wall time. `stamp` is the last that the sender had from the receiver.
+    /// A majority has responded, so the shards had committed nothing more when the round began.
     Confirmation {
+        /// The primary's Unix time when the round began.
         wall_us: u64,
+        /// The last stamp that the sender had from the receiver, which shows the receiver how recent the confirmation
+        /// is.
         stamp: Option<Millis>,
     },
 }
 
-/// The primary's two clocks when it sent a request.
+/// Identifies a round by the primary's two clocks when it sent the request.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HeartbeatRound {
+    /// The primary's steady time.
     pub began: Millis,
+    /// The primary's Unix time.
     pub wall_us: u64,
 }
 
-/// What a replica knows that may show a loss. It is sent on each new connection, and on each beat while the
-/// replica is not current or has positions to pass on.
+/// What a replica knows that may show a loss of writes. It is sent on each new connection, and on each heartbeat tick
+/// while the replica is not current or has positions to pass on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
+    /// How far the sender has applied its log.
     pub position: ShardPosition,
-    /// Positions that others have reported to the sender, and that it has not reached.
+    /// Positions that other nodes have reported to the sender, and that it has not reached and so cannot check.
     pub unverified: Vec<ShardPosition>,
+    /// The sender knows that it has lost data, and has not caught up since.
     pub rebuilding: bool,
+    /// The sender has proof that committed writes have been lost.
     pub diverged: bool,
 }
 
+/// A Raft message, with the fields that Liana adds to cope with old and empty disks.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RaftMessage {
+    /// Which of Raft's messages this is.
     pub kind: RaftMessageKind,
-    /// The sender's boot nonce, while it has not caught up since it started, and so may have forgotten
-    /// a promise.
+    /// The sender's boot nonce, if the sender is recovering. It may then have forgotten a vote or an acknowledgment.
     pub recovery_nonce: Option<u64>,
     /// The sender knows that it has lost data, and has not caught up since.
     pub rebuilding: bool,
+    /// The history that the sender's log belongs to.
     pub history: HistoryId,
-    /// On an append: the last stamp that the leader had from the receiver. Otherwise: the sender's steady time.
+    /// In an append, the last stamp that the primary had from the receiver. Otherwise, the sender's steady time.
     pub stamp: Option<u64>,
+    /// The sender's term, or in a pre-vote the term that it would campaign for.
     pub term: u64,
+    /// The term of the entry at `index`.
     pub log_term: u64,
+    /// In an append, the entry before the new ones. In its response, the last entry that matches. In a request for a
+    /// vote, the candidate's last entry.
     pub index: u64,
+    /// The commit index.
     pub commit: u64,
-    /// In elections, the term of the entry at `commit`. So a candidate learns of a change of its own group.
+    /// In an election, the term of the entry at `commit`. It lets a candidate learn that a membership change has been
+    /// committed.
     pub commit_term: u64,
-    /// On an append: every member has acknowledged the log up to this index, so nobody needs it kept.
+    /// In an append, the index up to which every member has acknowledged the log, so that no replica need keep it.
     pub replicated: u64,
     /// The term and data of the entries after `index`.
     pub entries: Vec<(u64, Bytes)>,
-    /// For a refusal: a hint of where the logs may agree.
+    /// Set in a rejection, to a hint of the index at which the logs may agree.
     pub reject: Option<u64>,
 }
 
+/// The kinds of Raft message that Liana uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RaftMessageKind {
+    /// AppendEntries.
     Append,
+    /// Acknowledges or rejects an append.
     AppendResponse,
+    /// Asserts the primary's term, and carries the commit index.
     Heartbeat,
+    /// Shows the primary that a secondary is alive.
     HeartbeatResponse,
+    /// Asks whether the receiver would vote for the sender, without raising any term.
     PreVote,
+    /// Says whether the sender would grant that vote.
     PreVoteResponse,
+    /// RequestVote.
     Vote,
-    /// A request for a vote that the present leader asked for.
+    /// A request for a vote in an election that the present primary has asked for.
     HandoverVote,
+    /// Grants or rejects a vote.
     VoteResponse,
+    /// The primary tells its successor to campaign at once.
     TimeoutNow,
 }
 
+/// A primary's request that one replica send a snapshot to another, so that the snapshot can come from nearby.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SnapshotOrder {
+    /// The primary's history.
     pub history: HistoryId,
-    /// The primary's term, and that term's nonce.
+    /// The primary's term.
     pub term: u64,
+    /// That term's nonce.
     pub nonce: u32,
-    /// Tells the orders of one term apart.
+    /// Distinguishes the orders of one term.
     pub number: u64,
+    /// The node that needs the snapshot.
     pub to: NodeId,
     /// The primary has the log after this index, so an older snapshot would be of no use.
     pub least_index: u64,
 }
 
+/// How far the sender of a snapshot has come with an order.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SnapshotProgress {
+    /// The transfer is under way.
     Sent {
+        /// How many bytes have been sent.
         bytes: u64,
     },
+    /// The receiver has every chunk.
     Finished,
-    /// The receiver turned a chunk down.
+    /// The receiver has refused a chunk.
     Refused,
-    /// The source is not up to date, or cannot reach the receiver.
+    /// The sender is not up to date, or cannot reach the receiver.
     Unable,
 }
 
 /// A piece of a shard's state, for a replica that the log can no longer bring up to date.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SnapshotChunk {
+    /// Distinguishes this transfer from earlier ones.
     pub transfer: u64,
+    /// The history that the snapshot belongs to.
     pub history: HistoryId,
-    /// The primary that ordered the snapshot, and its term.
+    /// The primary that ordered the snapshot.
     pub primary: NodeId,
+    /// That primary's term.
     pub term: u64,
+    /// The chunk's place in the transfer.
     pub number: u64,
+    /// The next rows of the shard.
     pub rows: PackedRows,
+    /// Whether this chunk completes the snapshot.
     pub last: bool,
 }
 
@@ -173,6 +229,7 @@ pub struct SnapshotChunk {
 pub struct PackedRows(pub Bytes);
 
 impl PackedRows {
+    /// Adds one row to a buffer that will become a `PackedRows`.
     pub fn append(buffer: &mut Vec<u8>, key: &[u8], value: &[u8]) {
         buffer.push(key.len().try_into().expect("keys are short"));
         buffer.extend(u32::try_from(value.len()).expect("a value is a few MiB at most").to_le_bytes());
@@ -180,7 +237,7 @@ impl PackedRows {
         buffer.extend_from_slice(value);
     }
 
-    /// Ends with `None` if the buffer is malformed.
+    /// Yields each key and value. If the buffer is malformed, the last item is `None`.
     pub fn iter(&self) -> impl Iterator<Item = Option<(Bytes, Bytes)>> {
         let mut rest = self.0.clone();
         std::iter::from_fn(move || {
@@ -197,6 +254,10 @@ impl PackedRows {
 }
 
 fn take_row(rest: &mut Bytes) -> Option<(Bytes, Bytes)> {
-    let (key, value) = (usize::from(rest.try_get_u8().ok()?), rest.try_get_u32_le().ok()? as usize);
-    (key + value <= rest.len()).then(|| (rest.split_to(key), rest.split_to(value)))
+    let key_length = usize::from(rest.try_get_u8().ok()?);
+    let value_length = rest.try_get_u32_le().ok()? as usize;
+    if key_length + value_length > rest.len() {
+        return None;
+    }
+    Some((rest.split_to(key_length), rest.split_to(value_length)))
 }

@@ -1,10 +1,12 @@
-//! The times that whoever carries the links must keep, on sockets or in a simulation.
+//! The timeouts of connections between nodes. The server's sockets and the simulator's network both keep them.
 
 use liana_model::Millis;
 
+/// A node sends a [`Ping`](super::Message::Ping) on a connection on which it has sent nothing for this long.
 pub const PING_AFTER: Millis = 400;
-/// A link that is silent for this long is dead.
+/// A connection on which nothing has arrived for this long is closed.
 pub const SILENCE_TIMEOUT: Millis = 2000;
-/// For a connection and a greeting each way, besides the round trips that they take.
+/// The time allowed for connecting and for a [`Hello`](super::Hello) each way, besides the round trips that they take.
 pub const HANDSHAKE_TIMEOUT: Millis = 800;
+/// The pause before a node dials a peer again.
 pub const REDIAL_AFTER: Millis = 100;

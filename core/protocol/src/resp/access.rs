@@ -1,47 +1,60 @@
-//! Who a client is, and what it may do.
+//! Authentication and roles: who a client is, and which commands it may send.
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::error::{Code, Error};
 
-/// A user's role. Each includes those before it.
+/// A user's role. Each role may do all that the roles before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Access {
+    /// May read the graph, and send the commands that set up a connection.
     Read,
+    /// May also write objects and links.
     Write,
+    /// May also define link types, scan shards and reconfigure the cluster.
     Admin,
 }
 
-/// What `AUTH` gives. A password is enough to tell who it is, so the name may be left out.
+/// The credentials in an `AUTH` or a `HELLO`.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Login<'a> {
+    /// The user's name. It may be left out, because the password alone identifies a user.
     pub user: Option<&'a [u8]>,
+    /// The password, in the clear. `Debug` does not show it.
     pub password: &'a [u8],
 }
 
-/// Passwords are drawn at random, never chosen, so one round of SHA-256 keeps them as safe as a slow hash
-/// would. A slow one would let any stranger stall a serving thread.
+/// One entry of the file of users.
+///
+/// Passwords are generated at random and never chosen, so one round of SHA-256 protects them as well as a slow hash
+/// would. A slow hash would let any stranger stall a serving thread.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
+    /// The name that a client may give with the password.
     pub name: String,
+    /// What the user may do.
     pub role: Access,
     #[serde(with = "hex")]
     sha256: [u8; 32],
 }
 
+/// The contents of the file of users.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Users {
+    /// Every user who may log in.
     #[serde(rename = "user", default)]
     pub all: Vec<User>,
 }
 
 impl Access {
+    /// Every role, from the least to the most powerful.
     pub const ALL: [Access; 3] = [Access::Read, Access::Write, Access::Admin];
 
+    /// The role's name in the file of users and in error messages.
     pub fn as_str(self) -> &'static str {
         match self {
             Access::Read => "read",
@@ -50,6 +63,7 @@ impl Access {
         }
     }
 
+    /// Returns a `NOPERM` error unless this role includes the `needed` one.
     pub fn allows(self, needed: Access) -> Result<(), Error> {
         let refusal = || format!("this takes the role {}, and yours is {}", needed.as_str(), self.as_str());
         if self >= needed { Ok(()) } else { Err(Code::NoPerm.because(refusal())) }
@@ -57,20 +71,22 @@ impl Access {
 }
 
 impl User {
+    /// Creates a user, and keeps only a hash of the password.
     pub fn new(name: &str, role: Access, password: &str) -> User {
         User { name: name.into(), role, sha256: Sha256::digest(password).into() }
     }
 }
 
 impl Users {
-    /// Digests are compared, so the time that it takes says nothing about a password.
+    /// Returns the user's role, or a `WRONGPASS` error. Only hashes are compared, so the time taken reveals nothing
+    /// about a password.
     pub fn authenticate(&self, Login { user, password }: Login) -> Result<Access, Error> {
         // Stock clients that were given no name send `default`.
         let name = user.filter(|name| !matches!(*name, b"" | b"default"));
         let digest: [u8; 32] = Sha256::digest(password).into();
-        let fits =
+        let is_match =
             |user: &&User| user.sha256 == digest && name.is_none_or(|name| name == user.name.as_bytes());
-        let found = self.all.iter().find(fits).map(|user| user.role);
+        let found = self.all.iter().find(is_match).map(|user| user.role);
         found.ok_or_else(|| Code::WrongPass.because("invalid username-password pair"))
     }
 }

@@ -1,4 +1,4 @@
-//! A cursor over a command's words, which says what is wrong with each.
+//! A cursor over a command's words. Each method takes the next word, and its `what` names that word in an error message.
 
 use bytes::Bytes;
 use liana_model::catalog::{Catalog, LinkType};
@@ -12,9 +12,12 @@ use super::error::{ParseError, invalid, quoted};
 
 pub type Parsed<T> = Result<T, ParseError>;
 
-/// Under overload, the commands with the lowest are refused first.
+/// A command's priority. Under overload, the commands with the lowest priority are shed first.
 pub type Priority = u8;
+/// Priorities run from 0 up to, but not including, this number.
 pub const PRIORITIES: Priority = 100;
+
+const MAX_KEYWORD: usize = 16;
 
 pub struct Arguments<'a, 'w> {
     pub words: &'a [&'w [u8]],
@@ -22,16 +25,16 @@ pub struct Arguments<'a, 'w> {
     pub topology: &'a Topology,
 }
 
-/// A word in upper case, to match on. No keyword is longer than this holds.
+/// A word in upper case, to match on. A word that is longer than any keyword becomes empty, and so matches none.
 pub struct Keyword {
-    bytes: [u8; 16],
+    bytes: [u8; MAX_KEYWORD],
     length: usize,
 }
 
 impl Keyword {
     #[inline]
     pub fn new(word: &[u8]) -> Keyword {
-        let mut bytes = [0; 16];
+        let mut bytes = [0; MAX_KEYWORD];
         let length = if word.len() <= bytes.len() { word.len() } else { 0 };
         for (upper, byte) in bytes.iter_mut().zip(word) {
             *upper = byte.to_ascii_uppercase();
@@ -78,8 +81,10 @@ impl<'w> Arguments<'_, 'w> {
 
     #[inline]
     pub fn priority(&mut self) -> Parsed<Priority> {
-        let priority = Priority::try_from(self.number("the priority")?).ok().filter(|&it| it < PRIORITIES);
-        priority.ok_or_else(|| invalid(format!("the priority is at most {}", PRIORITIES - 1)))
+        match Priority::try_from(self.number("the priority")?) {
+            Ok(priority) if priority < PRIORITIES => Ok(priority),
+            _ => Err(invalid(format!("the priority is at most {}", PRIORITIES - 1))),
+        }
     }
 
     pub fn name(&mut self, what: &str) -> Parsed<&'w str> {
@@ -95,10 +100,10 @@ impl<'w> Arguments<'_, 'w> {
         }
     }
 
-    pub fn data(&mut self, what: &str, most: usize) -> Parsed<Bytes> {
+    pub fn data(&mut self, what: &str, max_bytes: usize) -> Parsed<Bytes> {
         match self.word(what)? {
-            data if data.len() <= most => Ok(Bytes::copy_from_slice(data)),
-            data => Err(invalid(format!("{what} is {} bytes, and may be at most {most}", data.len()))),
+            data if data.len() <= max_bytes => Ok(Bytes::copy_from_slice(data)),
+            data => Err(invalid(format!("{what} is {} bytes, and may be at most {max_bytes}", data.len()))),
         }
     }
 
@@ -109,9 +114,10 @@ impl<'w> Arguments<'_, 'w> {
 
 /// Sets an option, which may be given only once.
 pub fn set_once<T>(option: &mut Option<T>, value: T, word: &[u8]) -> Parsed<()> {
-    option
-        .replace(value)
-        .map_or(Ok(()), |_| Err(invalid(format!("the option {} is given twice", quoted(word)))))
+    if option.replace(value).is_some() {
+        return Err(invalid(format!("the option {} is given twice", quoted(word))));
+    }
+    Ok(())
 }
 
 #[cold]

@@ -7,34 +7,46 @@ use super::arguments::{Arguments, Keyword, Parsed};
 use super::error::{invalid, quoted};
 use super::write;
 
+/// The subcommands of `CLUSTER`. A follower presents its region's followers as the nodes of a Redis Cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClusterRequest {
+    /// `CLUSTER SLOTS`: the ranges of slots, each with the working follower that owns it.
     Slots,
-    /// `CLUSTER SLOTS region` is our own, for clients that watch the followers' health themselves.
+    /// `CLUSTER SLOTS region`, which is Liana's own, for clients that watch the followers' health themselves.
     SlotsOfRegion(RegionId),
+    /// `CLUSTER SHARDS`: the same ranges, grouped by follower.
     Shards,
+    /// `CLUSTER NODES`: the same again, as Redis's lines of text.
     Nodes,
+    /// `CLUSTER INFO`: a summary of the cluster's state.
     Info,
+    /// `CLUSTER MYID`: this follower's id in the other replies.
     MyId,
+    /// `CLUSTER KEYSLOT key`, with the key's slot already computed.
     KeySlot(Slot),
 }
 
+/// The subcommands of `COMMAND`, from which a cluster client learns where each command has its key.
 #[derive(Debug, PartialEq, Eq)]
 pub enum CommandRequest {
-    /// It has `None` for each name that is not a command.
+    /// `COMMAND` or `COMMAND INFO`, with `None` for each name that is not a command.
     Info(Vec<Option<&'static CommandInfo>>),
+    /// `COMMAND COUNT`.
     Count,
+    /// `COMMAND DOCS`, which `redis-cli` sends when it starts.
     Docs,
 }
 
 /// What `COMMAND` says of one command.
 #[derive(Debug, PartialEq, Eq)]
 pub struct CommandInfo {
+    /// The command's name, in lower case.
     pub name: &'static str,
-    /// The fewest words that it takes, counting its name.
+    /// The fewest words that the command takes, counting its name.
     pub least_words: u64,
+    /// Redis's flags, such as `readonly` and `write`.
     pub flags: &'static [&'static str],
-    /// The position of the word by which a client should route it, or 0 if there is none.
+    /// The position of the word by which a client should route the command, or 0 if there is none.
     pub key: u64,
 }
 
@@ -47,7 +59,8 @@ const WRITE: &[&str] = &["write"];
 const ADMIN: &[&str] = &["admin"];
 const OTHER: &[&str] = &["fast"];
 
-/// `OBJ.ADD` and `LINK.DEFINE` name no id, but some clients refuse a write that has no key.
+/// Every command. `OBJ.ADD` and `LINK.DEFINE` name no id, but are listed with a key, because some clients refuse a
+/// write that has none.
 pub static COMMANDS: &[CommandInfo] = &[
     command("read", 3, READ, 2),
     command("obj.get", 2, READ, 1),
@@ -112,7 +125,8 @@ pub(super) fn cluster(arguments: &mut Arguments) -> Parsed<ClusterRequest> {
 
 pub(super) fn command_request(arguments: &mut Arguments) -> Parsed<CommandRequest> {
     let word = arguments.next().unwrap_or(b"INFO");
-    let find = |name: &&[u8]| COMMANDS.iter().find(|it| name.eq_ignore_ascii_case(it.name.as_bytes()));
+    let find =
+        |name: &&[u8]| COMMANDS.iter().find(|command| name.eq_ignore_ascii_case(command.name.as_bytes()));
     Ok(match (Keyword::new(word).as_bytes(), std::mem::take(&mut arguments.words)) {
         (b"INFO", []) => CommandRequest::Info(COMMANDS.iter().map(Some).collect()),
         (b"INFO", names) if names.len() <= MAX_NAMES => {

@@ -1,15 +1,16 @@
-//! Decimal numbers, several digits at a time.
+//! Formats and parses decimal numbers, several digits at a time.
 //!
-//! A render's replies hold about a hundred numbers. A general formatter hands each back as a string of
-//! unknown length, and copying those was the largest cost of a hit after the waits for memory.
+//! A render's replies hold about a hundred numbers. A general formatter returns each as a string of unknown length,
+//! and copying those strings was the largest cost of a cache hit after the waits for memory.
 
 const FOUR_DIGITS: u64 = 10_000;
 const EIGHT_DIGITS: u64 = FOUR_DIGITS * FOUR_DIGITS;
 const ZEROS: u64 = u64::from_le_bytes(*b"00000000");
 
-/// Each number's four digits. Looking them up takes a third of the steps of working them out.
+/// The four digits of each number below 10,000. Looking them up takes a third of the steps of computing them.
 static DIGITS: [[u8; 4]; FOUR_DIGITS as usize] = {
-    let (mut table, mut number) = ([[b'0'; 4]; FOUR_DIGITS as usize], 0);
+    let mut table = [[b'0'; 4]; FOUR_DIGITS as usize];
+    let mut number = 0;
     while number < table.len() {
         let digits = [number / 1000, number / 100 % 10, number / 10 % 10, number % 10];
         let mut place = 0;
@@ -22,22 +23,22 @@ static DIGITS: [[u8; 4]; FOUR_DIGITS as usize] = {
     table
 };
 
-/// Room for a line or three, written in place. Writing four bytes and keeping some is one store, where
-/// writing only those needed is a call.
-pub struct Line<'a> {
-    room: &'a mut [u8; Line::ROOM],
+/// Writes a few short lines in place at the end of a reply. Space is reserved first, so it can store four bytes and
+/// keep only some, which is one instruction. Copying just the bytes needed would be a call.
+pub struct LineWriter<'a> {
+    buffer: &'a mut [u8; LineWriter::CAPACITY],
     length: usize,
 }
 
-impl Line<'_> {
-    const ROOM: usize = 80;
+impl LineWriter<'_> {
+    const CAPACITY: usize = 80;
 
-    /// Appends what `write` writes, which must be 76 bytes at most.
+    /// Appends what `write` writes, which must be at most 76 bytes.
     #[inline(always)]
-    pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut Line)) {
+    pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut LineWriter)) {
         let start = out.len();
-        out.extend_from_slice(&[0; Line::ROOM]);
-        let mut line = Line { room: out.last_chunk_mut().expect("it was just added"), length: 0 };
+        out.extend_from_slice(&[0; LineWriter::CAPACITY]);
+        let mut line = LineWriter { buffer: out.last_chunk_mut().expect("it was just added"), length: 0 };
         write(&mut line);
         let end = start + line.length;
         out.truncate(end);
@@ -45,7 +46,7 @@ impl Line<'_> {
 
     #[inline(always)]
     pub fn text<const N: usize>(&mut self, text: &[u8; N]) -> &mut Self {
-        self.room[self.length..self.length + N].copy_from_slice(text);
+        self.buffer[self.length..self.length + N].copy_from_slice(text);
         self.length += N;
         self
     }
@@ -55,7 +56,8 @@ impl Line<'_> {
         if number < EIGHT_DIGITS {
             return self.leading_eight(number);
         }
-        let (high, low) = (number / EIGHT_DIGITS, number % EIGHT_DIGITS);
+        let high = number / EIGHT_DIGITS;
+        let low = number % EIGHT_DIGITS;
         match high {
             ..EIGHT_DIGITS => self.leading_eight(high),
             _ => self.leading_four(high / EIGHT_DIGITS).eight(high % EIGHT_DIGITS),
@@ -63,13 +65,14 @@ impl Line<'_> {
         .eight(low)
     }
 
+    /// Writes exactly eight digits.
     #[inline(always)]
     fn eight(&mut self, number: u64) -> &mut Self {
         let (high, low) = halves(number);
         self.text(&DIGITS[high]).text(&DIGITS[low])
     }
 
-    /// These two leave out leading zeros.
+    /// Writes up to eight digits, without leading zeros.
     #[inline(always)]
     fn leading_eight(&mut self, number: u64) -> &mut Self {
         if number < FOUR_DIGITS {
@@ -79,6 +82,7 @@ impl Line<'_> {
         self.leading_four(high as u64).text(&DIGITS[low])
     }
 
+    /// Writes up to four digits, without leading zeros.
     #[inline(always)]
     fn leading_four(&mut self, number: u64) -> &mut Self {
         let digits = u32::from_le_bytes(DIGITS[number as usize]);
@@ -89,25 +93,31 @@ impl Line<'_> {
     }
 }
 
-/// Of a number of eight digits.
+/// Splits a number of eight digits into its first four and its last four.
 #[inline(always)]
 fn halves(number: u64) -> (usize, usize) {
     ((number as u32 / FOUR_DIGITS as u32) as usize, (number as u32 % FOUR_DIGITS as u32) as usize)
 }
 
-/// Takes 1 to 19 digits, which cannot overflow.
+/// Parses 1 to 19 digits, which cannot overflow.
 #[inline]
 pub fn parse(word: &[u8]) -> Option<u64> {
     if !(1..=19).contains(&word.len()) {
         return None;
     }
     let (eights, rest) = word.as_chunks();
-    let number =
+    let mut number =
         eights.iter().try_fold(0, |number, eight| Some(number * EIGHT_DIGITS + parse_eight(*eight)?))?;
-    rest.iter()
-        .try_fold(number, |number, byte| byte.is_ascii_digit().then(|| number * 10 + u64::from(byte - b'0')))
+    for byte in rest {
+        if !byte.is_ascii_digit() {
+            return None;
+        }
+        number = number * 10 + u64::from(byte - b'0');
+    }
+    Some(number)
 }
 
+/// Checks and converts eight digits at once within one 64-bit word, combining neighbours in three steps.
 #[inline]
 fn parse_eight(bytes: [u8; 8]) -> Option<u64> {
     let ones = u64::from_le_bytes(bytes) ^ ZEROS;
@@ -127,21 +137,21 @@ mod tests {
 
     fn written(number: u64) -> String {
         let mut out = Vec::new();
-        Line::append(&mut out, |line| _ = line.number(number));
+        LineWriter::append(&mut out, |line| _ = line.number(number));
         String::from_utf8(out).unwrap()
     }
 
     #[test]
-    fn every_lane_and_every_change_of_length_is_right() {
+    fn every_group_of_four_digits_and_every_change_of_length_is_right() {
         let edges = (0..20).flat_map(|power| [10u64.pow(power) - 1, 10u64.pow(power)]);
-        for number in (0..10_000).map(|lane| lane * 10_001).chain(edges).chain([u64::MAX]) {
+        for number in (0..10_000).map(|four_digits| four_digits * 10_001).chain(edges).chain([u64::MAX]) {
             assert_eq!(written(number), number.to_string());
         }
     }
 
     proptest! {
         #[test]
-        fn it_agrees_with_the_standard_library(bits: u64, shift in 1..64u32, at in 0..19usize, stray: u8) {
+        fn formatting_and_parsing_agree_with_the_standard_library(bits: u64, shift in 1..64u32, at in 0..19usize, stray: u8) {
             let number = bits >> shift;
             let mut text = written(number).into_bytes();
             prop_assert_eq!(written(number), number.to_string());

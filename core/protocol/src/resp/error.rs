@@ -1,36 +1,56 @@
-//! Errors as clients see them.
+//! The errors that clients see.
 
 use std::borrow::Cow;
 
+const MAX_QUOTED_BYTES: usize = 70;
+
+/// The first word of an error reply, which tells the client what it may do next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Code {
+    /// The command is invalid, and sending it again will not help.
     Err,
+    /// A condition such as `IFVERSION` was not met, and nothing changed.
     Conflict,
+    /// The command cannot be carried out now. It had no effect, and may be retried.
     Unavailable,
+    /// The command was shed. It had no effect, and may be retried after a pause.
     Overloaded,
+    /// The write may or may not have taken effect. It is safe to retry only with a `ONCE` key.
     Unknown,
+    /// `HELLO` named a version of the protocol other than 2 or 3.
     NoProto,
+    /// The connection must log in first.
     NoAuth,
+    /// The credentials are wrong.
     WrongPass,
+    /// The user's role does not allow the command.
     NoPerm,
+    /// A `MULTI` block was discarded because of an earlier error.
     ExecAbort,
+    /// A Redis Cluster client should send the command to another follower.
     Moved,
 }
 
+/// An error reply.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Error {
+    /// The part for programs.
     pub code: Code,
+    /// The part for people, which should say how to fix the problem.
     pub message: Cow<'static, str>,
 }
 
+/// Why a command's words could not be parsed.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ParseError {
+    /// The command is wrong, and this is its reply.
     Invalid(Error),
-    /// Not in this copy of the catalog. Whether that is an error depends on how fresh the copy is.
+    /// This link type is not in the follower's copy of the catalog. That is an error only if the copy is fresh enough.
     UndefinedType(String),
 }
 
 impl Code {
+    /// The code as it appears in a reply.
     pub fn as_str(self) -> &'static str {
         match self {
             Code::Err => "ERR",
@@ -47,6 +67,7 @@ impl Code {
         }
     }
 
+    /// Makes an error with this code and the message.
     pub fn because(self, message: impl Into<Cow<'static, str>>) -> Error {
         Error { code: self, message: message.into() }
     }
@@ -57,8 +78,8 @@ pub(super) fn invalid(message: impl Into<Cow<'static, str>>) -> ParseError {
     ParseError::Invalid(Code::Err.because(message))
 }
 
-/// A client's bytes, made fit to quote in an error.
+/// Shortens and escapes a client's bytes, so that an error message can quote them.
 pub(super) fn quoted(bytes: &[u8]) -> String {
-    let more = if bytes.len() > 70 { "..." } else { "" };
-    format!("'{}{more}'", bytes[..bytes.len().min(70)].escape_ascii())
+    let more = if bytes.len() > MAX_QUOTED_BYTES { "..." } else { "" };
+    format!("'{}{more}'", bytes[..bytes.len().min(MAX_QUOTED_BYTES)].escape_ascii())
 }

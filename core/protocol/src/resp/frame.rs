@@ -2,25 +2,27 @@
 
 use smallvec::SmallVec;
 
-/// Both are well above what any valid command needs, so that a command that is merely too large gets
-/// its own error and leaves the connection usable.
+/// These limits are well above what any valid command needs. So a command that is merely too large gets its own error,
+/// and leaves the connection usable.
 const MAX_WORDS: usize = 1 << 15;
 const MAX_BYTES: usize = 16 << 20;
 const MAX_INLINE: usize = 64 << 10;
+const MAX_LENGTH_DIGITS: usize = 9;
 
+/// A command's words, as slices of the input.
 pub type Frame<'a> = SmallVec<[&'a [u8]; 64]>;
 
-/// Why there is no command to take.
+/// Why no command could be taken from the input.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Framing {
-    /// Look again when there are at least this many bytes.
+    /// The command has not all arrived. Try again when the input has at least this many bytes.
     Incomplete(usize),
-    /// The start of the next command can no longer be found.
+    /// The input is malformed, so the next command cannot be found. The connection must be closed with this message.
     Broken(&'static str),
 }
 
 impl Framing {
-    /// Puts the first command's words in `frame`, and returns how many bytes it took.
+    /// Puts the first command's words in `frame`, and returns how many bytes of input the command took.
     #[inline]
     pub fn split<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
         frame.clear();
@@ -66,13 +68,14 @@ fn length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing
     }
 }
 
+/// The general case of [`length`], which handles only one or two digits itself.
 fn long_length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Framing> {
     let incomplete = Err(Framing::Incomplete(input.len() + 1));
     let Some((&first, rest)) = input[at..].split_first() else { return incomplete };
     if first != marker {
         return Err(Framing::Broken("a command must be an array of bulk strings"));
     }
-    let digits = rest.iter().take(9).take_while(|byte| byte.is_ascii_digit()).count();
+    let digits = rest.iter().take(MAX_LENGTH_DIGITS).take_while(|byte| byte.is_ascii_digit()).count();
     match rest[digits..] {
         [] | [b'\r'] => incomplete,
         [b'\r', b'\n', ..] if digits > 0 => {
@@ -83,7 +86,7 @@ fn long_length(input: &[u8], at: usize, marker: u8) -> Result<(usize, usize), Fr
     }
 }
 
-/// A line of words, as a person types it.
+/// Splits an inline command, which is a line of words as a person types it.
 fn split_inline<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Framing> {
     match input.iter().take(MAX_INLINE).position(|&byte| byte == b'\n') {
         Some(end) => {
@@ -107,18 +110,18 @@ mod tests {
     fn no_part_of_a_command_is_taken_for_the_whole() {
         let input = [b"*2\r\n$4\r\nECHO\r\n$100\r\n", &[b'\n'; 100][..], b"\r\n"].concat();
         let mut frame = Frame::new();
-        for cut in 0..input.len() {
-            let Err(Framing::Incomplete(needed)) = Framing::split(&input[..cut], &mut frame) else {
+        for received in 0..input.len() {
+            let Err(Framing::Incomplete(needed)) = Framing::split(&input[..received], &mut frame) else {
                 panic!()
             };
-            assert!(cut < needed && needed <= input.len());
+            assert!(received < needed && needed <= input.len());
         }
         assert_eq!(Framing::split(&input, &mut frame), Ok(input.len()));
         assert_eq!(frame[..], [b"ECHO", &[b'\n'; 100][..]]);
     }
 
     #[test]
-    fn a_huge_length_is_refused_before_anything_is_set_aside_for_it() {
+    fn a_huge_length_is_refused_before_memory_is_reserved_for_it() {
         for input in ["*999999999\r\n", "*1\r\n$999999999\r\n", "*1\r\n$99999999999999999999\r\n"] {
             assert!(matches!(Framing::split(input.as_bytes(), &mut Frame::new()), Err(Framing::Broken(_))));
         }

@@ -1,7 +1,15 @@
-//! The client protocol: bytes become a [`Frame`], a frame becomes a [`Request`], and [`Reply`] writes
-//! the answer.
+//! RESP, the Redis protocol, which clients speak to followers. `docs/protocol.md` describes its commands.
+//!
+//! A follower handles a command in three steps:
+//!
+//! 1. [`Framing::split`] finds the command's words in the input, as a [`Frame`] of slices.
+//! 2. [`Request::parse`] checks the words against the command's grammar, and resolves link types and tokens.
+//! 3. [`Reply`] writes the reply. For a read, it does so straight from the cached state.
+//!
+//! Tools that act as clients use [`CommandBuilder`] and [`Value`] for the opposite direction.
 
 mod access;
+mod admin;
 mod arguments;
 mod client;
 mod cluster;
@@ -11,10 +19,10 @@ mod frame;
 mod read;
 mod reply;
 mod request;
-mod shard;
 mod write;
 
 pub use access::{Access, Login, User, Users};
+pub use admin::ScanRequest;
 pub use arguments::{PRIORITIES, Priority};
 pub use client::{CommandBuilder, Header, Value};
 pub use cluster::{COMMANDS, ClusterRequest, CommandInfo, CommandRequest};
@@ -23,5 +31,4 @@ pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
 pub use request::{Control, Request};
-pub use shard::ScanRequest;
 pub use write::{ObjectPlacement, WriteRequest};

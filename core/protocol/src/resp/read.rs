@@ -10,25 +10,33 @@ use super::error::invalid;
 
 const MAX_ITEMS: usize = 1000;
 
+/// A parsed read command. One value is reused for command after command, so that a read allocates nothing.
 #[derive(Debug, Default)]
 pub struct ReadRequest {
+    /// Each item to read, with what to read of it.
     pub items: Vec<(Key, Query)>,
-    /// `READ` answers with an array, even of one.
+    /// Whether the reply is an array of answers. That of `READ` is, even for one item.
     pub as_array: bool,
+    /// The read's options for consistency.
     pub freshness: Freshness,
+    /// The `PRIORITY` option.
     pub priority: Option<Priority>,
 }
 
-/// How fresh the answers must be.
+/// How fresh a read's answers must be. All the options that are given must be met.
 #[derive(Debug, Default)]
 pub struct Freshness {
+    /// `SESSION`: the read must see every write that the token covers.
     pub session: Option<Token>,
+    /// `MAXAGE`: the read must see every write that was acknowledged more than this long ago.
     pub max_age: Option<Millis>,
+    /// `FRESH`: the read must see every write that was acknowledged before it began.
     pub fresh: bool,
 }
 
+/// A read command, or one item of a `READ`, which is the `Batch`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Form {
+pub(super) enum ReadKind {
     Batch,
     Object,
     Count,
@@ -39,31 +47,31 @@ pub(super) enum Form {
     ManyLinks,
 }
 
-impl Form {
+impl ReadKind {
     #[inline]
-    pub fn of_command(name: &[u8]) -> Option<Form> {
+    pub fn of_command(name: &[u8]) -> Option<ReadKind> {
         Some(match name {
-            b"READ" => Form::Batch,
-            b"OBJ.GET" => Form::Object,
-            b"LINK.COUNT" => Form::Count,
-            b"LINK.RANGE" => Form::Range,
-            b"LINK.TIMERANGE" => Form::TimeRange,
-            b"LINK.PAGE" => Form::Page,
-            b"LINK.GET" => Form::ManyLinks,
+            b"READ" => ReadKind::Batch,
+            b"OBJ.GET" => ReadKind::Object,
+            b"LINK.COUNT" => ReadKind::Count,
+            b"LINK.RANGE" => ReadKind::Range,
+            b"LINK.TIMERANGE" => ReadKind::TimeRange,
+            b"LINK.PAGE" => ReadKind::Page,
+            b"LINK.GET" => ReadKind::ManyLinks,
             _ => return None,
         })
     }
 
     #[inline]
-    fn of_item(word: &[u8]) -> Option<Form> {
+    fn of_item(word: &[u8]) -> Option<ReadKind> {
         let is = |name: &str| word.eq_ignore_ascii_case(name.as_bytes());
         match word.len() {
-            3 if is("OBJ") => Some(Form::Object),
-            4 if is("LINK") => Some(Form::OneLink),
-            4 if is("PAGE") => Some(Form::Page),
-            5 if is("RANGE") => Some(Form::Range),
-            5 if is("COUNT") => Some(Form::Count),
-            9 if is("TIMERANGE") => Some(Form::TimeRange),
+            3 if is("OBJ") => Some(ReadKind::Object),
+            4 if is("LINK") => Some(ReadKind::OneLink),
+            4 if is("PAGE") => Some(ReadKind::Page),
+            5 if is("RANGE") => Some(ReadKind::Range),
+            5 if is("COUNT") => Some(ReadKind::Count),
+            9 if is("TIMERANGE") => Some(ReadKind::TimeRange),
             _ => None,
         }
     }
@@ -71,16 +79,16 @@ impl Form {
 
 impl ReadRequest {
     #[inline]
-    pub(super) fn parse(&mut self, form: Form, arguments: &mut Arguments) -> Parsed<()> {
+    pub(super) fn parse(&mut self, kind: ReadKind, arguments: &mut Arguments) -> Parsed<()> {
         self.items.clear();
-        self.as_array = form == Form::Batch;
+        self.as_array = kind == ReadKind::Batch;
         if self.as_array {
-            while let Some(form) = arguments.words.first().and_then(|word| Form::of_item(word)) {
+            while let Some(kind) = arguments.words.first().and_then(|word| ReadKind::of_item(word)) {
                 arguments.next();
-                self.items.push(item(form, arguments)?);
+                self.items.push(item(kind, arguments)?);
             }
         } else {
-            self.items.push(item(form, arguments)?);
+            self.items.push(item(kind, arguments)?);
         }
         self.options(arguments)?;
         match self.items.len() {
@@ -91,8 +99,11 @@ impl ReadRequest {
 
     #[inline]
     fn options(&mut self, arguments: &mut Arguments) -> Parsed<()> {
-        let (Freshness { session, max_age, .. }, mut fresh) = (&mut self.freshness, None);
-        (*session, *max_age, self.priority) = (None, None, None);
+        let Freshness { session, max_age, .. } = &mut self.freshness;
+        let mut fresh = None;
+        *session = None;
+        *max_age = None;
+        self.priority = None;
         while let Some(word) = arguments.next() {
             match Keyword::new(word).as_bytes() {
                 b"SESSION" => set_once(session, arguments.token()?, word)?,
@@ -108,26 +119,28 @@ impl ReadRequest {
 }
 
 #[inline(always)]
-fn item(form: Form, arguments: &mut Arguments) -> Parsed<(Key, Query)> {
+fn item(kind: ReadKind, arguments: &mut Arguments) -> Parsed<(Key, Query)> {
     let id = arguments.number("the id")?;
-    if form == Form::Object {
+    if kind == ReadKind::Object {
         return Ok((Key::object(id), Query::Object));
     }
     let key = Key::list(id, arguments.link_type()?.id);
-    let query = match form {
-        Form::Range => Query::Range { offset: arguments.number("the offset")?, limit: arguments.limit()? },
-        Form::TimeRange => {
+    let query = match kind {
+        ReadKind::Range => {
+            Query::Range { offset: arguments.number("the offset")?, limit: arguments.limit()? }
+        }
+        ReadKind::TimeRange => {
             let position = LinkPosition::above(arguments.number("the high time")?);
             Query::After { position, low: arguments.number("the low time")?, limit: arguments.limit()? }
         }
-        Form::Page => {
+        ReadKind::Page => {
             let position =
                 LinkPosition { time: arguments.number("the time")?, id2: arguments.number("id2")? };
             Query::After { position, low: 0, limit: arguments.limit()? }
         }
-        Form::OneLink => Query::ByIds(smallvec::smallvec![arguments.number("id2")?]),
-        Form::ManyLinks => many_links(arguments)?,
-        Form::Count | Form::Object | Form::Batch => Query::Count,
+        ReadKind::OneLink => Query::ByIds(smallvec::smallvec![arguments.number("id2")?]),
+        ReadKind::ManyLinks => many_links(arguments)?,
+        ReadKind::Count | ReadKind::Object | ReadKind::Batch => Query::Count,
     };
     Ok((key, query))
 }

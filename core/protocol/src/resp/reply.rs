@@ -4,28 +4,33 @@ use liana_model::list::{Link, List};
 use liana_model::object::Object;
 use liana_model::query::{Query, Selection};
 
-use super::decimal::Line;
+use super::decimal::LineWriter;
 use super::error::Error;
 
+/// The version of RESP that a connection speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Protocol {
+    /// What a connection speaks until it sends `HELLO 3`.
     #[default]
     Resp2,
+    /// Adds maps, a type for nil, and push messages.
     Resp3,
 }
 
+/// Appends replies to a connection's output. Its methods can be chained.
 pub struct Reply<'a> {
     out: &'a mut Vec<u8>,
     protocol: Protocol,
 }
 
 impl<'a> Reply<'a> {
+    /// Writes to the end of `out`.
     pub fn new(out: &'a mut Vec<u8>, protocol: Protocol) -> Self {
         Reply { out, protocol }
     }
 
-    /// Answers a query from an item's state. Returns false, having written nothing, if the state does
-    /// not hold enough of its list.
+    /// Answers a query from an item's state. Returns false, and writes nothing, if the state holds too little of its
+    /// list.
     #[inline]
     pub fn answer(&mut self, query: &Query, state: &[u8]) -> bool {
         if matches!(query, Query::Object) {
@@ -33,10 +38,13 @@ impl<'a> Reply<'a> {
             return true;
         }
         let list = List::decode(state);
-        query.select(&list).map(|selection| self.list(query, &list, &selection)).is_some()
+        let Some(selection) = query.select(&list) else { return false };
+        self.list(query, &list, &selection);
+        true
     }
 
-    /// Writes every link that the list holds, for an answer that is made in pieces. [`Reply::list_head`] must go before them.
+    /// Writes every link that the state holds, for an answer that is built from pages. [`Reply::list_head`] must come
+    /// first.
     pub fn links(&mut self, list: &List) {
         self.selection(&Selection::all(list));
     }
@@ -55,10 +63,10 @@ impl<'a> Reply<'a> {
         self.selection(selection);
     }
 
-    /// The start of an answer that has this many links.
+    /// Writes the start of a list's answer, which must be followed by this many links.
     #[inline(always)]
     pub fn list_head(&mut self, query: &Query, list: &List, links: u64) {
-        Line::append(self.out, |line| {
+        LineWriter::append(self.out, |line| {
             let counting = matches!(query, Query::Count);
             line.text(if counting { b"*2\r\n:" } else { b"*3\r\n:" }).number(list.version);
             line.text(b"\r\n:").number(list.count).text(b"\r\n");
@@ -71,7 +79,7 @@ impl<'a> Reply<'a> {
     #[inline(always)]
     fn selection(&mut self, selection: &Selection) {
         for Link { position, data } in selection.links() {
-            Line::append(self.out, |line| {
+            LineWriter::append(self.out, |line| {
                 line.text(b"*3\r\n:").number(position.id2).text(b"\r\n:").number(position.time);
                 match data.len() as u64 {
                     0 => line.text(b"\r\n$0\r\n\r\n"),
@@ -84,35 +92,41 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// Writes an error. Control characters become spaces, so that a message cannot break the framing.
     pub fn error(&mut self, error: &Error) -> &mut Self {
         self.raw(b"-").raw(error.code.as_str().as_bytes()).raw(b" ");
         self.out.extend(error.message.bytes().map(|byte| if byte < b' ' { b' ' } else { byte }));
         self.raw(b"\r\n")
     }
 
-    /// Pushes the reply that a ticket stood for.
+    /// Writes the push message that delivers the reply for which a ticket was sent.
     pub fn push_ticket_reply(&mut self, ticket: u64, reply: &[u8]) {
         self.raw(b">3\r\n+ticket\r\n").integer(ticket).raw(reply);
     }
 
+    /// Writes a simple string, such as `OK`.
     pub fn status(&mut self, status: &str) -> &mut Self {
         self.raw(b"+").raw(status.as_bytes()).raw(b"\r\n")
     }
 
+    /// Writes an integer that is not negative.
     #[inline(always)]
     pub fn integer(&mut self, number: u64) -> &mut Self {
         self.line(b':', number)
     }
 
+    /// Writes the negative integer with this magnitude.
     pub fn negative(&mut self, magnitude: u64) -> &mut Self {
         self.raw(b":").line(b'-', magnitude)
     }
 
+    /// Starts an array, which must be followed by `length` values.
     #[inline]
     pub fn array(&mut self, length: usize) -> &mut Self {
         self.line(b'*', length as u64)
     }
 
+    /// Starts a map, which must be followed by `pairs` keys and values. In RESP2, it is a flat array.
     pub fn map(&mut self, pairs: usize) -> &mut Self {
         match self.protocol {
             Protocol::Resp2 => self.array(2 * pairs),
@@ -120,11 +134,13 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// Writes a string that may hold any bytes.
     #[inline(always)]
     pub fn bulk(&mut self, bytes: impl AsRef<[u8]>) -> &mut Self {
         self.line(b'$', bytes.as_ref().len() as u64).raw(bytes.as_ref()).raw(b"\r\n")
     }
 
+    /// Writes the string, or nil if there is none.
     pub fn bulk_or_nil(&mut self, text: Option<&str>) -> &mut Self {
         match text {
             Some(text) => self.bulk(text),
@@ -132,6 +148,7 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// Writes the connection's form of nil.
     pub fn nil(&mut self) -> &mut Self {
         match self.protocol {
             Protocol::Resp2 => self.raw(b"$-1\r\n"),
@@ -141,7 +158,7 @@ impl<'a> Reply<'a> {
 
     #[inline(always)]
     fn line(&mut self, marker: u8, number: u64) -> &mut Self {
-        Line::append(
+        LineWriter::append(
             self.out,
             #[inline(always)]
             |line| _ = line.text(&[marker]).number(number).text(b"\r\n"),

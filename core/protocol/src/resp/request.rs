@@ -1,4 +1,4 @@
-//! Tells the kinds of command apart.
+//! Parses a command's words, and says which role may send it.
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
@@ -6,52 +6,72 @@ use liana_model::command::Operation;
 use liana_model::{Id, ShardId};
 
 use super::access::{Access, Login};
+use super::admin::{self, ScanRequest};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::cluster::{self, ClusterRequest, CommandRequest};
 use super::error::{Code, ParseError, invalid, quoted};
-use super::read::{Form, ReadRequest};
+use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
-use super::shard::{self, ScanRequest};
 use super::write::{self, WriteRequest};
 
+/// A parsed command.
 #[derive(Debug)]
 pub enum Request<'w> {
-    /// Its items are in the [`ReadRequest`] that the caller lent.
+    /// A read, whose contents are in the [`ReadRequest`] that was passed to [`Request::parse`].
     Read,
+    /// A command that goes through a shard's log.
     Write(Box<WriteRequest>),
+    /// `SHARD.SCAN`, which a leader answers.
     Scan(Box<ScanRequest>),
+    /// Any other command.
     Control(Control<'w>),
 }
 
 /// Commands that a follower answers by itself.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Control<'w> {
+    /// `PING` without a message.
     Ping,
+    /// `ECHO`, or `PING` with a message.
     Echo(&'w [u8]),
+    /// `HELLO`, which may switch the protocol and log in.
     Hello(Option<Protocol>, Option<Login<'w>>),
+    /// `AUTH`, which logs in.
     Auth(Login<'w>),
-    /// Something that stock clients send, and that needs no more than `OK`.
+    /// A command that stock clients send, such as `SELECT 0`, and that needs only the reply `OK`.
     NoOp,
-    /// From now on, whatever must wait is answered with a ticket.
+    /// `CLIENT TICKETS`: from now on, a command that must wait is answered with a ticket.
     Tickets,
+    /// `COMMAND`, which describes the commands.
     Command(CommandRequest),
+    /// `INFO`, whose arguments are ignored.
     Info,
+    /// `QUIT`, which closes the connection after the earlier replies.
     Quit,
+    /// `MULTI`, which begins a block of commands.
     Multi,
+    /// `EXEC`, which runs the block.
     Exec,
+    /// `DISCARD`, which drops the block.
     Discard,
-    /// Stands for any command inside a `MULTI` block. The parser never gives it.
+    /// Stands for any command inside a `MULTI` block. The parser never returns it.
     Queued,
+    /// `LINK.TYPES`: the catalog.
     LinkTypes,
+    /// `TOPOLOGY`: the nodes and their addresses.
     Topology,
+    /// `CLUSTER`, by which Redis Cluster clients discover the followers.
     Cluster(ClusterRequest),
+    /// `LOCATE id`: the id's shard, home and primary.
     Locate(Id),
+    /// `SHARD.REPLICAS shard`: the nodes that hold the shard.
     Replicas(ShardId),
+    /// `CONFIG.GET`: the cluster config, as JSON.
     ClusterConfig,
 }
 
 impl<'w> Request<'w> {
-    /// A read is parsed into `read`, whose memory serves one command after another.
+    /// Parses one command. A read is parsed into `read`, so that its memory can be reused.
     #[inline]
     pub fn parse(
         words: &[&'w [u8]],
@@ -62,21 +82,21 @@ impl<'w> Request<'w> {
         let mut arguments = Arguments { words, catalog, topology };
         let name = arguments.word("the command")?;
         let keyword = Keyword::new(name);
-        if let Some(form) = Form::of_command(keyword.as_bytes()) {
-            return read.parse(form, &mut arguments).map(|()| Request::Read);
+        if let Some(kind) = ReadKind::of_command(keyword.as_bytes()) {
+            return read.parse(kind, &mut arguments).map(|()| Request::Read);
         }
         if let Some(write) = write::parse(keyword.as_bytes(), &mut arguments)? {
             return Ok(Request::Write(Box::new(write)));
         }
         if keyword.as_bytes() == b"SHARD.SCAN" {
-            return shard::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
+            return admin::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
         let control = control(keyword.as_bytes(), &mut arguments)?;
         let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
         arguments.end().map(|()| Request::Control(control))
     }
 
-    /// The least role that may make it. Whatever is not listed here is for admins alone.
+    /// The least role that may send the command. Any command that is not listed here is for admins only.
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
@@ -124,7 +144,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"CLUSTER" => Control::Cluster(cluster::cluster(arguments)?),
         b"CONFIG.GET" => Control::ClusterConfig,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
-        b"SHARD.REPLICAS" => Control::Replicas(shard::shard(arguments)?),
+        b"SHARD.REPLICAS" => Control::Replicas(admin::shard(arguments)?),
         _ => return Ok(None),
     }))
 }

@@ -9,21 +9,31 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
 use super::error::{invalid, quoted};
-use super::shard;
 
+const MAX_ONCE_KEY: usize = 64;
+use super::admin;
+
+/// A parsed command that goes through a shard's log.
 #[derive(Debug)]
 pub struct WriteRequest {
+    /// What to write.
     pub operation: Operation,
+    /// The `HOME` or `NEAR` option of `OBJ.ADD`.
     pub place: Option<ObjectPlacement>,
+    /// The digest of the `ONCE` key and of the command, if there is such a key.
     pub once: Option<Digest>,
+    /// The `SESSION` option, whose writes the reply's token must also cover.
     pub session: Option<Token>,
+    /// The `PRIORITY` option.
     pub priority: Option<Priority>,
 }
 
 /// Where `OBJ.ADD` should put the object.
 #[derive(Clone, Copy, Debug, serde::Serialize)]
 pub enum ObjectPlacement {
+    /// On any shard whose home is this region.
     Home(RegionId),
+    /// On the same shard as this id.
     Near(Id),
 }
 
@@ -37,9 +47,9 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
-            shard::admin_command(name, arguments)?
+            admin::admin_command(name, arguments)?
         }
-        b"CONFIG.SET" => shard::reshape(arguments)?,
+        b"CONFIG.SET" => admin::reconfigure(arguments)?,
         _ => return Ok(None),
     };
     with_options(operation, arguments).map(Some)
@@ -67,7 +77,9 @@ fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
 }
 
 fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
-    let (id1, kind, id2) = (arguments.number("id1")?, arguments.link_type()?, arguments.number("id2")?);
+    let id1 = arguments.number("id1")?;
+    let kind = arguments.link_type()?;
+    let id2 = arguments.number("id2")?;
     let edit = match name {
         b"LINK.ADD" => LinkEdit::Add { time: None, data: Bytes::new() },
         b"LINK.DEL" => LinkEdit::Delete,
@@ -86,7 +98,11 @@ fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
 }
 
 fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {
-    let (mut place, mut key, mut session, mut data_given, mut priority) = (None, None, None, None, None);
+    let mut place = None;
+    let mut key = None;
+    let mut session = None;
+    let mut data_given = None;
+    let mut priority = None;
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"INVERSE", Operation::Define { inverse, .. }) => {
@@ -126,7 +142,8 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
 }
 
 pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
-    let (word, topology) = (arguments.word("the region")?, arguments.topology);
+    let word = arguments.word("the region")?;
+    let topology = arguments.topology;
     let regions = || topology.regions().join(", ");
     topology
         .find_region(word)
@@ -135,8 +152,8 @@ pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
 
 /// Hashes the parsed command, so that neither case nor the order of options makes a retry differ.
 fn digest(key: &[u8], operation: &Operation, place: Option<ObjectPlacement>) -> Parsed<Digest> {
-    if !(1..=64).contains(&key.len()) {
-        return Err(invalid("a ONCE key is 1 to 64 bytes"));
+    if !(1..=MAX_ONCE_KEY).contains(&key.len()) {
+        return Err(invalid(format!("a ONCE key is 1 to {MAX_ONCE_KEY} bytes")));
     }
     let bytes = postcard::to_stdvec(&(key, operation, place)).expect("an operation always encodes");
     Ok(xxh3_128(&bytes).to_le_bytes())

@@ -3,7 +3,7 @@
 //! rule, so it must never change.
 //!
 //! This CRC is linear: the CRC of a string is the XOR of what each of its parts contributes, and a part's contribution
-//! depends only on its bytes and on how many bytes follow it. Two things come of that.
+//! depends only on its bytes and on how many bytes follow it. That has two uses:
 //!
 //! - The slot of a number needs no string. A table gives the contribution of each group of three digits.
 //! - The ids of a range of slots can be listed without trying every id. In a block of 10,000 ids only the last four
@@ -14,8 +14,10 @@ use std::sync::LazyLock;
 
 use crate::Id;
 
+/// The number of hash slots, which Redis Cluster fixes.
 pub const SLOTS: usize = 16_384;
 
+/// A hash slot, below [`SLOTS`].
 pub type Slot = u16;
 
 /// Ids that differ only in their last four digits form a block.
@@ -23,30 +25,36 @@ pub const BLOCK: Id = 10_000;
 
 const SLOT_MASK: u16 = SLOTS as u16 - 1;
 const GROUP: usize = 1000;
-/// Enough for the 20 digits of the largest number.
+/// Enough groups of three digits for the 20 digits of the largest id.
 const GROUPS: usize = 7;
 
-/// What a group of three digits contributes, at one distance from the end.
+/// What each value of a group of three digits contributes to the CRC, at one distance from the end of the number.
 struct Contributions {
-    /// With its leading zeros.
+    /// The group is written with its leading zeros.
     inner: [u16; GROUP],
-    /// Without them, as the first digits of a number are written.
+    /// The group is the first of its number, and so is written without leading zeros.
     leading: [u16; GROUP],
 }
 
-/// The last group comes first.
+/// One table for each group of three digits, starting from the end of the number.
 static CONTRIBUTIONS: [Contributions; GROUPS] = {
     let mut tables = [const { Contributions { inner: [0; GROUP], leading: [0; GROUP] } }; GROUPS];
     let mut value = 0;
     while value < GROUP {
         let digits = [b'0' + (value / 100) as u8, b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8];
-        let zeros = (value < 100) as usize + (value < 10) as usize;
-        let (mut inner, mut leading) = (crc16(0, &digits), crc16(0, digits.split_at(zeros).1));
+        let zeros = match value {
+            ..10 => 2,
+            10..100 => 1,
+            _ => 0,
+        };
+        let mut inner = crc16(0, &digits);
+        let mut leading = crc16(0, digits.split_at(zeros).1);
         let mut group = 0;
         while group < GROUPS {
             tables[group].inner[value] = inner & SLOT_MASK;
             tables[group].leading[value] = leading & SLOT_MASK;
-            (inner, leading) = (crc16(inner, &[0; 3]), crc16(leading, &[0; 3]));
+            inner = crc16(inner, &[0; 3]);
+            leading = crc16(leading, &[0; 3]);
             group += 1;
         }
         value += 1;
@@ -62,6 +70,7 @@ static ENDINGS: LazyLock<Vec<(Slot, u16)>> = LazyLock::new(|| {
     endings
 });
 
+/// The slot that Redis Cluster gives to the id's decimal digits.
 #[inline]
 pub fn slot_of(mut id: Id) -> Slot {
     let mut slot = 0;
@@ -75,7 +84,7 @@ pub fn slot_of(mut id: Id) -> Slot {
     unreachable!("no id has more than 20 digits")
 }
 
-/// The slot of any key, with Redis Cluster's rule that only a `{tag}` counts if the key has one.
+/// The slot of any Redis key. As in Redis Cluster, only the `{tag}` counts if the key has one.
 pub fn slot_of_key(key: &[u8]) -> Slot {
     let tag = key.iter().position(|&byte| byte == b'{').and_then(|open| {
         let rest = &key[open + 1..];
@@ -84,10 +93,11 @@ pub fn slot_of_key(key: &[u8]) -> Slot {
     crc16(0, tag.filter(|tag| !tag.is_empty()).unwrap_or(key)) & SLOT_MASK
 }
 
-/// The ids of one block that lie in the slots, in rising order. Block 0 is not allowed, since its ids are shorter.
+/// The ids of one block that lie in the slots, in ascending order. Panics for block 0, whose ids are shorter.
 pub fn ids_in_block(block: Id, slots: Range<Slot>) -> Vec<Id> {
     assert!(block > 0, "the ids of a block must all have four digits or more");
-    let (first, endings) = (block * BLOCK, &*ENDINGS);
+    let first = block * BLOCK;
+    let endings = &*ENDINGS;
     let first_slot = slot_of(first);
     let mut ids = Vec::new();
     for wanted in slots.map(|slot| slot ^ first_slot) {
@@ -104,7 +114,8 @@ const fn crc16(mut crc: u16, mut bytes: &[u8]) -> u16 {
     while let [byte, rest @ ..] = bytes {
         let high = (crc >> 8) ^ *byte as u16;
         let high = high ^ (high >> 4);
-        (crc, bytes) = ((crc << 8) ^ (high << 12) ^ (high << 5) ^ high, rest);
+        crc = (crc << 8) ^ (high << 12) ^ (high << 5) ^ high;
+        bytes = rest;
     }
     crc
 }

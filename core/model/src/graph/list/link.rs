@@ -1,23 +1,26 @@
-//! A link's bytes: `time, id2, length of the data, data`.
+//! One link of a list. Its encoding is `time, id2, length of the data, data`.
 
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, varint};
+use crate::Id;
+use crate::graph::varint;
 
-/// A place in a list. Positions compare in list order: the newest is the least.
+/// A link's place in its list. Positions compare in list order, so the newest link has the least position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LinkPosition {
+    /// The link's time, which the writer may choose.
     pub time: u64,
+    /// The id that the link leads to. It orders the links that have the same time, highest first.
     pub id2: Id,
 }
 
 impl LinkPosition {
-    /// Comes before every link.
+    /// The position before every link.
     pub const TOP: LinkPosition = LinkPosition::above(u64::MAX);
 
-    /// Comes just before every link of that time.
+    /// The position just before every link of that time.
     pub const fn above(time: u64) -> LinkPosition {
         LinkPosition { time, id2: Id::MAX }
     }
@@ -35,15 +38,20 @@ impl PartialOrd for LinkPosition {
     }
 }
 
+/// A link, without the `id1` and the type that it shares with the rest of its list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Link<'a> {
+    /// The link's time and destination.
     pub position: LinkPosition,
+    /// The application's bytes.
     pub data: &'a [u8],
 }
 
 impl Link<'_> {
+    /// The most bytes of data that a link may have.
     pub const MAX_DATA: usize = 64 << 10;
 
+    /// Appends the link's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.position.time.to_le_bytes());
         out.extend_from_slice(&self.position.id2.to_le_bytes());
@@ -52,14 +60,16 @@ impl Link<'_> {
     }
 }
 
-/// Encoded links, one after another.
+/// Encoded links, one after another in list order. Iterating decodes them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Links<'a>(pub &'a [u8]);
 
 impl<'a> Links<'a> {
-    /// Takes links from the front while `wanted` says so. Returns how many, and their bytes.
+    /// Takes links from the front for as long as `wanted` returns true. It is given the number taken so far, and the
+    /// next link. Returns how many links were taken, and their bytes.
     pub fn split_while(&mut self, mut wanted: impl FnMut(u64, &Link) -> bool) -> (u64, &'a [u8]) {
-        let (start, mut taken) = (self.0, 0);
+        let start = self.0;
+        let mut taken = 0;
         let mut ahead = *self;
         while ahead.next().is_some_and(|link| wanted(taken, &link)) {
             *self = ahead;

@@ -1,4 +1,4 @@
-//! Names for a shard's history, so that two copies can tell whether they come from the same one.
+//! Identifies a shard's history, so that two copies can tell whether they have diverged.
 //!
 //! A Raft term and index identify an entry only while the voters remember what they did. If the voters all go
 //! back to old disks, they elect the same term again and write different entries at the same indexes. If they
@@ -8,7 +8,7 @@
 //! - Each primary draws a random *nonce* for its term, and puts it in every entry that it proposes. A replica
 //!   keeps a [`FailoverLog`] of the recent terms' nonces, as Couchbase does for each vBucket.
 //!
-//! Anyone who has seen a shard at some [`Position`] can then ask a replica whether its history passes through
+//! Anyone who has seen a shard at some [`ShardPosition`] can then ask a replica whether its history passes through
 //! that position. If it does not, committed writes have been lost.
 
 use std::collections::VecDeque;
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::Version;
 use crate::cluster::LogPosition;
 
-/// A position in an older term than these cannot be checked.
+/// How many terms a failover log remembers. A position from an older term cannot be checked.
 const TERMS_KEPT: usize = 256;
 
 /// Identifies one history of a shard. A higher id supersedes a lower one, and the default means "no history".
@@ -27,11 +27,12 @@ const TERMS_KEPT: usize = 256;
 pub struct HistoryId(pub u64);
 
 impl HistoryId {
+    /// The history of an empty replica.
     pub const NONE: HistoryId = HistoryId(0);
-    /// Stands for the history of a damaged copy that no longer says which it has. It is below every real one.
+    /// The history of a damaged copy whose id cannot be read. It is below every real id.
     pub const UNKNOWN: HistoryId = HistoryId(1);
 
-    /// An id above `self`. It comes from the clock, so that it is also above any id that nobody remembers.
+    /// Returns an id above `self`. It comes from the clock, so that it is also above any id that no node remembers.
     pub fn successor(self, wall_us: u64) -> HistoryId {
         HistoryId(wall_us.max(self.0.saturating_add(1)))
     }
@@ -46,6 +47,7 @@ impl fmt::Display for HistoryId {
 /// A committed point in a shard's history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardPosition {
+    /// The history that the point lies on.
     pub history: HistoryId,
     /// The nonce of the primary that proposed the entry which set `version`.
     pub nonce: u32,
@@ -55,7 +57,7 @@ pub struct ShardPosition {
     pub version: Version,
 }
 
-/// How a position that someone else has seen relates to a replica's own history.
+/// How a position that another node has seen relates to a replica's own history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relation {
     /// The replica has passed through the position, or is at it.
@@ -68,7 +70,8 @@ pub enum Relation {
     Obsolete,
 }
 
-/// The last version that each recent primary committed, oldest first. The present term is not in it.
+/// The nonce of each recent primary, with the last version that it committed, oldest first. The present term is not
+/// included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FailoverLog {
     ended: VecDeque<(u32, Version)>,
@@ -90,7 +93,7 @@ impl FailoverLog {
         self.ended.iter().rev().map(|&(_, last)| last).find(|&last| last < version)
     }
 
-    /// Judges the position `other` for a replica that has this failover log and stands at `own`.
+    /// Compares the position `other` with the history of a replica that has this failover log and is at `own`.
     pub fn relation(&self, own: &ShardPosition, other: &ShardPosition) -> Relation {
         if other.history != own.history {
             return if other.history < own.history { Relation::Obsolete } else { Relation::NotReached };

@@ -1,11 +1,13 @@
+use super::assignment::{IMBALANCE_DIVISOR, all_slots};
 use super::*;
-use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive, scramble};
+use crate::cluster::{ClusterSpec, Edit, NodeSpec, Survive};
+use crate::graph::hash::mix64;
 
-/// Leaders and followers.
-const SHAPES: [(usize, usize); 9] =
+/// The numbers of leaders and of followers in a region.
+const REGION_SIZES: [(usize, usize); 9] =
     [(1, 1), (1, 3), (6, 2), (2, 5), (5, 5), (3, 12), (10, 40), (10, 41), (8, 80)];
 
-/// One region, whose every change of followers is checked as it is made.
+/// One region, which checks each addition or removal of a follower.
 struct Region {
     topology: Topology,
     owners: Shares,
@@ -28,16 +30,22 @@ impl Region {
     }
 
     fn add(&mut self) {
-        let (id, share) = (self.topology.nodes().len(), SLOTS / (self.owners.len() + 1));
+        let id = self.topology.nodes().len();
+        let share = SLOTS / (self.owners.len() + 1);
         let like = self.topology.nodes().iter().find(|node| node.role == Role::Follower).unwrap().clone();
-        let (client, http) = (Some(format!("new-{id}:1")), format!("new-{id}:2"));
+        let client = Some(format!("new-{id}:1"));
+        let http = format!("new-{id}:2");
         let moved = self.edit(Edit::Add(NodeSpec { name: format!("new-{id}"), client, http, ..like }));
         assert_eq!(moved, self.slots_of(id as NodeId), "only the newcomer's slots move");
-        assert!(moved.len() <= share + share / SLACK, "{} moved, and a share is {share}", moved.len());
+        assert!(
+            moved.len() <= share + share / IMBALANCE_DIVISOR,
+            "{} moved, and a share is {share}",
+            moved.len()
+        );
     }
 
-    fn remove(&mut self, lot: u64) {
-        let follower = *self.owners.keys().nth(scramble(lot) as usize % self.owners.len()).unwrap();
+    fn remove(&mut self, choice: u64) {
+        let follower = *self.owners.keys().nth(mix64(choice) as usize % self.owners.len()).unwrap();
         let own = self.slots_of(follower);
         assert_eq!(self.edit(Edit::Remove(follower)), own, "only the leaver's slots move");
     }
@@ -62,12 +70,12 @@ impl Region {
         SlotOwners::new(&self.topology, 0).ranges().len()
     }
 
-    /// The largest share, against an even one.
+    /// The largest share, as a multiple of an even share.
     fn largest(&self) -> f64 {
         (self.owners.values().map(Vec::len).max().unwrap() * self.owners.len()) as f64 / SLOTS as f64
     }
 
-    /// The part of all slots that lie on the leader that holds most of their owner's.
+    /// The fraction of slots that lie on their owner's main leader, which holds most of that owner's slots.
     fn paired(&self) -> f64 {
         let holders = |slot| self.topology.group(self.topology.shard_of_slot(slot)).replicas();
         let on_one_leader = |slots: &Vec<Slot>| {
@@ -83,20 +91,20 @@ impl Region {
 
 #[test]
 fn the_first_followers_have_even_shares_whatever_the_numbers() {
-    for shape in SHAPES {
-        let owners = Region::new(shape).owners;
+    for size in REGION_SIZES {
+        let owners = Region::new(size).owners;
         assert_eq!(owners.values().flatten().collect::<BTreeSet<_>>().len(), SLOTS);
-        assert!(owners.values().all(|slots| slots.len().abs_diff(SLOTS / shape.1) <= 1));
+        assert!(owners.values().all(|slots| slots.len().abs_diff(SLOTS / size.1) <= 1));
     }
 }
 
 #[test]
 fn a_region_that_doubles_one_by_one_keeps_fair_shares_and_each_follower_on_one_leader() {
-    for shape in [(2, 5), (3, 12), (10, 40)] {
-        let mut region = Region::new(shape);
-        for _ in 0..shape.1 {
+    for size in [(2, 5), (3, 12), (10, 40)] {
+        let mut region = Region::new(size);
+        for _ in 0..size.1 {
             region.add();
-            assert!(region.largest() < 1.25 && region.paired() > 0.98, "{shape:?}");
+            assert!(region.largest() < 1.25 && region.paired() > 0.98, "{size:?}");
         }
         assert!(region.largest() < 1.03, "once each leader has as many followers, shares are even again");
     }
@@ -104,48 +112,48 @@ fn a_region_that_doubles_one_by_one_keeps_fair_shares_and_each_follower_on_one_l
 
 #[test]
 fn a_lost_followers_slots_are_shared_among_all_the_rest() {
-    for shape in SHAPES {
-        let mut region = Region::new(shape);
-        for lot in 1..shape.1.min(10) {
-            region.remove(lot as u64);
-            assert!(region.largest() < 1.03, "{shape:?}");
+    for size in REGION_SIZES {
+        let mut region = Region::new(size);
+        for choice in 1..size.1.min(10) {
+            region.remove(choice as u64);
+            assert!(region.largest() < 1.03, "{size:?}");
         }
     }
 }
 
 #[test]
-fn replacing_followers_again_and_again_wears_nothing_away() {
+fn replacing_followers_again_and_again_keeps_shares_fair() {
     let mut region = Region::new((3, 12));
-    for lot in 0..40 {
-        region.remove(lot);
+    for choice in 0..40 {
+        region.remove(choice);
         region.add();
         assert!(region.largest() < 1.03 && region.paired() > 0.99);
     }
 }
 
 #[test]
-fn in_any_order_of_comings_and_goings_no_other_slot_moves() {
-    for shape in SHAPES {
-        let mut region = Region::new(shape);
-        for lot in 0..24 {
-            if region.owners.len() == 1 || scramble(!lot) & 1 == 0 {
+fn in_any_order_of_additions_and_removals_no_other_slot_moves() {
+    for size in REGION_SIZES {
+        let mut region = Region::new(size);
+        for choice in 0..24 {
+            if region.owners.len() == 1 || mix64(!choice) & 1 == 0 {
                 region.add()
             } else {
-                region.remove(lot)
+                region.remove(choice)
             }
-            assert!(region.largest() < 1.27, "{shape:?}");
+            assert!(region.largest() < 1.27, "{size:?}");
         }
     }
 }
 
 #[test]
 fn followers_own_few_ranges_at_first_after_growth_and_after_replacements() {
-    for (leaders, followers) in SHAPES {
+    for (leaders, followers) in REGION_SIZES {
         let mut region = Region::new((leaders, followers));
         assert!(region.ranges() <= 2 * followers + leaders, "{} at first", region.ranges());
         (0..followers.min(40)).for_each(|_| region.add());
-        for lot in 0..10 {
-            region.remove(lot);
+        for choice in 0..10 {
+            region.remove(choice);
             region.add();
         }
         assert!(region.ranges() <= 10 * region.owners.len(), "{} in the end", region.ranges());
@@ -158,7 +166,8 @@ fn the_slots_of_followers_that_are_down_are_shared_evenly_and_no_other_slot_move
     let is_working = |follower| ![4, 9].contains(&follower);
     let working = all.among(is_working);
     for slot in all_slots() {
-        let (before, after) = (all.of(slot).unwrap(), working.of(slot).unwrap());
+        let before = all.of(slot).unwrap();
+        let after = working.of(slot).unwrap();
         assert!(is_working(after) && (after == before || !is_working(before)));
     }
     for ranges in working.by_follower().into_values() {

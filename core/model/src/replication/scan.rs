@@ -1,6 +1,7 @@
-//! Reading a whole shard, a page at a time, as it was at one place in its log: a *pin*.
+//! Scans: reading a whole shard, a page at a time, for export, backup and check.
 //!
-//! A page says nothing of how a store lays out its rows, so two replicas of one pin give the same pages.
+//! A scan reads a *read view*, which is the shard's state as of one log entry. Every replica opens the view when it
+//! applies that entry. A page does not depend on how a store lays out its rows, so all replicas give the same pages.
 
 use std::fmt;
 
@@ -10,50 +11,63 @@ use serde::{Deserialize, Serialize};
 use crate::list::LinkPosition;
 use crate::{Key, ShardId};
 
-/// The index of the log entry that made a pin.
+/// The index of the log entry that opened a read view.
 pub type ReadViewId = u64;
 
-/// Where a page starts: at the first item from `key` on, and within a list, `after` that position.
+/// Where a page starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
+    /// The page starts with the first item whose key is at least this.
     pub key: Key,
+    /// If that item is a list, the page starts with the links after this position.
     pub after: LinkPosition,
 }
 
+/// A request for one page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
+    /// The shard to read.
     pub shard: ShardId,
+    /// The read view to read.
     pub read_view: ReadViewId,
+    /// Where the page starts.
     pub cursor: Cursor,
-    /// Leave out the items, and send only their checksum.
+    /// Asks for the page's checksum only, without its items.
     pub digest: bool,
 }
 
+/// One page of a scan.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page {
-    /// In the order of their keys. A list's state holds only the links that fall on this page.
+    /// The items' states, in the order of their keys. A list's state holds only the links that fall on this page.
     pub items: Vec<(Key, Bytes)>,
+    /// A hash of the items and of `next`, by which two replicas can be compared.
     pub checksum: u128,
+    /// Where the next page starts, or `None` if this page is the last.
     pub next: Option<Cursor>,
 }
 
+/// Why a replica returned no page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanError {
-    /// The replica has not yet applied the pin's entry.
+    /// The replica has not yet applied the entry that opens the read view.
     Behind,
-    /// It let the pin lapse, or has restarted, or skipped that entry by a snapshot.
+    /// The read view has expired, or the replica has restarted, or a snapshot took the replica past that entry.
     Gone,
+    /// The request was shed, and may be sent again.
     Busy,
 }
 
 impl Cursor {
+    /// The cursor of a scan's first page.
     pub const START: Cursor = Cursor::at(Key::object(0));
 
+    /// The cursor for a page that starts with this item.
     pub const fn at(key: Key) -> Cursor {
         Cursor { key, after: LinkPosition::TOP }
     }
 
-    /// Reads what [`fmt::Display`] wrote, or `0` for the start.
+    /// Parses what [`fmt::Display`] wrote, or `0` for the start.
     pub fn parse(text: &[u8]) -> Option<Cursor> {
         let numbers: Option<Vec<u64>> =
             str::from_utf8(text).ok()?.split(':').map(|n| n.parse().ok()).collect();
@@ -74,6 +88,7 @@ impl fmt::Display for Cursor {
 }
 
 impl Page {
+    /// Makes a page, and computes its checksum.
     pub fn new(items: Vec<(Key, Bytes)>, next: Option<Cursor>) -> Page {
         let bytes = postcard::to_stdvec(&(&items, next)).expect("a page always encodes");
         Page { items, checksum: xxhash_rust::xxh3::xxh3_128(&bytes), next }

@@ -1,5 +1,7 @@
-//! JSON merge patches (RFC 7396). Values that a patch does not enter are copied as text, which
-//! keeps every number exact.
+//! JSON merge patches (RFC 7396), for `OBJ.MERGE`.
+//!
+//! Only the objects that the patch descends into are parsed. All other values are copied as text, which keeps every
+//! number exact.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -10,17 +12,21 @@ use serde_json::value::RawValue;
 
 const MAX_DEPTH: usize = 64;
 
+/// Why a merge was refused. The messages are shown to clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MergeError {
+    /// The patch is malformed.
     #[error("the patch is not JSON")]
     Patch,
+    /// The object's present data is malformed.
     #[error("the object's data is not JSON; replace it with OBJ.UPDATE")]
     Target,
+    /// The patch is nested so deeply that merging it could exhaust the stack.
     #[error("the patch nests objects more than {MAX_DEPTH} deep")]
     TooDeep,
 }
 
-/// JSON, taken apart only as far as a merge needs.
+/// JSON, parsed only as far as a merge needs.
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Value<'a> {
@@ -32,10 +38,12 @@ enum Value<'a> {
 /// unless a name has an escape.
 type Members<'a> = IndexMap<Cow<'a, str>, Value<'a>>;
 
+/// Whether the bytes are one well-formed JSON value.
 pub fn is_json(bytes: &[u8]) -> bool {
     Reader::of(bytes).is_some()
 }
 
+/// Returns `target` with `patch` applied. Members keep their order.
 pub fn merge(target: &[u8], patch: &[u8]) -> Result<String, MergeError> {
     let patch = Reader::of(patch).ok_or(MergeError::Patch)?.patch(0)?;
     let target = Reader::of(target).ok_or(MergeError::Target)?.target(Some(&patch))?;
@@ -63,8 +71,8 @@ fn apply<'a>(patch: Value<'a>, target: Option<Value<'a>>) -> Value<'a> {
     Value::Object(merged)
 }
 
-/// What is left to read of well-formed JSON. Serde cannot look at a value before it chooses between its text and
-/// its members, and to take both would read an object again at every level.
+/// The unread rest of some well-formed JSON. Serde cannot look at a value before it chooses between the value's text
+/// and its members, and taking both would parse an object again at every level.
 struct Reader<'a>(&'a str);
 
 impl<'a> Reader<'a> {
@@ -73,14 +81,16 @@ impl<'a> Reader<'a> {
     }
 
     fn patch(&mut self, depth: usize) -> Result<Value<'a>, MergeError> {
-        match self.skip(b'{') {
-            true if depth == MAX_DEPTH => Err(MergeError::TooDeep),
-            true => self.members(MergeError::Patch, |reader, _| reader.patch(depth + 1)),
-            false => self.take().map(Value::Text).ok_or(MergeError::Patch),
+        if !self.skip(b'{') {
+            return self.take().map(Value::Text).ok_or(MergeError::Patch);
         }
+        if depth == MAX_DEPTH {
+            return Err(MergeError::TooDeep);
+        }
+        self.members(MergeError::Patch, |reader, _| reader.patch(depth + 1))
     }
 
-    /// Enters only the objects that `patch` enters.
+    /// Parses only the objects that `patch` descends into.
     fn target(&mut self, patch: Option<&Value>) -> Result<Value<'a>, MergeError> {
         match patch {
             Some(Value::Object(patch)) if self.skip(b'{') => {
@@ -90,7 +100,8 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// The rest of an object, after its opening brace. A name with half of a surrogate pair is `unreadable`.
+    /// Parses the rest of an object, after its opening brace. A name with half of a surrogate pair gives the error
+    /// `unreadable`.
     fn members(
         &mut self,
         unreadable: MergeError,
@@ -117,10 +128,10 @@ impl<'a> Reader<'a> {
         Some(Cow::Borrowed(&quoted[1..end]))
     }
 
-    /// Returns whether `mark` came next.
-    fn skip(&mut self, mark: u8) -> bool {
+    /// Consumes `punctuation` if it comes next, and returns whether it did.
+    fn skip(&mut self, punctuation: u8) -> bool {
         let rest = self.0.trim_ascii_start();
-        let is_next = rest.as_bytes().first() == Some(&mark);
+        let is_next = rest.as_bytes().first() == Some(&punctuation);
         if is_next {
             self.0 = &rest[1..];
         }
@@ -143,12 +154,14 @@ mod tests {
     use super::*;
 
     /// The procedure in section 2 of the RFC.
-    fn by_the_book(target: Json, patch: Json) -> Json {
+    fn reference_merge(target: Json, patch: Json) -> Json {
         let Json::Object(patch) = patch else { return patch };
         let mut merged = target.as_object().cloned().unwrap_or_default();
         for (name, value) in patch {
             let old = merged.remove(&name).unwrap_or_default();
-            merged.extend((!value.is_null()).then(|| (name, by_the_book(old, value))));
+            if !value.is_null() {
+                merged.insert(name, reference_merge(old, value));
+            }
         }
         merged.into()
     }
@@ -163,7 +176,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_merge_does_what_the_rfc_says(target in any_json(), patch in any_json()) {
-            let expected = by_the_book(target.clone(), patch.clone());
+            let expected = reference_merge(target.clone(), patch.clone());
             for (target, patch) in [(format!("{target}"), format!("{patch:#}")), (format!("{target:#}"), format!("{patch}"))] {
                 let merged = merge(target.as_bytes(), patch.as_bytes()).unwrap();
                 prop_assert_eq!(&serde_json::from_str::<Json>(&merged).unwrap(), &expected);
@@ -206,7 +219,7 @@ mod tests {
     }
 
     #[test]
-    fn a_bottomless_patch_is_refused_before_it_exhausts_the_stack() {
+    fn a_very_deep_patch_is_refused_before_it_exhausts_the_stack() {
         let patch = r#"{"a":"#.repeat(5_000) + "1" + &"}".repeat(5_000);
         assert_eq!(merge(b"{}", patch.as_bytes()), Err(MergeError::TooDeep));
     }

@@ -1,4 +1,4 @@
-//! Small numbers in few bytes, seven bits at a time.
+//! Variable-length integers (LEB128): seven bits in each byte, with the top bit set on all but the last byte.
 
 pub fn put(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {

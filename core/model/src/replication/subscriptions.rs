@@ -1,32 +1,36 @@
-//! What one follower may hold of one shard, and so must hear the changes to.
+//! The items of one shard that one follower may have cached, and whose changes it must therefore be sent.
 //!
-//! Clients route by [slot](crate::slot). So a follower holds much of a few slots, and of the others only a few hot items. Items
-//! are named exactly until a slot has many, and from then on the whole slot is held. That bounds the memory, however
-//! large the cache.
+//! Clients route by [slot](crate::slot), so a follower caches much of a few slots, and only a few hot items of the
+//! others. A fill therefore subscribes to the single item until its slot has many such items, and from then on to the
+//! whole slot. That bounds the memory, however large the cache is.
 //!
-//! The follower and its source each keep a copy, and change it only at the same points of the stream.
+//! The follower and its source each keep this set, and change it at the same points of the stream, so the two agree.
 
 use serde::{Deserialize, Serialize};
 
 use crate::slot::{Slot, slot_of};
 use crate::{Key, Map};
 
+/// One entry of a follower's [`Subscriptions`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Subscription {
+    /// The changes to one item.
     Item(Key),
+    /// The changes to every item of a slot.
     WholeSlot(Slot),
 }
 
+/// A set of items and whole slots, which covers everything that a follower has cached from one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscriptions {
-    slots: Map<Slot, Held>,
-    /// With one item more than this, the follower subscribes to the whole slot.
-    most_items: u8,
+    slots: Map<Slot, SlotEntry>,
+    /// The most single items in one slot. One more turns them into a subscription to the whole slot.
+    max_items_per_slot: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Held {
-    /// Never empty.
+enum SlotEntry {
+    /// This list is never empty.
     Items(Vec<Key>),
     Whole {
         fills: u64,
@@ -34,6 +38,7 @@ enum Held {
 }
 
 impl Subscription {
+    /// The slot that the subscription covers, or that its item lies in.
     pub fn slot(self) -> Slot {
         match self {
             Subscription::Item(key) => slot_of(key.id),
@@ -43,29 +48,30 @@ impl Subscription {
 }
 
 impl Subscriptions {
-    pub fn new(most_items: u8) -> Subscriptions {
-        Subscriptions { slots: Map::default(), most_items }
+    /// Creates an empty set that subscribes to at most `max_items_per_slot` single items in each slot.
+    pub fn new(max_items_per_slot: u8) -> Subscriptions {
+        Subscriptions { slots: Map::default(), max_items_per_slot }
     }
 
-    /// Notes a fill. Returns whether nothing of its slot was held before.
+    /// Subscribes to an item that is being filled. Returns whether this is the first subscription in its slot.
     #[inline]
     pub fn insert(&mut self, key: Key) -> bool {
         let before = self.slots.len();
-        let held = self.slots.entry(slot_of(key.id)).or_insert(Held::Items(Vec::new()));
-        match held {
-            Held::Whole { fills } => *fills = fills.saturating_add(1),
-            Held::Items(items) if items.contains(&key) => {}
-            Held::Items(items) if items.len() < self.most_items.into() => items.push(key),
-            Held::Items(items) => *held = Held::Whole { fills: items.len() as u64 + 1 },
+        let entry = self.slots.entry(slot_of(key.id)).or_insert(SlotEntry::Items(Vec::new()));
+        match entry {
+            SlotEntry::Whole { fills } => *fills = fills.saturating_add(1),
+            SlotEntry::Items(items) if items.contains(&key) => {}
+            SlotEntry::Items(items) if items.len() < self.max_items_per_slot.into() => items.push(key),
+            SlotEntry::Items(items) => *entry = SlotEntry::Whole { fills: items.len() as u64 + 1 },
         }
         self.slots.len() > before
     }
 
-    /// An item cannot be taken out of a whole slot, and stays held.
+    /// Ends a subscription. A single item cannot be removed from a whole slot, so it then stays subscribed.
     pub fn remove(&mut self, subscription: Subscription) {
         let is_gone = match (subscription, self.slots.get_mut(&subscription.slot())) {
             (Subscription::WholeSlot(_), _) => true,
-            (Subscription::Item(key), Some(Held::Items(items))) => {
+            (Subscription::Item(key), Some(SlotEntry::Items(items))) => {
                 items.retain(|&item| item != key);
                 items.is_empty()
             }
@@ -76,30 +82,33 @@ impl Subscriptions {
         }
     }
 
+    /// Ends all subscriptions, and frees their memory.
     pub fn clear(&mut self) {
         self.slots = Map::default();
     }
 
-    /// The subscription that the item is part of, and how many fills went into that.
+    /// Returns the subscription that covers the item, and how many fills have gone into that subscription.
     #[inline]
     pub fn find(&self, key: Key) -> Option<(Subscription, u64)> {
         let slot = slot_of(key.id);
         match self.slots.get(&slot)? {
-            Held::Whole { fills } => Some((Subscription::WholeSlot(slot), *fills)),
-            Held::Items(items) => items.contains(&key).then_some((Subscription::Item(key), 1)),
+            SlotEntry::Whole { fills } => Some((Subscription::WholeSlot(slot), *fills)),
+            SlotEntry::Items(items) => items.contains(&key).then_some((Subscription::Item(key), 1)),
         }
     }
 
+    /// Whether any subscription covers the item.
     #[inline]
     pub fn has(&self, key: Key) -> bool {
         self.find(key).is_some()
     }
 
+    /// Whether the slot, or any item in it, is subscribed.
     pub fn has_any_in_slot(&self, slot: Slot) -> bool {
         self.slots.contains_key(&slot)
     }
 
-    /// The slots of which anything is held.
+    /// The slots in which anything is subscribed.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.keys().copied()
     }
@@ -110,9 +119,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn items_are_held_one_by_one_until_their_slot_has_too_many() {
-        let (mut subscriptions, [first, second, third, fourth]) =
-            (Subscriptions::new(2), [1, 2, 3, 4].map(|kind| Key::list(7, kind)));
+    fn items_are_subscribed_one_by_one_until_their_slot_has_too_many() {
+        let mut subscriptions = Subscriptions::new(2);
+        let [first, second, third, fourth] = [1, 2, 3, 4].map(|kind| Key::list(7, kind));
         assert_eq!([first, second, first].map(|key| subscriptions.insert(key)), [true, false, false]);
         subscriptions.remove(Subscription::Item(first));
         assert_eq!([first, second, third].map(|key| subscriptions.has(key)), [false, true, false]);
@@ -128,7 +137,8 @@ mod tests {
 
     #[test]
     fn however_many_items_are_filled_only_a_few_for_each_slot_are_ever_named() {
-        let (mut subscriptions, mut most_bytes) = (Subscriptions::new(8), 0);
+        let mut subscriptions = Subscriptions::new(8);
+        let mut most_bytes = 0;
         for id in 0..1_000_000 {
             subscriptions.insert(Key::object((1 << 50) + id));
             if id % 10_000 == 0 {
@@ -136,6 +146,6 @@ mod tests {
             }
         }
         assert!(most_bytes < 2 << 20, "they took {most_bytes} bytes");
-        assert!(subscriptions.slots.values().all(|held| matches!(held, Held::Whole { .. })));
+        assert!(subscriptions.slots.values().all(|entry| matches!(entry, SlotEntry::Whole { .. })));
     }
 }

@@ -1,4 +1,4 @@
-//! The grammar of the `SHARD` commands, with which tools copy, check and reshape a cluster.
+//! The grammar of the commands with which an operator's tools copy, check and reconfigure a cluster.
 
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Operation};
@@ -8,46 +8,53 @@ use liana_model::{NodeId, ShardId};
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
 use super::error::{Code, ParseError, invalid, quoted};
 
+/// A parsed `SHARD.SCAN`.
 #[derive(Clone, Copy, Debug)]
 pub struct ScanRequest {
+    /// The page to read.
     pub scan: Scan,
-    /// If none is named, the one that the follower streams from.
+    /// The node to read from. If none is named, it is the follower's source for the shard.
     pub replica: Option<NodeId>,
 }
 
-/// The catalog's shard counts too.
+/// Parses a shard's number, which may be the catalog's.
 pub(super) fn shard(arguments: &mut Arguments) -> Parsed<ShardId> {
-    let (number, last) = (arguments.number("the shard")?, arguments.topology.catalog_shard());
-    let shard = ShardId::try_from(number).ok().filter(|&shard| shard <= last);
-    shard.ok_or_else(|| invalid(format!("the shard must be from 0 to {last}")))
+    let last = arguments.topology.catalog_shard();
+    match ShardId::try_from(arguments.number("the shard")?) {
+        Ok(shard) if shard <= last => Ok(shard),
+        _ => Err(invalid(format!("the shard must be from 0 to {last}"))),
+    }
 }
 
 pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
-    let this = shard(arguments)?;
+    let target = shard(arguments)?;
     let admin_command = match name {
         b"SHARD.READVIEW" => AdminCommand::OpenReadView,
         b"OUTBOX.DRAIN" => AdminCommand::DrainOutbox(shard(arguments)?),
         b"SHARD.ARRIVED" => AdminCommand::CheckArrived(arguments.number("the epoch")?),
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
-    arguments.end().map(|()| Operation::AdminCommand { shard: this, admin_command })
+    arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
 }
 
-pub(super) fn reshape(arguments: &mut Arguments) -> Parsed<Operation> {
-    let (shape, present) = (arguments.word("the shape")?, arguments.topology);
-    let next = Topology::decode(shape).map_err(|error| invalid(error.to_string()))?;
+pub(super) fn reconfigure(arguments: &mut Arguments) -> Parsed<Operation> {
+    let config = arguments.word("the cluster config")?;
+    let present = arguments.topology;
+    let next = Topology::decode(config).map_err(|error| invalid(error.to_string()))?;
     if next.epoch() != present.epoch() + 1 {
         return Err(ParseError::Invalid(Code::Conflict.because(format!("the epoch is {}", present.epoch()))));
     }
     present.check_successor(&next).map_err(|error| invalid(error.to_string()))?;
-    arguments.end().map(|()| Operation::Reconfigure { config: shape.to_vec().into() })
+    arguments.end().map(|()| Operation::Reconfigure { config: config.to_vec().into() })
 }
 
 pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
-    let (shard, pin) = (shard(arguments)?, arguments.number("the pin")?);
+    let shard = shard(arguments)?;
+    let read_view = arguments.number("the read view")?;
     let cursor = Cursor::parse(arguments.word("the cursor")?);
     let cursor = cursor.ok_or_else(|| invalid("the cursor must be 0, or the one that the last page gave"))?;
-    let (mut replica, mut digest) = (None, None);
+    let mut replica = None;
+    let mut digest = None;
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
             b"REPLICA" => set_once(&mut replica, replica_of(shard, arguments)?, word)?,
@@ -55,11 +62,12 @@ pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(ScanRequest { scan: Scan { shard, read_view: pin, cursor, digest: digest.is_some() }, replica })
+    Ok(ScanRequest { scan: Scan { shard, read_view, cursor, digest: digest.is_some() }, replica })
 }
 
 fn replica_of(shard: ShardId, arguments: &mut Arguments) -> Parsed<NodeId> {
-    let (name, topology) = (arguments.word("the node")?, arguments.topology);
+    let name = arguments.word("the node")?;
+    let topology = arguments.topology;
     let node = topology.placement(shard).holders().find(|&node| topology.node(node).name.as_bytes() == name);
     node.ok_or_else(|| invalid(format!("{} holds no replica of shard {shard}", quoted(name))))
 }

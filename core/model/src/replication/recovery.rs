@@ -6,7 +6,7 @@ use crate::cluster::LogPosition;
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
 use crate::{Id, ShardId, Version};
 
-/// Tells apart the copies of one shard on one node.
+/// Distinguishes the copies of one shard on one node.
 pub type CopyNumber = u8;
 
 /// Why a shard refuses to serve, as one replica sees it.
@@ -20,7 +20,7 @@ pub enum Loss {
     Divergence,
 }
 
-/// What a node has done with a copy.
+/// What a copy is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CopyState {
@@ -28,17 +28,20 @@ pub enum CopyState {
     Live,
     /// The replica's working copy, which is known to lack writes that the replica once acknowledged.
     Rebuilding,
-    /// Set aside because part of it cannot be read. The node deletes it once the replica has been rebuilt.
+    /// Quarantined because part of it cannot be read. The node deletes it once the replica has been rebuilt.
     Damaged,
-    /// Set aside because an operator started a new history from another copy. Only an operator deletes it.
+    /// Quarantined because an operator started a new history from another copy. Only an operator deletes it.
     Superseded,
 }
 
 /// One copy of a shard that survives on a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
+    /// The shard that this is a copy of.
     pub shard: ShardId,
+    /// The copy's number on its node, by which an order names it.
     pub number: CopyNumber,
+    /// Whether the copy is in use or quarantined.
     pub state: CopyState,
     /// How far the copy has applied its log. Only the history is set if that cannot be read.
     pub position: ShardPosition,
@@ -50,7 +53,9 @@ pub struct CopyReport {
     pub last_entry: LogPosition,
     /// The highest term that it has heard of.
     pub term: u64,
+    /// The copy's failover log, which shows whether it has diverged from other copies.
     pub failovers: FailoverLog,
+    /// The parts of the copy that are damaged.
     pub unreadable: Vec<Unreadable>,
 }
 
@@ -58,10 +63,20 @@ pub struct CopyReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Unreadable {
-    /// The shard's objects and lists with ids in this range, both ends included.
-    Items { first: Id, last: Id },
-    /// Some links of the shard's long lists with ids in this range.
-    Links { first: Id, last: Id },
+    /// The shard's objects and lists with ids in a range.
+    Items {
+        /// The lowest id affected.
+        first: Id,
+        /// The highest id affected.
+        last: Id,
+    },
+    /// Some links of the shard's long lists with ids in a range.
+    Links {
+        /// The lowest `id1` affected.
+        first: Id,
+        /// The highest `id1` affected.
+        last: Id,
+    },
     /// Counters, `ONCE` keys, or inverse writes that were still to be delivered.
     Bookkeeping,
     /// Part of the log, which may hold the newest writes.
@@ -79,14 +94,20 @@ impl Unreadable {
 }
 
 /// An operator's order to start a new history of a shard from one copy.
+///
+/// The new history starts above the highest history, term and version that any node has reported for the shard, so old
+/// tokens stay valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
+    /// The lost shard.
     pub shard: ShardId,
+    /// The copy, on the node that gets the order, to start from.
     pub copy: CopyNumber,
-    /// The highest history, term and version that any node has reported for the shard. The new history starts
-    /// above all three, so old tokens stay valid.
+    /// The highest history that any node has reported.
     pub above_history: HistoryId,
+    /// The highest term that any node has reported.
     pub above_term: u64,
+    /// The highest version that any node has reported.
     pub above_version: Version,
     /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
     pub accepted_damage: u64,
@@ -96,18 +117,25 @@ pub struct Recovery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Declined {
+    /// A bootstrap would replace existing data.
     #[error("the node already has a history")]
     HasHistory,
+    /// The order names a copy that the node does not hold.
     #[error("the node has no such copy")]
     NoSuchCopy,
+    /// The damage is no longer what the operator agreed to lose.
     #[error("more of the copy has proved unreadable since it was listed; run `liana recover` again")]
     MoreDamage,
+    /// A recovery would needlessly discard writes.
     #[error("the shard is working, so it needs no recovery")]
     ShardIsWorking,
+    /// Discarding the copy could destroy the only data that is left.
     #[error("the copy may be the last one, because the shard has not been rebuilt on this node")]
     MayBeLastCopy,
+    /// The order's numbers are so high that the new history could overflow.
     #[error("the order names a term or a version that no shard can have reached")]
     OutOfRange,
+    /// The order could not be saved.
     #[error("the node cannot write to its disk")]
     ReadOnly,
 }

@@ -1,40 +1,51 @@
-//! A list's state: `version, count, how many links are held, the newest links`.
+//! A list's state, whose encoding is `version, count, number of links held, the newest links`.
 //!
-//! Count and links sit under one version, so they cannot disagree. A long list is never held whole.
+//! The count and the links share one version, so they cannot disagree. A long list's state holds only a *prefix*: its
+//! newest links, with none missing in between. [`List::patched`] keeps that true as links are added and removed.
 
 mod link;
 
 pub use link::{Link, LinkPosition, Links};
 
-use crate::{Version, varint};
+use crate::Version;
+use crate::graph::varint;
+
+/// The most bytes that an encoded link takes besides its data.
+const MAX_LINK_HEADER: usize = 20;
 
 /// How much of a list a state may hold.
 #[derive(Clone, Copy, Debug)]
 pub struct Capacity {
+    /// The most links to hold.
     pub links: u64,
+    /// The most bytes that the held links may take.
     pub bytes: usize,
 }
 
 impl Capacity {
-    /// In a cache: enough for the common limit of 1,000, and for some deletes after the fill.
+    /// The capacity in a cache. It is enough for the common limit of 1,000, even after some links are deleted.
     pub const CACHE: Capacity = Capacity { links: 1280, bytes: 256 << 10 };
 }
 
-/// A state that holds only part of its list grows no further than this, or than it was asked for.
-/// Otherwise every popular list would swell to its capacity, though few read past the first page.
+/// New links do not grow a partial state beyond this many links, or beyond the number that it was filled with.
+/// Otherwise every popular list would grow to its capacity, though few clients read past the first page.
 pub const FIRST_PAGE: u64 = 32;
 
+/// A decoded list state, which borrows its links.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct List<'a> {
+    /// The version of the last write to the list, or 0 if there has been none.
     pub version: Version,
-    /// Of the whole list.
+    /// How many links the whole list has.
     pub count: u64,
-    /// How many of `links` there are to read.
+    /// How many links this state holds.
     pub held: u64,
+    /// The links that this state holds.
     pub links: Links<'a>,
 }
 
 impl<'a> List<'a> {
+    /// Decodes the state's header. The empty string gives a list that was never written.
     #[inline]
     pub fn decode(state: &'a [u8]) -> Self {
         let parse = || {
@@ -46,6 +57,7 @@ impl<'a> List<'a> {
         parse().unwrap_or_default()
     }
 
+    /// Returns the state's bytes.
     pub fn encode(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(16 + self.links.0.len());
         out.extend_from_slice(&self.version.to_le_bytes());
@@ -55,24 +67,27 @@ impl<'a> List<'a> {
         out
     }
 
+    /// Whether the state holds every link of the list.
     pub fn is_whole(&self) -> bool {
         self.held >= self.count
     }
 
-    /// The same list, holding no more than `capacity`.
+    /// Returns the same list, without the oldest held links that exceed `capacity`.
     pub fn trimmed(mut self, capacity: Capacity) -> Self {
         if self.held > capacity.links || self.links.0.len() > capacity.bytes {
-            let (mut ahead, total) = (self.links, self.links.0.len());
+            let mut ahead = self.links;
+            let total = self.links.0.len();
             let (held, bytes) = self.links.split_while(|taken, _| {
                 ahead.next();
                 taken < capacity.links && total - ahead.0.len() <= capacity.bytes
             });
-            (self.held, self.links) = (held, Links(bytes));
+            self.held = held;
+            self.links = Links(bytes);
         }
         self
     }
 
-    /// The state after a write took out the link at `removed`, and put in `added`.
+    /// Returns the encoded state after a write that removed the link at `removed`, and then added `added`.
     pub fn patched(
         self,
         version: Version,
@@ -84,14 +99,20 @@ impl<'a> List<'a> {
             capacity.links = capacity.links.min(self.held.max(FIRST_PAGE));
         }
         let List { mut count, mut held, .. } = self;
-        let mut bytes = Vec::with_capacity(self.links.0.len() + added.map_or(0, |link| link.data.len() + 20));
+        let mut bytes = Vec::with_capacity(
+            self.links.0.len() + added.map_or(0, |link| link.data.len() + MAX_LINK_HEADER),
+        );
         bytes.extend_from_slice(self.links.0);
         if let Some(position) = removed {
             count = count_after_removal(count, added.is_some(), capacity);
-            held = held.saturating_sub(remove(&mut bytes, position).into());
+            if remove(&mut bytes, position) {
+                held = held.saturating_sub(1);
+            }
         }
         if let Some(link) = added {
-            held = held.saturating_add(insert(&mut bytes, link, held >= count).into());
+            if insert(&mut bytes, link, held >= count) {
+                held = held.saturating_add(1);
+            }
             count = count.saturating_add(1);
         }
         List { version, count, held, links: Links(&bytes) }.trimmed(capacity).encode()
@@ -112,6 +133,7 @@ fn offset_of(bytes: &[u8], position: LinkPosition) -> usize {
     Links(bytes).split_while(|_, link| link.position < position).1.len()
 }
 
+/// Returns whether the link was among those held.
 fn remove(bytes: &mut Vec<u8>, position: LinkPosition) -> bool {
     let start = offset_of(bytes, position);
     let (found, link) = Links(&bytes[start..]).split_while(|_, link| link.position == position);
@@ -120,9 +142,11 @@ fn remove(bytes: &mut Vec<u8>, position: LinkPosition) -> bool {
     found > 0
 }
 
-/// A link that sorts after all those held may have others before it, unless the list is whole.
+/// Returns whether the link is now held. A link that sorts after all the held ones is left out unless the list is
+/// whole, because links that are not held may lie before it.
 fn insert(bytes: &mut Vec<u8>, link: Link, whole: bool) -> bool {
-    let (at, length) = (offset_of(bytes, link.position), bytes.len());
+    let at = offset_of(bytes, link.position);
+    let length = bytes.len();
     if at == length && !whole {
         return false;
     }
@@ -169,31 +193,33 @@ mod tests {
     }
 
     proptest! {
-        #[test]
-        fn a_patched_prefix_answers_rightly_or_not_at_all(
-            writes in prop::collection::vec((0..20u64, prop::option::weighted(0.7, (0..8u64, 0..40usize))), 0..80),
-            queries in prop::collection::vec(queries(), 8),
-            links in 0..24u64,
-        ) {
-            let (mut model, mut state) = (BTreeMap::<LinkPosition, Vec<u8>>::new(), Vec::new());
-            for (version, (id2, added)) in (1..).zip(writes) {
-                let removed = model.keys().copied().find(|position| position.id2 == id2);
-                removed.map(|position| model.remove(&position));
-                let added = added.map(|(time, size)| (LinkPosition { time, id2 }, vec![7; size]));
-                let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
-                state = List::decode(&state).patched(version, removed, link, Capacity { links, bytes: 500 });
-                model.extend(added);
+            #[test]
+            fn a_patched_prefix_answers_rightly_or_not_at_all(
+                writes in prop::collection::vec((0..20u64, prop::option::weighted(0.7, (0..8u64, 0..40usize))), 0..80),
+                queries in prop::collection::vec(queries(), 8),
+                links in 0..24u64,
+            ) {
+    let mut model = BTreeMap::<LinkPosition, Vec<u8>>::new();
+    let mut state = Vec::new();
+                for (version, (id2, added)) in (1..).zip(writes) {
+                    let removed = model.keys().copied().find(|position| position.id2 == id2);
+                    removed.map(|position| model.remove(&position));
+                    let added = added.map(|(time, size)| (LinkPosition { time, id2 }, vec![7; size]));
+                    let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
+                    state = List::decode(&state).patched(version, removed, link, Capacity { links, bytes: 500 });
+                    model.extend(added);
 
-                let (list, all) = (List::decode(&state), whole(&model));
-                prop_assert_eq!(list.count, all.len() as u64);
-                prop_assert_eq!(list.links.collect::<Vec<_>>(), &all[..list.held as usize]);
-                for query in &queries {
-                    match query.select(&list) {
-                        Some(found) => prop_assert_eq!(found.links().collect::<Vec<_>>(), expected(&all, query)),
-                        None => prop_assert!(!list.is_whole()),
+    let list = List::decode(&state);
+    let all = whole(&model);
+                    prop_assert_eq!(list.count, all.len() as u64);
+                    prop_assert_eq!(list.links.collect::<Vec<_>>(), &all[..list.held as usize]);
+                    for query in &queries {
+                        match query.select(&list) {
+                            Some(found) => prop_assert_eq!(found.links().collect::<Vec<_>>(), expected(&all, query)),
+                            None => prop_assert!(!list.is_whole()),
+                        }
                     }
                 }
             }
         }
-    }
 }

@@ -1,4 +1,4 @@
-//! What a committed write did to one item, in the form that caches are patched with.
+//! What a committed write did to one item, in the form in which caches apply it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -6,31 +6,45 @@ use serde::{Deserialize, Serialize};
 use crate::list::{Capacity, Link, LinkPosition, List};
 use crate::{Key, Version};
 
+/// One item's step from one version to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
+    /// The item that changed.
     pub key: Key,
+    /// The item's version after the change.
     pub version: Version,
+    /// How to get the new state from the old one.
     pub effect: Effect,
 }
 
+/// An object's change carries the whole object, while a list's change usually carries only one link.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Effect {
-    /// The item's new state: an object's, or a list's after many changes that were merged.
+    /// The item's new state: that of an object, or that of a list whose changes were merged.
     State(Bytes),
-    /// Replacing a link both removes and adds.
-    List { follows: Version, removed: Option<LinkPosition>, added: Option<(LinkPosition, Bytes)> },
+    /// One link was removed, added or replaced. Replacing a link both removes and adds.
+    List {
+        /// The list's previous version. The change applies only to a state of exactly that version.
+        follows: Version,
+        /// The position of the link that is gone.
+        removed: Option<LinkPosition>,
+        /// The position and data of the new link.
+        added: Option<(LinkPosition, Bytes)>,
+    },
 }
 
 impl Change {
-    /// The state after this change, or `None` if `state` is not the one that the change follows.
+    /// Returns the state after this change, or `None` if `state` is not the version that the change follows.
     pub fn patch(&self, state: &[u8], capacity: Capacity) -> Option<Bytes> {
         match &self.effect {
             Effect::State(state) => Some(state.clone()),
             Effect::List { follows, removed, added } => {
                 let list = List::decode(state);
+                if list.version != *follows {
+                    return None;
+                }
                 let added = added.as_ref().map(|(position, data)| Link { position: *position, data });
-                (list.version == *follows)
-                    .then(|| list.patched(self.version, *removed, added, capacity).into())
+                Some(list.patched(self.version, *removed, added, capacity).into())
             }
         }
     }

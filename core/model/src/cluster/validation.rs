@@ -1,4 +1,4 @@
-//! The checks that a cluster file must pass.
+//! The checks that a cluster config must pass. Each error says how to fix the file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +9,11 @@ use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
 
 const MAX_REGIONS: usize = 32;
-/// Each shard needs a slot.
+/// Each shard needs at least one slot.
 const MAX_SHARDS: u16 = SLOTS as u16;
 const MAX_NODES: usize = 16_384;
+/// Keeps the next epoch from overflowing, whatever a file says.
+const EPOCH_LIMIT: u64 = 1 << 62;
 
 /// What is wrong with a cluster file, and how to fix it.
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +30,8 @@ macro_rules! require {
 pub(super) use require;
 
 impl ClusterSpec {
+    /// Checks everything that [`Topology`](super::Topology) relies on. The spec may come from a user or from the
+    /// network.
     pub fn validate(&self) -> Result<(), InvalidCluster> {
         require!(name::parse(self.id.as_bytes()).is_some(), "the cluster's id must be {}", name::RULE);
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
@@ -48,10 +52,10 @@ impl ClusterSpec {
         let count = self.regions.len();
         require!((1..=MAX_REGIONS).contains(&count), "a cluster has 1 to {MAX_REGIONS} regions, not {count}");
         distinct_names("region", self.regions.iter())?;
-        let square = self.rtt_ms.len() == count && self.rtt_ms.iter().all(|row| row.len() == count);
-        require!(square, "the round trips must be {count} rows of {count}, in the order of the regions");
-        let sane = self.rtt_ms.iter().flatten().all(|ms| (0.0..=10_000.0).contains(ms));
-        require!(sane, "each round trip must be from 0 to 10000 ms");
+        let is_square = self.rtt_ms.len() == count && self.rtt_ms.iter().all(|row| row.len() == count);
+        require!(is_square, "the round trips must be {count} rows of {count}, in the order of the regions");
+        let is_in_range = self.rtt_ms.iter().flatten().all(|ms| (0.0..=10_000.0).contains(ms));
+        require!(is_in_range, "each round trip must be from 0 to 10000 ms");
         Ok(())
     }
 
@@ -66,8 +70,11 @@ impl ClusterSpec {
             if self.changes.as_ref().is_some_and(|changes| !changes.is_staying(id)) {
                 continue;
             }
-            let peer = node.peer_listen.is_none().then_some(&node.peer).into_iter().flatten();
-            for address in peer.chain(&node.client).chain(&node.cluster_client).chain([&node.http]) {
+            // Behind a proxy, the node does not itself listen on its peer address.
+            let peer = if node.peer_listen.is_none() { node.peer.as_ref() } else { None };
+            for address in
+                peer.into_iter().chain(&node.client).chain(&node.cluster_client).chain([&node.http])
+            {
                 // A leader and a follower in one process share their HTTP address.
                 let shared = |other: &NodeSpec| {
                     other.role != node.role && other.http == node.http && node.http == *address
@@ -88,9 +95,9 @@ impl ClusterSpec {
             !removed.contains(&id)
                 && self.nodes.get(usize::from(id)).is_some_and(|node| node.role == Role::Leader)
         };
-        let sound = (1..1 << 62).contains(&changes.epoch)
+        let is_consistent = (1..EPOCH_LIMIT).contains(&changes.epoch)
             && changes.first_nodes <= self.nodes.len()
-            && changes.turnover.len() <= 2 * self.nodes.len()
+            && changes.follower_changes.len() <= 2 * self.nodes.len()
             && shards.len() == usize::from(self.shards) + 1
             && shards.iter().all(|shard| {
                 let distinct = shard.holders().collect::<BTreeSet<_>>().len() == shard.holders().count();
@@ -101,26 +108,27 @@ impl ClusterSpec {
             })
             && drained.iter().copied().all(is_region);
         require!(
-            sound,
+            is_consistent,
             "the changes do not fit the cluster; write the file again with: liana reconfigure file"
         );
         require!(drained.len() < self.regions.len(), "one region must be left undrained");
-        let serves = |(id, node): (NodeId, &NodeSpec)| node.role == Role::Follower && changes.is_staying(id);
-        require!((0..).zip(&self.nodes).any(serves), "the cluster must keep a follower");
+        let is_staying_follower =
+            |(id, node): (NodeId, &NodeSpec)| node.role == Role::Follower && changes.is_staying(id);
+        require!((0..).zip(&self.nodes).any(is_staying_follower), "the cluster must keep a follower");
         self.validate_survival(&self.leaders(|node| changes.is_staying(node)), drained)
     }
 
-    /// A drained region may do without leaders, if the others are enough.
+    /// Checks that each region has enough `leaders`. A drained region may have none, if enough other regions remain.
     fn validate_survival(
         &self,
         leaders: &[Vec<NodeId>],
         drained: &BTreeSet<RegionId>,
     ) -> Result<(), InvalidCluster> {
-        let whole = |(region, nodes): &(RegionId, &Vec<NodeId>)| {
+        let has_enough_leaders = |(region, nodes): &(RegionId, &Vec<NodeId>)| {
             !drained.contains(region) || nodes.len() >= self.copies
         };
         require!(
-            self.survive != Survive::Region || (0..).zip(leaders).filter(whole).count() >= 3,
+            self.survive != Survive::Region || (0..).zip(leaders).filter(has_enough_leaders).count() >= 3,
             "surviving the loss of a region takes three regions or more; add regions, or survive 'node'"
         );
         let needed = self.survive.leaders_needed(self.copies);

@@ -10,29 +10,42 @@ use smallvec::SmallVec;
 use crate::Id;
 use crate::list::{Capacity, LinkPosition, Links, List};
 
+/// The most links that one query may ask for.
 pub const MAX_LIMIT: u64 = 10_000;
 
 /// The most bytes of links in one answer.
 pub const MAX_ANSWER: usize = 64 << 20;
 
-/// A leader keeps a read that walks more links than this apart, so that the quick ones do not wait for it.
+/// A query that makes the store walk over more links than this is slow, and a leader queues it separately.
 pub const LONG_WALK: u64 = 2000;
 
-/// Lists up to this long are fetched whole to look for a link. Longer ones are asked of the leader.
-const WHOLE_FOR_PICK: u64 = 128;
+/// Looking up one id in the store costs about as much as walking over this many links.
+const LINKS_PER_LOOKUP: u64 = 10;
 
+/// To look up a link by id, a follower fetches a list of up to this length whole. For a longer list it asks the leader.
+const MAX_FETCHED_WHOLE: u64 = 128;
+
+/// The read commands, reduced to what they ask of one item's state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
+    /// The object's type and data.
     Object,
+    /// The number of links in the list.
     Count,
+    /// Links by their index in the list.
     Range {
+        /// How many of the newest links to skip.
         offset: u64,
+        /// The most links to return.
         limit: u64,
     },
-    /// The links after `position` whose time is at least `low`.
+    /// Links by their position, for ranges of time and for paging.
     After {
+        /// Only the links after this position are returned.
         position: LinkPosition,
+        /// Only the links with at least this time are returned.
         low: u64,
+        /// The most links to return.
         limit: u64,
     },
     /// The links to these ids, which are sorted and distinct.
@@ -42,23 +55,26 @@ pub enum Query {
 /// The links that answer a query.
 #[derive(Debug)]
 pub struct Selection<'a> {
+    /// How many links were selected.
     pub len: u64,
     /// Starts with the selected links, and may run on past them.
     bytes: Cow<'a, [u8]>,
 }
 
 impl<'a> Selection<'a> {
-    /// Every link that the list holds.
+    /// Selects every link that the state holds.
     pub fn all(list: &List<'a>) -> Self {
         Selection { len: list.held, bytes: list.links.0.into() }
     }
 
+    /// The selected links, in list order.
     pub fn links(&self) -> Take<Links<'_>> {
         Links(&self.bytes).take(self.len as usize)
     }
 }
 
 impl Query {
+    /// Makes a [`Query::ByIds`] from ids in any order.
     pub fn by_ids(ids: impl IntoIterator<Item = Id>) -> Query {
         let mut ids: SmallVec<_> = ids.into_iter().collect();
         ids.sort_unstable();
@@ -66,18 +82,19 @@ impl Query {
         Query::ByIds(ids)
     }
 
-    /// The most links that a store would walk to answer the queries. A search for one id counts as ten.
+    /// Estimates the most links that the store would walk over to answer the queries.
     pub fn links_walked<'a>(queries: impl IntoIterator<Item = &'a Query>) -> u64 {
         let walk = |query: &Query| match *query {
             Query::Range { offset, limit } => offset.saturating_add(limit),
             Query::After { limit, .. } => limit,
-            Query::ByIds(ref ids) => 10 * ids.len() as u64,
+            Query::ByIds(ref ids) => LINKS_PER_LOOKUP * ids.len() as u64,
             Query::Object | Query::Count => 0,
         };
         queries.into_iter().map(walk).fold(0, u64::saturating_add)
     }
 
-    /// What is left of the query after `page`, which holds the first links of its answer. `None` means nothing.
+    /// Returns the query for the rest of the answer, given a `page` with its first links. Returns `None` if the page
+    /// completes the answer.
     pub fn after(&self, page: &List) -> Option<Query> {
         let position = page.links.last()?.position;
         let (low, limit) = match *self {
@@ -86,14 +103,17 @@ impl Query {
             Query::ByIds(ref ids) => {
                 let found: BTreeSet<Id> = page.links.map(|link| link.position.id2).collect();
                 let rest: SmallVec<_> = ids.iter().copied().filter(|id| !found.contains(id)).collect();
-                return (!rest.is_empty()).then_some(Query::ByIds(rest));
+                return if rest.is_empty() { None } else { Some(Query::ByIds(rest)) };
             }
             Query::Object | Query::Count => return None,
         };
-        (limit > page.held).then(|| Query::After { position, low, limit: limit - page.held })
+        if limit <= page.held {
+            return None;
+        }
+        Some(Query::After { position, low, limit: limit - page.held })
     }
 
-    /// Returns `None` if the answer may include links that the state does not hold.
+    /// Answers the query from a list's state. Returns `None` if the answer may include links that the state lacks.
     #[inline]
     pub fn select<'a>(&self, list: &List<'a>) -> Option<Selection<'a>> {
         let mut links = list.links;
@@ -116,17 +136,19 @@ impl Query {
                     too_old |= link.position.time < low;
                     taken < limit && !too_old
                 });
-                (len == limit || too_old || list.is_whole()).then(|| Selection { len, bytes: bytes.into() })
+                let is_complete = len == limit || too_old || list.is_whole();
+                if is_complete { Some(Selection { len, bytes: bytes.into() }) } else { None }
             }
             Query::ByIds(ref ids) => {
-                let found = pick(links, ids);
-                (found.len == ids.len() as u64 || list.is_whole()).then_some(found)
+                let found = select_by_ids(links, ids);
+                let is_complete = found.len == ids.len() as u64 || list.is_whole();
+                if is_complete { Some(found) } else { None }
             }
         }
     }
 
-    /// How many of the newest links a fill should bring for this query, given what is `known` of the
-    /// list. `None` means that no state small enough to cache is likely to answer it.
+    /// How many of the newest links a fill should bring for this query, given the `known` state of the list, if any.
+    /// Returns `None` if no state small enough to cache is likely to answer it.
     pub fn depth(&self, known: Option<&List>) -> Option<u64> {
         if known.is_some_and(|list| list.links.0.len() > Capacity::CACHE.bytes / 2) {
             return None;
@@ -135,24 +157,36 @@ impl Query {
             (Query::Range { offset, limit }, _) => offset.saturating_add(*limit),
             (Query::After { position, limit, .. }, Some(list)) => {
                 let starts_inside = list.links.last().is_some_and(|link| link.position >= *position);
-                starts_inside.then_some(list.held.saturating_add(*limit))?
+                if !starts_inside {
+                    return None;
+                }
+                list.held.saturating_add(*limit)
             }
-            (Query::ByIds(_), Some(list)) => (list.count <= WHOLE_FOR_PICK).then_some(list.count)?,
+            (Query::ByIds(_), Some(list)) if list.count > MAX_FETCHED_WHOLE => return None,
+            (Query::ByIds(_), Some(list)) => list.count,
             _ => 0,
         };
-        // A cold list is probably short, so even a huge limit is worth one fill.
+        // An uncached list is probably short, so even a huge limit is worth one fill.
         let depth = depth.min(known.map_or(Capacity::CACHE.links, |list| list.count));
-        (depth <= Capacity::CACHE.links).then(|| (depth + depth / 8).min(Capacity::CACHE.links))
+        if depth > Capacity::CACHE.links {
+            return None;
+        }
+        // An eighth more lets the state still answer the query after a few deletes.
+        Some((depth + depth / 8).min(Capacity::CACHE.links))
     }
 }
 
-fn pick<'a>(mut links: Links<'a>, ids: &[Id]) -> Selection<'a> {
+fn select_by_ids<'a>(mut links: Links<'a>, ids: &[Id]) -> Selection<'a> {
     if let [id] = *ids {
         links.split_while(|_, link| link.position.id2 != id);
-        return Selection { len: (!links.0.is_empty()).into(), bytes: links.0.into() };
+        let len = if links.0.is_empty() { 0 } else { 1 };
+        return Selection { len, bytes: links.0.into() };
     }
     let mut bytes = Vec::new();
-    let found = links.filter(|link| ids.binary_search(&link.position.id2).is_ok());
-    let len = found.take(ids.len()).inspect(|link| link.encode(&mut bytes)).count() as u64;
+    let mut len = 0;
+    for link in links.filter(|link| ids.binary_search(&link.position.id2).is_ok()).take(ids.len()) {
+        link.encode(&mut bytes);
+        len += 1;
+    }
     Selection { len, bytes: bytes.into() }
 }

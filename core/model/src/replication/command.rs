@@ -1,0 +1,308 @@
+//! The commands that a shard's log holds, and their outcomes.
+//!
+//! A client's write becomes an [`Operation`], which travels to the primary as a [`Command`]. Every replica applies the
+//! command and computes the same [`Outcome`]. These types are stored in logs, so their fields and variants must keep
+//! their order.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::catalog::LinkType;
+use crate::{Id, Key, Millis, ShardId, Version};
+
+/// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
+pub type Digest = [u8; 16];
+
+/// The memory that a node needs to track an unanswered write, beyond the write's own size.
+const OVERHEAD: usize = 448;
+/// Generous estimates of the bytes that a write, and any other command, take besides their data.
+const WRITE_HEADER_BYTES: usize = 64;
+const COMMAND_HEADER_BYTES: usize = 16;
+
+/// One command of a log entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// A client's write.
+    Write(Write),
+    /// Changes nothing. Its outcome names a version that covers every write acknowledged before it, which is what a
+    /// `FRESH` read needs.
+    Barrier,
+    /// A batch of inverse writes from another shard's outbox.
+    InverseWrites {
+        /// The shard whose outbox holds the writes.
+        from: ShardId,
+        /// The sender will never send this sequence number or a lower one again. The receiver already has all such
+        /// writes, unless an operator has recovered one of the two shards.
+        confirmed: u64,
+        /// The sequence number of the first write.
+        first: u64,
+        /// The writes, with consecutive sequence numbers.
+        writes: Vec<InverseWrite>,
+    },
+    /// Deletes from this shard's outbox the inverse writes that their destination has applied.
+    TrimOutbox {
+        /// The destination shard.
+        to: ShardId,
+        /// The highest sequence number to delete.
+        through: u64,
+    },
+}
+
+/// A client's write, with what makes it safe to retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// What to write.
+    pub operation: Operation,
+    /// Set if the write has a `ONCE` key, so that it takes effect at most once.
+    pub once: Option<Digest>,
+    /// The write is refused once the shard's [age](crate::Watermark::age) has passed this. Otherwise a retry that was
+    /// delayed for long enough would arrive after its `ONCE` key had been forgotten.
+    pub expires: Millis,
+}
+
+/// The write commands of the client protocol, parsed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates an object, with an id that the shard chooses.
+    Add {
+        /// The object's type.
+        kind: String,
+        /// The object's data.
+        data: Bytes,
+    },
+    /// Replaces, updates or deletes an object.
+    Object {
+        /// The object's id.
+        id: Id,
+        /// If set, the write is a conflict unless the object has this version. An absent object has version 0.
+        if_version: Option<Version>,
+        /// What to do to the object.
+        edit: ObjectEdit,
+    },
+    /// Adds, deletes or retypes a link, together with its inverse.
+    Link {
+        /// The id that the link starts from.
+        id1: Id,
+        /// The link's type.
+        kind: LinkType,
+        /// The id that the link leads to.
+        id2: Id,
+        /// What to do to the link.
+        edit: LinkEdit,
+    },
+    /// Adds a link type to the catalog.
+    Define {
+        /// The type's name.
+        name: String,
+        /// The name of its inverse type, which is defined with it.
+        inverse: Option<String>,
+    },
+    /// A command from an operator's tool.
+    AdminCommand {
+        /// The shard that carries the command out.
+        shard: ShardId,
+        /// What the shard should do.
+        admin_command: AdminCommand,
+    },
+    /// Commits a new cluster config to the catalog, if the config has the next epoch.
+    Reconfigure {
+        /// The [encoded](crate::cluster::Topology::encode) config.
+        config: Bytes,
+    },
+}
+
+/// What the tools that copy, check and reconfigure a cluster ask of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminCommand {
+    /// Every replica keeps its state as of this entry, to be [scanned](crate::scan). The result is the read view's id.
+    OpenReadView,
+    /// Is answered once the named shard has applied every inverse write that this shard's outbox has for it.
+    DrainOutbox(ShardId),
+    /// `OBJ.ADD` will hand out no id up to this one. The result is the highest id that is now reserved or used.
+    ReserveIds(Id),
+    /// Asks whether the shard's group matches its target in the config of this epoch. If it does, the result and the
+    /// version are this entry's index and term. Otherwise both are 0.
+    CheckArrived(u64),
+}
+
+/// What a write does to an object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ObjectEdit {
+    /// Creates the object, or replaces it.
+    Put {
+        /// The object's type.
+        kind: String,
+        /// The object's data.
+        data: Bytes,
+        /// Refuses the write if it would replace an object of another type.
+        keep_type: bool,
+    },
+    /// Replaces the data of an object that exists.
+    Update(Bytes),
+    /// Applies a [JSON merge patch](crate::json) to the data of an object that exists.
+    Merge(Bytes),
+    /// Deletes the object, and leaves its lists.
+    Delete,
+}
+
+/// What a write does to a link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkEdit {
+    /// Adds the link, or replaces it.
+    Add {
+        /// The link's time. If it is absent, the shard supplies the present time.
+        time: Option<u64>,
+        /// The link's data.
+        data: Bytes,
+    },
+    /// Deletes the link.
+    Delete,
+    /// Moves the link to the list of another type.
+    Retype(LinkType),
+}
+
+/// Sets or removes one link, whatever the list held before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkAssignment {
+    /// The list that holds the link.
+    pub list: Key,
+    /// The id that the link leads to.
+    pub id2: Id,
+    /// The link's time and data, or `None` to remove it.
+    pub value: Option<(u64, Bytes)>,
+}
+
+/// The half of a write that falls on another shard. A write that changed nothing still makes an empty one, so that its
+/// reply waits for the inverse writes before it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InverseWrite {
+    /// The links to set or remove on the destination shard.
+    pub assignments: SmallVec<[LinkAssignment; 1]>,
+    /// Set if the list that the client named is on the destination shard, which must then supply the reply's version.
+    pub version_request: Option<VersionRequest>,
+    /// The write's original sequence number, if a recovery has since renumbered it.
+    pub first_number: Option<u64>,
+}
+
+/// Which version the destination of an inverse write should return.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionRequest {
+    /// The version of a list after the write.
+    Version {
+        /// The list that the client named.
+        list: Key,
+        /// If set, the destination remembers the version under this digest, in case the write is retried.
+        once: Option<Digest>,
+    },
+    /// The write is a retry, so it gets the version that was remembered under this digest.
+    Replay(Digest),
+}
+
+/// What came of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command is committed and applied.
+    Done(Receipt),
+    /// `IFVERSION` did not match the object's version, which is this.
+    Conflict(Version),
+    /// The write would have replaced an object of this other type, and `KEEPTYPE` forbade that.
+    OtherType(String),
+    /// The write cannot be applied to what the shard holds. The message is for the client.
+    Invalid(String),
+    /// The command did not take effect and never will, so it is safe to send again.
+    Refused(Refusal),
+    /// The command may have taken effect, or may yet.
+    Unknown,
+    /// The outcome of [`Command::InverseWrites`].
+    InversesApplied {
+        /// Every inverse write up to this sequence number is committed.
+        through: u64,
+        /// A copy of the destination has those writes once its watermark reaches this version.
+        watermark: Version,
+        /// The sequence number and version of each write that had a [`VersionRequest`], and that this command applied.
+        versions: Vec<(u64, Version)>,
+    },
+}
+
+/// What a client is told of a committed write, and what its token must cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first number of the reply, such as a new object's id, or 1 if a link was new.
+    pub result: u64,
+    /// The version, after the write, of the item that the client named.
+    pub version: Version,
+    /// A copy of the ordering shard has the write once its watermark reaches this version.
+    pub watermark: Version,
+    /// The shard that holds the inverse link, if that is another shard, and the watermark that covers the link there.
+    pub inverse: Option<(ShardId, Version)>,
+}
+
+/// Why a command was not put in the log, or was skipped there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The command reached no primary, or not the primary of the term that it named.
+    NoPrimary,
+    /// A queue on the way to the log is full.
+    Overloaded,
+    /// The write was delayed past [`Write::expires`].
+    Expired,
+    /// The write would rewrite much data, and its log entry already has its share of such writes.
+    Costly,
+}
+
+impl AdminCommand {
+    /// The highest id that may be reserved. More ids lie above it than any cluster can use.
+    pub const MAX_RESERVED: Id = 1 << 62;
+}
+
+impl Operation {
+    /// About how much memory a node needs for the write until it is answered.
+    pub fn footprint(&self) -> usize {
+        self.size() + OVERHEAD
+    }
+
+    /// About how many bytes the operation takes in a message or a log.
+    pub fn size(&self) -> usize {
+        use ObjectEdit::{Merge, Put, Update};
+        WRITE_HEADER_BYTES
+            + match self {
+                Operation::Add { data, .. }
+                | Operation::Reconfigure { config: data }
+                | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
+                | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
+                _ => 0,
+            }
+    }
+}
+
+impl InverseWrite {
+    /// About how many bytes the inverse write takes in a message or a log.
+    pub fn size(&self) -> usize {
+        WRITE_HEADER_BYTES
+            + self
+                .assignments
+                .iter()
+                .flat_map(|assignment| &assignment.value)
+                .map(|(_, data)| data.len())
+                .sum::<usize>()
+    }
+}
+
+impl Command {
+    /// About how much memory a primary needs for the command until it is committed.
+    pub fn footprint(&self) -> usize {
+        self.size() + OVERHEAD
+    }
+
+    /// About how many bytes the command takes in a message or a log.
+    pub fn size(&self) -> usize {
+        match self {
+            Command::Write(write) => write.operation.size(),
+            Command::InverseWrites { writes, .. } => {
+                16 + writes.iter().map(InverseWrite::size).sum::<usize>()
+            }
+            Command::Barrier | Command::TrimOutbox { .. } => COMMAND_HEADER_BYTES,
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! What goes into a shard's log, and how nodes and clients refer to points in that log.
+
+pub mod command;
+pub mod history;
+pub mod recovery;
+pub mod scan;
+pub mod subscriptions;
+pub mod token;
+
+mod write_routing;

@@ -1,0 +1,40 @@
+//! Decides which shard's log orders a write.
+
+use crate::cluster::Topology;
+use crate::command::{AdminCommand, Operation};
+use crate::graph::hash::mix64;
+use crate::{Id, ShardId};
+
+impl Topology {
+    /// Returns the shard that orders a write, and the other shard that gets its inverse write, if there is one.
+    /// Returns `None` for [`Operation::Add`], which any shard can take.
+    pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
+        Some(match *operation {
+            Operation::Add { .. } => return None,
+            Operation::Define { .. } | Operation::Reconfigure { .. } => (self.catalog_shard(), None),
+            Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
+                (shard, Some(to))
+            }
+            Operation::AdminCommand { shard, .. } => (shard, None),
+            Operation::Object { id, .. } => (self.shard_of(id), None),
+            Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),
+            Operation::Link { id1, id2, .. } => self.shards_for_link_with_inverse(id1, id2),
+        })
+    }
+
+    /// The choice depends only on the unordered pair of ids. So the writes to a link and to its inverse meet in one
+    /// log, and have one order. It is a hash, so that a popular id's shard does not order all of its links.
+    fn shards_for_link_with_inverse(&self, id1: Id, id2: Id) -> (ShardId, Option<ShardId>) {
+        let low = id1.min(id2);
+        let high = id1.max(id2);
+        let (ordering_id, other_id) =
+            if mix64(low ^ mix64(high)) & 1 == 0 { (low, high) } else { (high, low) };
+        let ordering_shard = self.shard_of(ordering_id);
+        let other_shard = self.shard_of(other_id);
+        if other_shard == ordering_shard {
+            (ordering_shard, None)
+        } else {
+            (ordering_shard, Some(other_shard))
+        }
+    }
+}

@@ -8,7 +8,7 @@ and how `MAXAGE` was met without asking the primary. With 4,096 shards in five r
 | Fewer empty entries | Not built. A follower leaves a silent source after 1.5 s, and promises 4 and 6 leave no room to stretch that. |
 | Let only shards with no open stream sleep | Not built. One read opens a stream for five minutes, so under any load no shard would sleep. |
 | Stop ticking an idle group, as CockroachDB's quiescence and TiKV's hibernation do | Not built. It is the only way to a cost of zero. But each needs a second failure detector to wake the groups, and CockroachDB needs a separate transport for its closed timestamps. Every timer of a failover would have had a second path. |
-| **Take the three steps of a commit with no entry, and share the messages** | Chosen ([idle.rs](../core/store/src/replica/idle.rs)). It is Raft's ReadIndex, on every beat. No replica sleeps, so no timer changed, and the follower changed by one comparison. |
+| **Take the three steps of a commit with no entry, and share the messages** | Chosen ([replication/idle.rs](../core/store/src/replica/replication/idle.rs)). It is Raft's ReadIndex, on every beat. No replica sleeps, so no timer changed, and the follower changed by one comparison. |
 
 On a virtual machine of 8 cores, an idle leader went from 9% of a core to 3% with 256 shards, and from 88% to 20 or 23% with 4,096. There it sends a sixteenth as much, and writes
 a fiftieth as much to disk. A failover takes 2 s as before (`make measure-shards`; [the benchmarks](../docs/benchmarks.md#the-number-of-shards) have the rest).

@@ -9,7 +9,7 @@ use liana_model::scan::{Page, ReadViewId, Scan, ScanError};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
-use liana_store::{PinnedShard, Store};
+use liana_store::{ShardView, Store};
 
 use crate::damage::unless_damaged;
 use crate::timeouts::READ_VIEW_EXPIRY;
@@ -28,7 +28,7 @@ pub struct Scans {
 }
 
 struct ReadView {
-    contents: PinnedShard,
+    contents: ShardView,
     used_at: Millis,
 }
 
@@ -37,7 +37,7 @@ pub struct PageRead {
     follower: NodeId,
     request: u64,
     scan: Scan,
-    contents: PinnedShard,
+    contents: ShardView,
 }
 
 /// The result of a [`PageRead`].
@@ -50,7 +50,7 @@ pub struct PageResult {
 
 impl Scans {
     /// Keeps a new read view. If the shard has too many, the least recently used one is closed.
-    pub fn open(&mut self, shard: ShardId, id: ReadViewId, contents: PinnedShard, now: Now) {
+    pub fn open(&mut self, shard: ShardId, id: ReadViewId, contents: ShardView, now: Now) {
         let of_shard = self.read_views.range((shard, 0)..=(shard, ReadViewId::MAX));
         if of_shard.clone().count() >= MAX_READ_VIEWS_PER_SHARD
             && let Some((&least_recent, _)) = of_shard.min_by_key(|(_, view)| view.used_at)

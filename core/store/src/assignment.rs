@@ -8,10 +8,11 @@ use std::sync::Arc;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, ShardId};
 
+/// Names a worker for each shard. It is cheap to clone.
 #[derive(Clone, Debug)]
 pub struct WorkerAssignment {
     workers: usize,
-    /// For every shard of the cluster, since a later shape may bring any of them here.
+    /// This covers every shard of the cluster, since a later cluster config may bring any of them to this node.
     worker_of: Arc<[u16]>,
 }
 
@@ -23,8 +24,8 @@ pub struct ShardSet {
 }
 
 impl WorkerAssignment {
-    /// Assigns the shards round-robin to at most `workers` workers. Those that the node should order go first and its other
-    /// replicas next, so that each kind of work is spread evenly, whatever pattern the placement has.
+    /// Assigns the shards round-robin to at most `workers` workers. The shards whose primary should be on this node go first,
+    /// and its other replicas next, so that each kind of work is spread evenly, whatever pattern the placement has.
     pub fn balanced(topology: &Topology, me: NodeId, workers: usize) -> WorkerAssignment {
         let is_held = |shard| topology.placement(shard).holders().any(|node| node == me);
         let catalog = topology.catalog_shard();
@@ -38,18 +39,19 @@ impl WorkerAssignment {
         };
         let workers = workers.clamp(1, useful);
         let mut worker_of = vec![0; shards.len()];
-        for (turn, shard) in shards.into_iter().enumerate() {
-            worker_of[usize::from(shard)] = (turn % workers) as u16;
+        for (order, shard) in shards.into_iter().enumerate() {
+            worker_of[usize::from(shard)] = (order % workers) as u16;
         }
         WorkerAssignment { workers, worker_of: worker_of.into() }
     }
 
-    /// Names the worker of each shard, in order.
+    /// An assignment that a test spells out: the worker of each shard, in order.
     pub fn from_table(worker_of: &[u16]) -> WorkerAssignment {
         let workers = worker_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
         WorkerAssignment { workers, worker_of: worker_of.into() }
     }
 
+    /// How many workers there are, which may be fewer than were asked for.
     pub fn workers(&self) -> usize {
         self.workers
     }
@@ -60,7 +62,8 @@ impl WorkerAssignment {
         self.worker_of.get(usize::from(shard)).map_or(0, |&worker| worker.into())
     }
 
-    /// The workers' stores must be opened in this order, each once the engine has the writes of those before it.
+    /// Each worker's shards. The workers' stores must be opened in this order, each once the engine has the writes of the
+    /// stores before it.
     pub fn sets(&self) -> impl Iterator<Item = ShardSet> {
         (0..self.workers).map(|worker| ShardSet { assignment: self.clone(), worker })
     }
@@ -72,10 +75,12 @@ impl ShardSet {
         ShardSet { assignment: WorkerAssignment::from_table(&[]), worker: 0 }
     }
 
+    /// Whether the shard is this worker's. The node need not have a replica of it.
     pub fn contains(&self, shard: ShardId) -> bool {
         self.assignment.worker_of(shard) == self.worker
     }
 
+    /// The worker's number, counted from 0.
     pub fn worker(&self) -> usize {
         self.worker
     }

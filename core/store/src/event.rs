@@ -1,57 +1,76 @@
-//! What the store tells its owner.
+//! What the store tells its owner at the end of an event-loop iteration.
 
 use liana_model::change::Change;
 use liana_model::scan::ReadViewId;
 use liana_model::{NodeId, ShardId, Watermark};
 
-use crate::scan::PinnedShard;
+use crate::read::ShardView;
 use crate::state::CommandResult;
 
-/// Says where a proposal's outcome must go. The store only hands it back.
+/// Says where a proposal's result must be sent. The store does not look at it, and only hands it back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplyAddress {
-    /// The node that delivered the proposal.
+    /// The node that delivered the proposal, and through which the result returns.
     pub via: NodeId,
+    /// The node that waits for the result.
     pub origin: NodeId,
+    /// The number by which that node knows the proposal.
     pub request: u64,
 }
 
+/// Something that has happened to one replica. A shard's events are in order, and the engine already holds their effects.
 #[derive(Debug)]
 pub enum Event {
-    /// The replica's watermark has moved on, with these changes.
+    /// The replica has applied entries, and its watermark has a later version.
     Advanced {
+        /// The replica's shard.
         shard: ShardId,
+        /// What the entries did to items, in the order of their versions. Empty entries leave this empty.
         changes: Vec<Change>,
     },
-    /// The shard is idle, and its watermark has a later wall time and the same version.
+    /// The primary has confirmed that the shard is idle.
     Confirmed {
+        /// The replica's shard.
         shard: ShardId,
+        /// The replica's watermark, which has a later wall time than before and the same version.
         watermark: Watermark,
     },
-    /// The replica's state was replaced by a snapshot, so there is no telling what changed.
+    /// A snapshot has replaced the replica's state, so there is no telling which items have changed.
     SnapshotInstalled {
+        /// The replica's shard.
         shard: ShardId,
     },
-    /// The replica has started again from another copy, or is gone. Nothing known of the old copy holds any more.
+    /// The replica has started again from another copy, or is gone. Nothing known about the old copy holds any more.
     Reset {
+        /// The replica's shard.
         shard: ShardId,
     },
     /// The replica has found that its shard is lost, and must serve nobody.
     Lost {
+        /// The replica's shard.
         shard: ShardId,
     },
+    /// A command that was proposed to this replica has its result.
     Decided {
+        /// The replica's shard.
         shard: ShardId,
+        /// The address that came with the proposal.
         reply_to: ReplyAddress,
+        /// The result may still have to wait for an inverse write.
         result: CommandResult,
     },
-    Pinned {
+    /// The replica has applied an operator's command to open a read view, for a backup or a check.
+    ReadViewOpened {
+        /// The replica's shard.
         shard: ShardId,
-        pin: ReadViewId,
-        pinned: PinnedShard,
+        /// The index of the command's entry, so every replica has the same view under the same id.
+        id: ReadViewId,
+        /// The engine keeps the view's rows for as long as this value lives.
+        view: ShardView,
     },
-    /// Who leads the group may have changed.
+    /// The replica has learned of another primary or term, or no longer knows of any primary.
     PrimaryChanged {
+        /// The replica's shard.
         shard: ShardId,
     },
 }

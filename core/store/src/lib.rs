@@ -1,32 +1,74 @@
-//! Replicated shards: one Raft group for each, and one engine and one group commit for all of a node's.
+//! Replicated shards: the durable half of a leader node.
 //!
-//! The store runs in *turns*. Its owner feeds it messages, proposals, ticks and finished syncs, and
-//! then calls [`Store::flush`], which makes one write to the engine and returns what happened.
+//! The graph is divided into shards, and each shard is a Raft group. A [`Store`] holds one worker's [`Replica`]s. They
+//! all share one key-value [`Engine`](engine::Engine), one write for each event-loop iteration, and one sync, so a
+//! thousand shards cost about as many syncs as one shard does.
 //!
-//! - `assignment`: a node with several workers has a store for each, and each store has some of the shards.
-//! - [`engine`]: the engine, and where everything lies in it.
-//! - `copies`: the live copy of each shard, and the damaged or superseded ones that are set aside.
-//! - `state`: applies committed entries, and has their rows read ahead on other threads.
-//! - `replica`: Raft, and what must be added to it: recovering voters, ticks, handover, snapshots and regrouping.
+//! # How a store is driven
+//!
+//! The store does no I/O of its own beyond calling its engine. It has no sockets, threads or clock, so the simulator runs
+//! exactly the code that a server runs. Its owner, `liana-leader`, repeats this loop:
+//!
+//! ```text
+//!   messages, proposals, ticks       +-------+   messages to peers, in `Connections`
+//!   finished syncs and reads  -----> | Store | ----->  `Event`s: changes to stream, results to reply with
+//!                                    +-------+   requests for a sync, and reads to run on other threads
+//!                                        |
+//!                                     `Engine`
+//! ```
+//!
+//! 1. It passes in whatever has arrived: [`Store::receive`], [`Store::propose`], [`Store::tick`], [`Store::synced`].
+//! 2. It calls [`Store::flush`], which writes one batch to the engine and returns the [`Event`]s.
+//! 3. It starts a sync if [`Store::sync_wanted`] has risen, and hands the store's reads to other threads. It does not wait
+//!    for either, and passes their results in on a later iteration.
+//!
+//! # The life of a write
+//!
+//! The shard's primary puts the command into a log entry. When a majority of the voters has synced the entry, every
+//! replica applies it to its state machine, which gives the write its version, updates the rows, and emits a change for
+//! the caches. The state machine depends on nothing but the log, so all replicas agree. If the write also touches a list
+//! on another shard, the same entry saves an inverse write in the shard's outbox, and the client's reply waits until that
+//! has been committed on the other shard.
+//!
+//! # Where things are
+//!
+//! Each module uses only those above it in this list.
+//!
+//! | Module | What it does |
+//! |---|---|
+//! | `timeouts`, `settings` | Every timeout, and every limit that can be configured. |
+//! | `assignment` | Divides a node's shards among its workers. |
+//! | [`engine`] | The key-value interface, the layout of the keys, and an engine in memory. |
+//! | `read` | Reads items, and scans shards, on any thread. |
+//! | `state` | The state machine: objects, lists, the outbox, `ONCE` keys, and the prefetching of rows. |
+//! | `raft` | The boundary with raft-rs, and the log. |
+//! | `copies` | Quarantines a damaged copy, and starts a new history from a surviving one. |
+//! | `replica` | What Liana adds to Raft: ranked elections, recovering voters, loss detection, idle shards and snapshots. |
+//! | `store` | Runs many replicas together, and shares the node's disk, memory and network among them. |
+
+#![warn(missing_docs)]
 
 pub mod engine;
 
 mod assignment;
 mod copies;
 mod event;
-mod reader;
+mod raft;
+mod read;
 mod replica;
-mod scan;
 mod settings;
 mod state;
 mod store;
+mod timeouts;
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
-pub use reader::{Reader, StoredItem};
-pub use replica::{ChunkRead, ChunkReadResult, ChunkWrite, ChunkWriteResult, Replica, TICK};
-pub use scan::PinnedShard;
+pub use read::{Reader, ShardView, StoredItem};
+pub use replica::Replica;
+pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
+pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
 pub use state::prefetch::{PrefetchRead, PrefetchResults};
 pub use state::{CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingInverse};
 pub use store::{DamageCount, OperatorResult, Store};
+pub use timeouts::TICK;

@@ -2,33 +2,39 @@
 
 use liana_model::Millis;
 
+/// The limits of one node's stores. A limit for the whole node is divided equally among its workers.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// The limits on the log that is kept for peers that lack it. The size is for all of a node's replicas together.
+    /// How long log entries are kept for a peer that lacks them.
     pub log_age: Millis,
+    /// How much log all of the node's replicas together keep for peers that lack it.
     pub log_bytes: usize,
+    /// How many entries each replica keeps for peers that lack them.
     pub log_entries: usize,
     /// How much log each replica keeps even when every peer has it.
     pub log_tail_bytes: usize,
-    /// A start reads about this many of each log's applied entries at most.
+    /// A restart reads at most about this many of each log's applied entries.
     pub log_summary_entries: usize,
-    /// How much of the log goes in one message. It has room for two full entries.
+    /// How much of the log goes in one message. The default has room for two full entries.
     pub append_bytes: usize,
+    /// How many bytes of rows go in one message of a snapshot.
     pub snapshot_chunk_bytes: usize,
     /// The receiver of a snapshot gives its engine tables of this many bytes of rows.
     pub snapshot_table_bytes: usize,
-    /// For all the snapshots that a node sends.
+    /// The rate at which the node sends snapshots, all together.
     pub snapshot_bytes_per_second: usize,
-    /// For all of a node's entries that are about to be applied, and the rows that have been read for them.
+    /// The node's memory for entries that are about to be applied, and for the rows that have been read for them.
     pub prefetch_bytes: usize,
-    /// For all of a node's proposals that are undecided.
+    /// The node's memory for commands that have been proposed and have no result yet.
     pub proposal_bytes: usize,
+    /// How far the replicas may trust and use the disk.
     pub start: StartMode,
 }
 
+/// What a store assumes about its disk when it opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartMode {
-    /// A node cannot tell from its own disk that the disk is old.
+    /// The usual mode. A node cannot tell whether its own disk is old, so its votes do not count until it has caught up.
     Recovering,
     /// The operator says that the disk is not old. If it is old after all, acknowledged writes can be lost.
     Trusted,

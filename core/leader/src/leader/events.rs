@@ -35,7 +35,7 @@ impl Leader {
                 self.stop_serving(shard);
             }
             Event::Lost { shard } => self.stop_serving(shard),
-            Event::Pinned { shard, pin, pinned } => self.scans.open(shard, pin, pinned, now),
+            Event::ReadViewOpened { shard, id, view } => self.scans.open(shard, id, view, now),
             Event::PrimaryChanged { shard } => self.announce_primary(shard),
             Event::Decided { shard, reply_to, result: CommandResult::Final(outcome) } => {
                 // A follower acknowledges a write only once its own watermark covers it. Sending that watermark

@@ -1,20 +1,21 @@
-//! Starts a new history of a shard from one copy, on an operator's order.
+//! Starts a new history of a shard from one copy, on an operator's command.
 //!
-//! The copy becomes the only voter of its group, as with etcd's `--force-new-cluster`. The other replicas set
-//! their copies aside when they hear of the higher history id, and the ordinary membership change brings them
-//! back. Everything here goes into one batch, so a crash leaves the copy either untouched or promoted.
+//! The copy becomes the only voter of its group, as with etcd's `--force-new-cluster`. The other replicas quarantine their
+//! copies when they hear of the higher history id, and an ordinary membership change brings them back. Everything here
+//! goes into one batch, so a crash leaves the copy either untouched or promoted.
 
-use liana_model::cluster::Topology;
+use liana_model::cluster::{LogPosition, Topology};
 use liana_model::recovery::Recovery;
 use liana_model::{NodeId, Now};
 
 use super::Inventory;
 use super::report::unapplied_entries;
-use crate::engine::{Draft, ReadableRows, Result, Space, decode};
-use crate::replica::log;
-use crate::state::{EntryPayload, Machine, NewHistory};
+use crate::engine::{ReadableRows, Result, Space, WriteBatch};
+use crate::raft::log;
+use crate::state::{EntryPayload, NewHistory, StateMachine};
 
-/// The chosen copy must be the inventory's live one. If it `is_unverified`, it may lack rows anywhere.
+/// The chosen copy must be the inventory's live copy. If it `is_unverified`, it may lack rows anywhere. The new history's
+/// id, term and version are above all that the operator has seen, and all that this copy knows of.
 pub fn promote(
     rows: &ReadableRows,
     mut inventory: Inventory,
@@ -22,42 +23,50 @@ pub fn promote(
     order: &Recovery,
     (me, topology): (NodeId, &Topology),
     now: Now,
-    draft: &mut Draft,
+    batch: &mut WriteBatch,
 ) -> Result<()> {
-    let area = inventory.live();
-    let mut machine = Machine::open(rows, area, topology)?;
-    let own_version = machine.latest_version(rows, is_unverified)?;
+    let prefix = inventory.live();
+    let mut state = StateMachine::open(rows, prefix, topology)?;
+    let own_version = state.latest_version(rows, is_unverified)?;
     let version = order.above_version.max(own_version).max(now.wall_us).saturating_add(1);
-    machine.salvage(rows, is_unverified, version, topology, draft)?;
-    apply_log_tail(rows, &mut machine, topology, draft)?;
+    state.salvage(rows, is_unverified, version, topology, batch)?;
+    apply_log_tail(rows, &mut state, topology, batch)?;
 
-    let arrived_in = topology.placement(area.shard).arrived.term;
-    let term = order.above_term.max(log::read_term(rows, area)?).max(machine.applied().1).max(arrived_in) + 1;
+    let arrived_in = topology.placement(prefix.shard).arrived.term;
+    let term =
+        order.above_term.max(log::read_term(rows, prefix)?).max(state.applied().term).max(arrived_in) + 1;
     let history = order.above_history.max(inventory.history).successor(now.wall_us);
-    machine.begin_history(NewHistory { history, term, version, voter: me }, topology, draft)?;
-    draft.clear(Space::Log, area.all());
-    log::create(area, machine.applied(), draft);
+    state.begin_history(NewHistory { history, term, version, voter: me }, topology, batch)?;
+    batch.clear(Space::Log, prefix.all());
+    log::create(prefix, state.applied(), batch);
 
-    (inventory.history, inventory.rebuilding, inventory.diverged) = (history, false, false);
-    inventory.clear_spare(draft);
-    inventory.overwrite(draft);
+    inventory.history = history;
+    inventory.rebuilding = false;
+    inventory.diverged = false;
+    inventory.clear_spare(batch);
+    inventory.overwrite(batch);
     Ok(())
 }
 
 /// The end of the log may hold acknowledged writes whose commit this copy never heard of, so all of it is kept.
 fn apply_log_tail(
     rows: &ReadableRows,
-    machine: &mut Machine,
+    state: &mut StateMachine,
     topology: &Topology,
-    draft: &mut Draft,
+    batch: &mut WriteBatch,
 ) -> Result<()> {
-    for logged in unapplied_entries(rows, machine)? {
-        let entry: Option<EntryPayload> =
-            (!logged.data.is_empty()).then(|| decode(&logged.data)).transpose()?;
-        if entry.as_ref().is_some_and(|entry| !machine.is_followed_by(entry)) {
+    for logged in unapplied_entries(rows, state)? {
+        let payload = EntryPayload::decode(&logged.data)?;
+        if payload.as_ref().is_some_and(|payload| !state.is_followed_by(payload)) {
             break;
         }
-        machine.apply((logged.index, logged.term), entry, topology, draft, &mut Vec::new())?;
+        state.apply(
+            LogPosition { term: logged.term, index: logged.index },
+            payload,
+            topology,
+            batch,
+            &mut Vec::new(),
+        )?;
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The ways in which an engine can fail.
 
+/// Why a call to the engine failed. Each kind calls for a different response.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum DiskError {
     /// The disk refused an operation. The store must be dropped, because its memory is ahead of its disk.
@@ -14,4 +15,5 @@ pub enum DiskError {
     Invalid(String),
 }
 
+/// The result of anything that touches the engine.
 pub type Result<T> = std::result::Result<T, DiskError>;

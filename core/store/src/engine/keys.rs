@@ -1,4 +1,25 @@
 //! Every key in the engine. Numbers are big-endian, so that keys sort as the numbers do.
+//!
+//! A copy's keys all start with its [`CopyPrefix`], which is the shard's number and the copy's, so one range deletion
+//! removes a copy. In the graph space, the next byte names a table:
+//!
+//! ```text
+//! graph space   shard copy AppliedState                          the last entry applied, and the counters
+//!               shard copy Members
+//!               shard copy FailoverLog
+//!               shard copy ClusterConfig                         only on the catalog's shard
+//!               shard copy OutboxCursor  source
+//!               shard copy Outbox        destination sequence    an inverse write
+//!               shard copy Once          period digest           the reply to a write with a ONCE key
+//!               shard copy Item          id type                 an object, or a list's head
+//!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
+//!               shard copy LinkTime      id1 type id2            that link's time
+//!
+//! log space     shard                                            the inventory of the shard's copies
+//!               shard copy                                       the log's header
+//!               shard copy index                                 a log entry
+//!               0xffff ...                                       rows about the node itself
+//! ```
 
 use std::ops::{Range, RangeInclusive};
 
@@ -8,12 +29,22 @@ use liana_model::recovery::CopyNumber;
 use liana_model::{Id, Key, ShardId};
 use smallvec::SmallVec;
 
-pub type RawKey = SmallVec<[u8; 32]>;
+/// No key is longer than this.
+pub const MAX_KEY_BYTES: usize = 32;
+
+/// A key as the engine sees it. Every key fits without an allocation.
+pub type RawKey = SmallVec<[u8; MAX_KEY_BYTES]>;
+
+/// A range in the form that [`Read::scan`](super::Read::scan) takes.
+pub fn borrow(range: &Range<RawKey>) -> Range<&[u8]> {
+    &range.start[..]..&range.end[..]
+}
 
 /// The keys that lie in both ranges, if there are any.
 pub fn overlap(a: &Range<RawKey>, b: &Range<RawKey>) -> Option<Range<RawKey>> {
-    let (start, end) = ((&a.start).max(&b.start), (&a.end).min(&b.end));
-    (start < end).then(|| start.clone()..end.clone())
+    let start = (&a.start).max(&b.start);
+    let end = (&a.end).min(&b.end);
+    if start < end { Some(start.clone()..end.clone()) } else { None }
 }
 
 fn join(parts: &[&[u8]]) -> RawKey {
@@ -22,47 +53,49 @@ fn join(parts: &[&[u8]]) -> RawKey {
     key
 }
 
-/// All the keys that start with `prefix`.
-fn under(prefix: RawKey) -> Range<RawKey> {
-    let mut end = prefix.clone();
-    end.resize(32, 0xff);
-    prefix..end
+/// All the keys that start with `start`.
+fn with_prefix(start: RawKey) -> Range<RawKey> {
+    let mut end = start.clone();
+    end.resize(MAX_KEY_BYTES, 0xff);
+    start..end
 }
 
-/// Where one [copy](crate::copies) of a shard lies: its state in the graph space, and its log in the log space.
+/// The key prefix of one copy of a shard. The copy's state lies under it in the graph space, and its log in the log space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyPrefix {
     pub(crate) shard: ShardId,
     pub(crate) copy: CopyNumber,
 }
 
+/// The discriminants are on disk, so the order of the variants must not change.
 #[derive(Clone, Copy)]
 enum Table {
-    Progress,
+    AppliedState,
     Members,
     FailoverLog,
-    Shape,
-    Cursor,
+    ClusterConfig,
+    OutboxCursor,
     Outbox,
     Once,
     Item,
-    Row,
-    Time,
+    LinkRow,
+    LinkTime,
 }
 
 impl CopyPrefix {
-    pub(crate) const PREFIX: usize = 3;
-    pub(crate) const LONGEST_KEY: usize = 32;
+    /// The length of an encoded prefix.
+    pub(crate) const LENGTH: usize = 3;
 
-    /// `rest` is a key of any area, without its prefix.
+    /// Puts the prefix before the rest of a key.
     pub(crate) fn key(self, rest: &[u8]) -> RawKey {
         join(&[&self.shard.to_be_bytes(), &[self.copy], rest])
     }
 
-    /// It is inlined so that each part is copied with its length known.
+    /// This function is inlined so that each part is copied with its length known.
     #[inline(always)]
-    fn of(self, table: Table, parts: &[&[u8]]) -> RawKey {
-        let (mut key, mut length) = ([0; 32], CopyPrefix::PREFIX + 1);
+    fn table_key(self, table: Table, parts: &[&[u8]]) -> RawKey {
+        let mut key = [0; MAX_KEY_BYTES];
+        let mut length = CopyPrefix::LENGTH + 1;
         let [high, low] = self.shard.to_be_bytes();
         key[..length].copy_from_slice(&[high, low, self.copy, table as u8]);
         for part in parts {
@@ -72,84 +105,93 @@ impl CopyPrefix {
         RawKey::from_buf_and_len(key, length)
     }
 
-    /// Every key of the area, in either space.
+    /// Every key of the copy, in either space.
     pub fn all(self) -> Range<RawKey> {
-        under(self.key(&[]))
+        with_prefix(self.key(&[]))
     }
 
     /// How far the log has been applied.
-    pub(crate) fn progress(self) -> RawKey {
-        self.of(Table::Progress, &[])
+    pub(crate) fn applied_state(self) -> RawKey {
+        self.table_key(Table::AppliedState, &[])
     }
 
     pub(crate) fn members(self) -> RawKey {
-        self.of(Table::Members, &[])
+        self.table_key(Table::Members, &[])
     }
 
     pub(crate) fn failover_log(self) -> RawKey {
-        self.of(Table::FailoverLog, &[])
+        self.table_key(Table::FailoverLog, &[])
     }
 
-    /// The last shape that the catalog's shard has committed.
-    pub(crate) fn shape(self) -> RawKey {
-        self.of(Table::Shape, &[])
+    /// The last cluster config that the catalog's shard has committed.
+    pub(crate) fn cluster_config(self) -> RawKey {
+        self.table_key(Table::ClusterConfig, &[])
     }
 
-    pub(crate) fn cursor(self, from: ShardId) -> RawKey {
-        self.of(Table::Cursor, &[&from.to_be_bytes()])
+    pub(crate) fn outbox_cursor(self, from: ShardId) -> RawKey {
+        self.table_key(Table::OutboxCursor, &[&from.to_be_bytes()])
     }
 
     pub(crate) fn outbox(self) -> Range<RawKey> {
-        under(self.of(Table::Outbox, &[]))
+        with_prefix(self.table_key(Table::Outbox, &[]))
     }
 
     pub(crate) fn inverse_write(self, to: ShardId, sequence: u64) -> RawKey {
-        self.of(Table::Outbox, &[&to.to_be_bytes(), &sequence.to_be_bytes()])
+        self.table_key(Table::Outbox, &[&to.to_be_bytes(), &sequence.to_be_bytes()])
     }
 
-    pub(crate) fn once(self, era: u64, digest: &Digest) -> RawKey {
-        self.of(Table::Once, &[&era.to_be_bytes(), digest])
+    pub(crate) fn once(self, period: u64, digest: &Digest) -> RawKey {
+        self.table_key(Table::Once, &[&period.to_be_bytes(), digest])
     }
 
-    pub(crate) fn once_before(self, era: u64) -> Range<RawKey> {
-        self.of(Table::Once, &[])..self.of(Table::Once, &[&era.to_be_bytes()])
+    pub(crate) fn once_before(self, period: u64) -> Range<RawKey> {
+        self.table_key(Table::Once, &[])..self.table_key(Table::Once, &[&period.to_be_bytes()])
     }
 
     /// An object's state, or a list's head.
     pub(crate) fn item(self, key: Key) -> RawKey {
-        self.of(Table::Item, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()])
+        self.table_key(Table::Item, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()])
     }
 
     pub(crate) fn items_from(self, key: Key) -> Range<RawKey> {
-        self.item(key)..under(self.of(Table::Item, &[])).end
+        self.item(key)..with_prefix(self.table_key(Table::Item, &[])).end
     }
 
-    /// A link's data, for a list too long for its head. Rows sort in list order.
-    pub(crate) fn row(self, list: Key, at: LinkPosition) -> RawKey {
-        let (time, id2) = ((!at.time).to_be_bytes(), (!at.id2).to_be_bytes());
-        self.of(Table::Row, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &time, &id2])
+    /// A link's data, for a list that is too long for its head. The bits are inverted so that the newest link sorts first.
+    pub(crate) fn link_row(self, list: Key, at: LinkPosition) -> RawKey {
+        let time = (!at.time).to_be_bytes();
+        let id2 = (!at.id2).to_be_bytes();
+        self.table_key(Table::LinkRow, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &time, &id2])
     }
 
-    pub(crate) fn rows_after(self, list: Key, position: LinkPosition) -> Range<RawKey> {
-        let mut start = self.row(list, position);
+    pub(crate) fn link_rows_after(self, list: Key, position: LinkPosition) -> Range<RawKey> {
+        let mut start = self.link_row(list, position);
         start.push(0);
-        start..under(self.of(Table::Row, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()])).end
+        start
+            ..with_prefix(self.table_key(Table::LinkRow, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()]))
+                .end
     }
 
-    /// A link's time, which leads to its row.
-    pub(crate) fn time(self, list: Key, id2: Id) -> RawKey {
-        self.of(Table::Time, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &id2.to_be_bytes()])
+    /// A link's time, by which its link row is found.
+    pub(crate) fn link_time(self, list: Key, id2: Id) -> RawKey {
+        self.table_key(
+            Table::LinkTime,
+            &[&list.id.to_be_bytes(), &list.kind.to_be_bytes(), &id2.to_be_bytes()],
+        )
     }
 
-    pub(crate) fn times_from(self, list: Key, id2: Id) -> Range<RawKey> {
-        self.time(list, id2)
-            ..under(self.of(Table::Time, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()])).end
+    pub(crate) fn link_times_from(self, list: Key, id2: Id) -> Range<RawKey> {
+        self.link_time(list, id2)
+            ..with_prefix(
+                self.table_key(Table::LinkTime, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()]),
+            )
+            .end
     }
 }
 
 /// The log space.
 impl CopyPrefix {
-    /// The term, the vote and the start of the log.
+    /// The term, the vote and the summary of the log.
     pub(crate) fn log_header(self) -> RawKey {
         self.key(&[])
     }
@@ -168,11 +210,12 @@ impl CopyPrefix {
 
     /// The long lists whose links may lie in the range.
     pub(crate) fn long_lists_in(self, range: &Range<RawKey>) -> Vec<RangeInclusive<Key>> {
-        [Table::Row, Table::Time].into_iter().filter_map(|table| self.keys_in(table, range)).collect()
+        [Table::LinkRow, Table::LinkTime].into_iter().filter_map(|table| self.keys_in(table, range)).collect()
     }
 
+    /// Whether the range touches any of the tables that hold no items.
     pub(crate) fn has_bookkeeping_in(self, range: &Range<RawKey>) -> bool {
-        overlap(range, &(self.progress()..self.of(Table::Item, &[]))).is_some()
+        overlap(range, &(self.applied_state()..self.table_key(Table::Item, &[]))).is_some()
     }
 
     pub(crate) fn heads_of(self, items: &RangeInclusive<Key>) -> Range<RawKey> {
@@ -180,55 +223,56 @@ impl CopyPrefix {
     }
 
     pub(crate) fn link_rows_of(self, lists: &RangeInclusive<Key>) -> [Range<RawKey>; 2] {
-        [Table::Row, Table::Time].map(|table| self.rows_of(table, lists))
+        [Table::LinkRow, Table::LinkTime].map(|table| self.rows_of(table, lists))
     }
 
     fn rows_of(self, table: Table, items: &RangeInclusive<Key>) -> Range<RawKey> {
-        let prefix = |key: &Key| self.of(table, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()]);
-        prefix(items.start())..under(prefix(items.end())).end
+        let start = |key: &Key| self.table_key(table, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()]);
+        start(items.start())..with_prefix(start(items.end())).end
     }
 
     fn keys_in(self, table: Table, range: &Range<RawKey>) -> Option<RangeInclusive<Key>> {
-        let inside = overlap(range, &under(self.of(table, &[])))?;
-        Some(key_of_row(&inside.start)..=key_of_row(&inside.end))
+        let inside = overlap(range, &with_prefix(self.table_key(table, &[])))?;
+        Some(item_of_row(&inside.start)..=item_of_row(&inside.end))
     }
 }
 
-pub fn id_of_time(key: &[u8]) -> Id {
+/// The id2 in the key of a link time.
+pub fn id2_of_link_time(key: &[u8]) -> Id {
     key.last_chunk().map_or(0, |bytes| Id::from_be_bytes(*bytes))
 }
 
-/// The item that a head, a link's row or a link's time belongs to. A shorter key is padded with zeros.
-pub fn key_of_row(key: &[u8]) -> Key {
+/// The item that a head, a link row or a link time belongs to. A shorter key is padded with zeros.
+pub fn item_of_row(key: &[u8]) -> Key {
     let mut bytes = [0; 10];
-    bytes.iter_mut().zip(key.iter().skip(CopyPrefix::PREFIX + 1)).for_each(|(to, from)| *to = *from);
+    bytes.iter_mut().zip(key.iter().skip(CopyPrefix::LENGTH + 1)).for_each(|(to, from)| *to = *from);
     let [id @ .., high, low] = bytes;
     Key::list(Id::from_be_bytes(id), u16::from_be_bytes([high, low]))
 }
 
-pub fn position_of_row(key: &[u8]) -> LinkPosition {
+pub fn position_of_link_row(key: &[u8]) -> LinkPosition {
     let bits = !key.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
     LinkPosition { time: (bits >> 64) as u64, id2: bits as u64 }
 }
 
 /// An inverse write's destination and sequence number.
-pub fn place_in_outbox(key: &[u8]) -> (ShardId, u64) {
+pub fn parse_outbox_key(key: &[u8]) -> (ShardId, u64) {
     let [high, low, sequence @ ..] = key.last_chunk::<10>().copied().unwrap_or_default();
     (ShardId::from_be_bytes([high, low]), u64::from_be_bytes(sequence))
 }
 
-/// All that a replica has, in either space.
+/// Every key that a node has for a shard, in either space: all of its copies, and their inventory.
 pub fn replica(shard: ShardId) -> Range<RawKey> {
-    under(join(&[&shard.to_be_bytes()]))
+    with_prefix(join(&[&shard.to_be_bytes()]))
 }
 
-/// In the log space, after every shard: the last shape that each worker has acted on. Each worker has its own row, so
-/// that a slow one cannot put an earlier shape in the place of a later one.
-pub fn adopted_shapes() -> Range<RawKey> {
+/// In the log space, after every shard: the last cluster config that each worker has acted on. Each worker has its own
+/// row, so that a slow worker cannot put an earlier config in the place of a later one.
+pub fn adopted_configs() -> Range<RawKey> {
     inventory(ShardId::MAX).start..store_damage(1)
 }
 
-pub fn adopted_shape(worker: u16) -> RawKey {
+pub fn adopted_config(worker: u16) -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[0], &worker.to_be_bytes()])
 }
 
@@ -242,7 +286,7 @@ pub fn disk_probe() -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[0xfe]])
 }
 
-/// In the log space, before the shard's areas: a range that holds only the key of its inventory.
+/// In the log space, before the shard's copies: a range that holds only the key of the shard's inventory.
 pub fn inventory(shard: ShardId) -> Range<RawKey> {
     join(&[&shard.to_be_bytes()])..CopyPrefix { shard, copy: 0 }.log_header()
 }

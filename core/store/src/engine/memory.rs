@@ -9,10 +9,10 @@ use imbl::OrdMap;
 
 use super::batch::{Batch, Space};
 use super::error::{DiskError, Result};
-use super::keys::RawKey;
-use super::keys::overlap;
+use super::keys::{RawKey, overlap};
 use super::traits::{Engine, Read, Visit};
 
+/// The contents of a disk. A clone is cheap, because it shares the rows.
 #[derive(Clone, Default)]
 struct Image {
     rows: OrdMap<(Space, RawKey), Bytes>,
@@ -28,6 +28,7 @@ struct BadBlock {
 }
 
 impl BadBlock {
+    /// Reveals the damage, and returns the error that the reader gets.
     fn read(&self) -> DiskError {
         self.found.store(true, Relaxed);
         DiskError::Damaged("a block fails its checksum".into())
@@ -35,9 +36,10 @@ impl BadBlock {
 
     /// The parts that remain after a range has been cleared.
     fn without(&self, space: Space, cleared: &Range<RawKey>) -> Vec<BadBlock> {
-        let Some(gone) = overlap(&self.range, cleared).filter(|_| space == self.space) else {
+        if space != self.space {
             return vec![self.clone()];
-        };
+        }
+        let Some(gone) = overlap(&self.range, cleared) else { return vec![self.clone()] };
         let parts = [self.range.start.clone()..gone.start, gone.end..self.range.end.clone()];
         parts
             .into_iter()
@@ -55,6 +57,7 @@ struct State {
     full: bool,
 }
 
+/// An engine that keeps what is visible apart from what is durable, and whose disk can be filled or damaged at will.
 #[derive(Default)]
 pub struct MemoryEngine(Mutex<State>);
 
@@ -86,12 +89,13 @@ impl MemoryEngine {
 
     /// Makes a range of keys unreadable, as a bad block would.
     pub fn damage(&self, space: Space, range: Range<RawKey>) {
-        let (block, mut state) = (BadBlock { space, range, found: Arc::default() }, self.state());
+        let block = BadBlock { space, range, found: Arc::default() };
+        let mut state = self.state();
         state.durable.bad_blocks.push(block.clone());
         state.visible.bad_blocks.push(block);
     }
 
-    /// Finds the damage that no read has met yet.
+    /// Finds the damage that no read has met yet, as a server's background scrub would.
     pub fn scrub(&self) {
         self.state().visible.bad_blocks.iter().for_each(|block| _ = block.read());
     }
@@ -118,7 +122,7 @@ impl MemoryEngine {
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder panics")
+        self.0.lock().expect("no thread panics while it holds the lock")
     }
 }
 
@@ -127,8 +131,8 @@ impl Image {
         for (space, range) in &batch.cleared {
             self.bad_blocks = self.bad_blocks.iter().flat_map(|block| block.without(*space, range)).collect();
             let range = (*space, range.start.clone())..(*space, range.end.clone());
-            let doomed: Vec<_> = self.rows.range(range).map(|(key, _)| key.clone()).collect();
-            doomed.iter().for_each(|key| drop(self.rows.remove(key)));
+            let cleared: Vec<_> = self.rows.range(range).map(|(key, _)| key.clone()).collect();
+            cleared.iter().for_each(|key| drop(self.rows.remove(key)));
         }
         for (key, value) in &batch.values {
             match value {
@@ -157,7 +161,10 @@ impl Read for Image {
         let end = bad_block.map_or(end, |block| block.range.start.clone().max(start.clone()));
         let wants_more =
             self.rows.range((space, start)..(space, end)).all(|((_, key), value)| visit(key, value));
-        bad_block.filter(|_| wants_more).map_or(Ok(()), |block| Err(block.read()))
+        if wants_more && let Some(block) = bad_block {
+            return Err(block.read());
+        }
+        Ok(())
     }
 }
 

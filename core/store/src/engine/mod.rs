@@ -1,16 +1,19 @@
-//! The key-value engine under all of a node's shards, and how the shards are laid out in it.
+//! The ordered key-value engine under all of a node's shards, and how the shards are laid out in it.
+//!
+//! The store needs little of an [`Engine`]: atomic [`Batch`]es, range scans, unchanging views, and an honest report of what
+//! it cannot read. The server implements that with RocksDB, and the simulator uses [`MemoryEngine`]. Syncing is left to the
+//! store's owner, so that no call here has to wait for it.
 
 mod batch;
-mod draft;
 mod error;
 pub(crate) mod keys;
 mod memory;
 mod readable;
 mod table;
 mod traits;
+mod write_batch;
 
 pub use batch::{Batch, Space};
-pub(crate) use draft::{Draft, decode};
 pub use error::{DiskError, Result};
 pub(crate) use keys::overlap;
 pub use keys::{CopyPrefix, RawKey, inventory as keys_of_inventory, replica as keys_of_replica};
@@ -18,3 +21,4 @@ pub use memory::MemoryEngine;
 pub(crate) use readable::ReadableRows;
 pub use table::{Table, TableFile, TableWriter};
 pub use traits::{Engine, Read, StoreDamage, Visit};
+pub(crate) use write_batch::{WriteBatch, decode};

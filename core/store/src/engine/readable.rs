@@ -9,17 +9,17 @@ use bytes::Bytes;
 
 use super::batch::Space;
 use super::error::{DiskError, Result};
-use super::keys::{RawKey, overlap};
+use super::keys::{self, RawKey, overlap};
 use super::traits::{Engine, Read, Visit};
 
 pub struct ReadableRows<'a> {
     engine: &'a dyn Engine,
-    /// Sorted by space and start.
+    /// The unreadable ranges, sorted by space and start.
     skipped: Vec<(Space, Range<RawKey>)>,
 }
 
 impl ReadableRows<'_> {
-    /// Runs `work` on the readable rows. If it meets damage that was not known, it runs again and skips that too.
+    /// Runs `work` on the readable rows. If `work` meets damage that was not known, it is run again, and skips that too.
     pub fn with<T>(engine: &dyn Engine, mut work: impl FnMut(&ReadableRows) -> Result<T>) -> Result<T> {
         loop {
             let known = engine.unreadable();
@@ -44,7 +44,7 @@ impl ReadableRows<'_> {
 
     pub fn has_rows(&self, space: Space, range: &Range<RawKey>) -> Result<bool> {
         let mut found = false;
-        self.scan(space, &range.start[..]..&range.end[..], &mut |_, _| {
+        self.scan(space, keys::borrow(range), &mut |_, _| {
             found = true;
             false
         })?;

@@ -13,24 +13,29 @@ use super::batch::{Batch, Space};
 use super::error::Result;
 use super::keys::RawKey;
 
+/// Sorted rows that are ready for [`Engine::ingest`](super::Engine::ingest).
 pub enum Table {
-    /// Too few rows to be worth a file, or those of an engine that has no files.
+    /// The rows as a batch, if they are too few to be worth a file, or if the engine has no files.
     Rows(Arc<Batch>),
+    /// The rows in a file of the engine's own format.
     File(Arc<dyn TableFile>),
 }
 
+/// A finished table file that is not yet part of the engine.
 pub trait TableFile: Send + Sync {
-    /// Covers all of its rows.
+    /// A range that covers all of the file's rows.
     fn keys(&self) -> Range<RawKey>;
 
     /// Adds the rows to the engine whose writer made the file. Only an engine calls this, to keep its writes in order.
     fn ingest(&self) -> Result<()>;
 }
 
+/// Builds one [`Table`] of rows for the graph space.
 pub trait TableWriter: Send {
-    /// Keys must come in ascending order.
+    /// Adds a row. The keys must come in ascending order.
     fn put(&mut self, key: RawKey, value: Bytes) -> Result<()>;
 
+    /// Completes the table, without adding it to the engine.
     fn finish(self: Box<Self>) -> Result<Table>;
 }
 

@@ -27,13 +27,15 @@ impl StoreDamage {
     }
 }
 
-/// Sees a key and its value, and returns whether to go on.
+/// A scan's callback. It is given a key and its value, and returns whether the scan should go on.
 pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> bool;
 
+/// The reads that an engine and its views have in common. They may block on the disk.
 pub trait Read: Send + Sync {
+    /// Returns `None` only if the key is absent. A row that cannot be read is an error.
     fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>>;
 
-    /// An engine may do this for less than the gets would cost one at a time.
+    /// Returns one value for each key. An engine may do this for less than the gets would cost one at a time.
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
         keys.iter().map(|key| self.get(space, key)).collect()
     }
@@ -42,10 +44,11 @@ pub trait Read: Send + Sync {
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
 }
 
-/// Syncing is missing here on purpose: the store asks for it, and carries on while it is done.
+/// An ordered key-value store. It has no method to sync, on purpose: the store asks its owner for a sync, and carries on
+/// while that is done.
 pub trait Engine: Read {
     /// Makes the batch visible at once. A crash may lose the batches since the last sync, but only
-    /// whole ones, and never an earlier one without the later ones.
+    /// whole ones, and if it loses one, it loses all the later ones too.
     fn write(&self, batch: Arc<Batch>) -> Result<()>;
 
     /// Writes the batch only if that needs no waiting, and returns whether it did.
@@ -53,7 +56,7 @@ pub trait Engine: Read {
         self.write(batch.clone()).map(|()| true)
     }
 
-    /// The writer may be used on any thread.
+    /// Starts a [`Table`]. The writer may be used on any thread.
     fn table_writer(&self) -> Box<dyn TableWriter> {
         Box::new(Batch::default())
     }

@@ -1,257 +1,171 @@
-//! What a replica does with what it is sent.
+//! What a replica does with a peer's message. Raft sees a message only after it has passed the checks here.
 
 use liana_model::cluster::LogPosition;
-use liana_model::command::{Command, Refusal};
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind};
-use raft::eraftpb::{Message, MessageType};
-use raft::{Progress, ProgressState, StateRole};
 
-use super::envelope::{self, MAX_COUNTER, raft_id};
-use super::state::{Context, MAX_APPENDS_IN_FLIGHT, Replica};
-use crate::engine::Result;
-use crate::event::ReplyAddress;
+use super::{Context, Replica};
+use crate::raft::MAX_COUNTER;
 
 impl Replica {
-    pub(crate) fn proposal_footprint(&self) -> usize {
-        self.proposals.footprint()
-    }
-
-    /// Takes a command for the next entry, if this replica leads, and in `term` if that is given.
-    pub(crate) fn propose(
-        &mut self,
-        term: Option<u64>,
-        ticket: Option<ReplyAddress>,
-        command: Command,
-    ) -> std::result::Result<(), Refusal> {
-        let office = self.office.as_ref().filter(|office| term.is_none_or(|term| term == office.term));
-        let office = office.ok_or(Refusal::NoPrimary)?;
-        // Only new writes are turned away. The rest finish work that has already begun.
-        if matches!(command, Command::Write(_)) && office.handover.is_some() {
-            return Err(Refusal::NoPrimary);
+    pub(crate) fn receive(&mut self, from: NodeId, message: GroupMessage, context: &mut Context) {
+        // If the sender's history was later than this replica's, the store has already moved the replica to it.
+        if message.history().is_some_and(|history| history != HistoryId::NONE && history < self.history()) {
+            return;
         }
-        if self.members().awaits_voters && command != Command::Barrier {
-            return Err(Refusal::NoPrimary);
-        }
-        if self.proposals.is_full() {
-            return Err(Refusal::Overloaded);
-        }
-        self.proposals.push(office.term, ticket, command);
-        Ok(())
-    }
-
-    pub(crate) fn receive(
-        &mut self,
-        from: NodeId,
-        mut message: GroupMessage,
-        context: &mut Context,
-    ) -> Result<()> {
-        // A heartbeat commits entries without comparing logs. Its sender may remember a log that has been set aside.
-        if let GroupMessage::Raft(RaftMessage { kind: RaftMessageKind::Heartbeat, commit, .. }) = &mut message
-            && self.is_rebuilding()
-        {
-            *commit = 0;
-        }
-        // The store has moved this replica to the sender's history if that was later.
-        let is_obsolete = message.history().is_some_and(|it| it != HistoryId::NONE && it < self.history());
-        // A replica that was deleted and begun again has forgotten the term, and must not follow a leader from before.
-        let least = self.host.topology.placement(self.shard).arrived.term;
+        // A replica that was deleted and created again has forgotten its term, and must not follow a primary from before.
+        let min_term = self.node.topology.placement(self.shard).arrived.term;
+        let now = context.now;
         match message {
-            _ if is_obsolete => {}
-            GroupMessage::Status(status) => self.hear_status(from, status),
+            GroupMessage::Status(status) => self.receive_status(from, status),
             _ if self.inventory.diverged => {}
-            GroupMessage::Raft(message) if message.term < least => {}
-            GroupMessage::Raft(message) if self.is_plausible(&message) => {
-                self.filter(from, message, context.now)
+            GroupMessage::Raft(message) if message.term < min_term => {}
+            GroupMessage::Raft(mut message) => {
+                self.ignore_heartbeat_commit_if_rebuilding(&mut message);
+                if self.is_plausible(&message) {
+                    self.receive_raft_message(from, message, now);
+                } else {
+                    tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message");
+                }
             }
-            GroupMessage::Raft(message) => {
-                tracing::warn!(self.shard, from, ?message.kind, "dropped an impossible message")
+            GroupMessage::Syncing { term, stamp } => self.receive_slow_sync_notice(from, term, stamp),
+            GroupMessage::RequestHandover => self.receive_handover_request(from, now),
+            GroupMessage::Snapshot(chunk) => {
+                if (min_term..MAX_COUNTER).contains(&chunk.term) {
+                    self.receive_chunk(from, chunk, context);
+                }
             }
-            GroupMessage::Syncing { term, stamp } => self.hear_syncing(from, term, stamp),
-            GroupMessage::RequestHandover => self.consider_claim(from, context.now),
-            GroupMessage::Snapshot(chunk) if (least..MAX_COUNTER).contains(&chunk.term) => {
-                self.receive_chunk(from, chunk, context)
-            }
-            GroupMessage::Snapshot(_) => {}
             GroupMessage::Received { transfer, chunks } => {
-                self.chunks_received(from, transfer, chunks, context)
+                self.receive_chunk_acknowledgment(from, transfer, chunks, context)
             }
             GroupMessage::SendSnapshot(order) => {
-                self.hear_snapshot_order(from, order, context.links, context.now)
+                self.receive_snapshot_order(from, order, context.connections, now)
             }
             GroupMessage::SnapshotProgress(order, progress) => {
-                self.hear_snapshot_progress(from, order, progress, context.now)
+                self.receive_snapshot_progress(from, order, progress, now)
             }
         }
-        Ok(())
     }
 
-    /// A log that has an entry of that index and term is the committed one up to there, however old its disk. Raft
-    /// learns of commits from votes in the same way, and also ends a candidacy if they may change the group.
-    pub(crate) fn receive_reminder(&mut self, LogPosition { term, index }: LogPosition) {
-        let may_regroup = self.raft.store().regroupings().next().is_some();
-        let raft = &mut self.raft.raft;
-        // To Raft, an entry that it lacks has term 0, and it would panic at committing one.
-        let is_news = term > 0 && raft.state != StateRole::Leader && raft.raft_log.maybe_commit(index, term);
-        if is_news && may_regroup && raft.state != StateRole::Follower {
-            raft.become_follower(raft.term, raft::INVALID_ID);
-        }
-    }
-
-    /// The peer may have restarted with a shorter log, so a leader must learn afresh what it has.
-    /// Otherwise its next heartbeat would tell the peer to commit entries that it lacks.
-    pub(crate) fn connection_changed(&mut self, peer: NodeId, up: bool, links: &mut Connections) {
+    /// The connection to a peer has come up or gone down. The peer may have restarted with a shorter log, so a primary
+    /// must learn afresh what it has. Otherwise the next heartbeat would tell the peer to commit entries that it lacks.
+    pub(crate) fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections) {
         self.forget_status(peer);
-        self.send_status(|holder| holder == peer, links);
-        if up && self.members().is_voter(peer) {
-            self.meet_voter();
+        self.send_status(|holder| holder == peer, connections);
+        if is_up && self.members().is_voter(peer) {
+            self.voter_became_reachable();
         }
-        let raft = &mut self.raft.raft;
-        raft.msgs.retain(|message| message.to != raft_id(peer));
+        self.raft.drop_messages_to(peer);
         self.withheld.retain(|(to, _)| *to != peer);
         for unsynced in &mut self.unsynced {
             unsynced.messages.retain(|(to, _)| *to != peer);
         }
-        self.office.as_mut().and_then(|office| office.stamps.remove(&peer));
-        if let Some(transfer) = self.transfers.get_mut(&peer) {
+        if let Some(primary) = &mut self.as_primary {
+            primary.peer_timestamps.remove(&peer);
+        }
+        if let Some(transfer) = self.outgoing_snapshots.get_mut(&peer) {
             transfer.rewind();
         }
         self.forget_progress(peer);
     }
 
-    fn forget_progress(&mut self, peer: NodeId) {
-        let raft = &mut self.raft.raft;
-        let next = raft.raft_log.last_index() + 1;
-        if let (Some(office), Some(progress)) = (&mut self.office, raft.mut_prs().get_mut(raft_id(peer))) {
-            *progress = Progress {
-                recent_active: progress.recent_active,
-                ..Progress::new(next, MAX_APPENDS_IN_FLIGHT)
-            };
-            office.recovering_peers.forget(peer);
-            office.snapshot_orders.remove(&peer);
+    /// On a primary, forgets all that the peer has acknowledged.
+    pub(super) fn forget_progress(&mut self, peer: NodeId) {
+        if let Some(primary) = &mut self.as_primary
+            && self.raft.reset_progress(peer)
+        {
+            primary.recovering_peers.forget(peer);
+            primary.snapshots.cancel(peer);
         }
     }
 
-    /// Raft panics on some messages that no correct peer sends.
-    fn is_plausible(&self, message: &RaftMessage) -> bool {
-        let raft = &self.raft.raft;
-        let counters =
-            [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
-        let (stale, last) = (message.term < raft.term, raft.raft_log.last_index());
-        let terms = || message.entries.iter().map(|entry| entry.0);
-        let in_order =
-            || [message.log_term.max(1)].into_iter().chain(terms()).chain([message.term]).is_sorted();
-        message.term > 0
-            && counters.iter().all(|&counter| counter < MAX_COUNTER)
-            && match message.kind {
-                RaftMessageKind::Append => in_order() && (message.log_term > 0 || message.index == 0),
-                RaftMessageKind::Heartbeat => stale || message.commit <= last,
-                RaftMessageKind::AppendResponse => {
-                    message.term != raft.term || !self.is_primary() || message.index <= last
-                }
-                _ => true,
-            }
+    /// Passes a message to Raft, which may change its role.
+    pub(super) fn step(&mut self, from: NodeId, message: RaftMessage) {
+        self.raft.receive(from, message);
+        self.update_role();
     }
 
-    /// Applies the rules of [`super::recovering`] before Raft sees the message.
-    fn filter(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
-        let (term, granted) = (self.raft.raft.term, message.reject.is_none());
+    /// A heartbeat commits entries without comparing logs, because the primary relies on what the peer has acknowledged.
+    /// A rebuilding replica no longer has the log that it acknowledged, and may hold other entries at those indexes.
+    fn ignore_heartbeat_commit_if_rebuilding(&self, message: &mut RaftMessage) {
+        fail::fail_point!("heartbeat-commits-rebuilt-log", |_| ());
+        if message.kind == RaftMessageKind::Heartbeat && self.is_rebuilding() {
+            message.commit = 0;
+        }
+    }
+
+    /// raft-rs panics on some messages that no correct peer sends.
+    fn is_plausible(&self, message: &RaftMessage) -> bool {
+        let counters =
+            [message.term, message.log_term, message.index, message.commit, message.reject.unwrap_or(0)];
+        if message.term == 0 || counters.iter().any(|&counter| counter >= MAX_COUNTER) {
+            return false;
+        }
+        let last_index = self.raft.last_index();
         match message.kind {
-            RaftMessageKind::PreVote | RaftMessageKind::Vote | RaftMessageKind::HandoverVote
-                if !self.is_recent(message.log_term, message.index) =>
-            {
-                return;
+            RaftMessageKind::Append => {
+                let entry_terms = message.entries.iter().map(|&(term, _)| term);
+                let terms = [message.log_term.max(1)].into_iter().chain(entry_terms).chain([message.term]);
+                terms.is_sorted() && (message.log_term > 0 || message.index == 0)
             }
-            RaftMessageKind::PreVoteResponse | RaftMessageKind::VoteResponse => {
-                return self.count_answer(from, message);
+            RaftMessageKind::Heartbeat => message.term < self.raft.term() || message.commit <= last_index,
+            RaftMessageKind::AppendResponse => {
+                message.term != self.raft.term() || !self.is_primary() || message.index <= last_index
             }
-            RaftMessageKind::AppendResponse | RaftMessageKind::HeartbeatResponse if message.term == term => {
-                if self.has_relapsed(from, &message) {
+            _ => true,
+        }
+    }
+
+    /// Applies the rules that Liana adds to Raft. An arm that returns keeps the message from Raft.
+    fn receive_raft_message(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
+        use RaftMessageKind::*;
+
+        let term = self.raft.term();
+        let senders_log_end = LogPosition { term: message.log_term, index: message.index };
+        match message.kind {
+            PreVote | Vote | HandoverVote if !self.includes_last_move(senders_log_end) => return,
+            PreVoteResponse | VoteResponse => return self.receive_vote_response(from, message),
+            AppendResponse | HeartbeatResponse if message.term == term => {
+                if self.has_started_again(from, &message) {
                     self.forget_progress(from);
                 }
-                let Some(office) = self.office.as_mut().filter(|_| self.machine.members().has(from)) else {
+                if self.as_primary.is_none() || !self.members().has(from) {
                     return;
-                };
-                office.hear(from, message.stamp);
-                office.rounds.heard_at.insert(from, now.steady);
-                office.tick_due |= office.recovering_peers.hear(from, &message);
-                if message.recovery_nonce.is_some()
-                    && message.kind == RaftMessageKind::AppendResponse
-                    && granted
-                {
-                    self.send_on_from(from, std::mem::take(&mut message.index));
                 }
+                self.note_member_response(from, &mut message, now);
             }
-            // Raft would grant this to the candidate that it voted for. But that candidate may have led
-            // this very term and forgotten it, so it is refused, and learns the term instead.
-            RaftMessageKind::PreVote if message.term == term => return self.refuse_pre_vote(from),
-            RaftMessageKind::PreVote if message.term > term && self.awaits_winner() => return,
-            RaftMessageKind::PreVote if message.term > term => self.meet_rival(from, &message),
-            RaftMessageKind::TimeoutNow
-                if self.recovering || self.host.stopping || self.would_win_unsynced() =>
-            {
-                return;
-            }
-            RaftMessageKind::Append if message.term >= term => {
+            // Raft would grant this pre-vote to the candidate that it voted for. But that candidate may have been the
+            // primary of this very term and forgotten it, so the candidate is refused, and learns the term instead.
+            PreVote if message.term == term => return self.raft.refuse_pre_vote(from),
+            PreVote if message.term > term && self.has_vote_in_flight() => return,
+            PreVote if message.term > term => self.note_rival_candidate(from, &message),
+            TimeoutNow if self.recovering || self.node.is_stopping || self.would_win_unsynced() => return,
+            Append if message.term >= term => {
                 self.replicated = message.replicated;
-                message.stamp.inspect(|&stamp| self.currency.hear(message.commit, stamp.min(now.steady)));
+                if let Some(timestamp) = message.stamp {
+                    self.freshness.note_commit(message.commit, timestamp.min(now.steady));
+                }
             }
             _ => {}
         }
-        self.step(envelope::unwrap(message, from, self.host.me));
-        self.credit_recovering_peers();
+        self.step(from, message);
+        self.count_recovering_acknowledgments();
     }
 
-    /// Raft is told of only part of a recovering peer's acknowledgment, and would send it the rest a second time.
-    fn send_on_from(&mut self, peer: NodeId, acknowledged: u64) {
-        let progress = self.raft.raft.mut_prs().get_mut(raft_id(peer));
-        if let Some(progress) = progress.filter(|progress| progress.state == ProgressState::Probe) {
-            progress.become_replicate();
-            progress.next_idx = progress.next_idx.max(acknowledged + 1);
+    /// On a primary, takes note of a member's response to an append or a heartbeat, before Raft sees the response.
+    fn note_member_response(&mut self, from: NodeId, response: &mut RaftMessage, now: Now) {
+        let primary = self.as_primary.as_mut().expect("only a primary takes responses");
+        primary.note_response(from, response.stamp);
+        primary.rounds.note_heard(from, now);
+        if primary.recovering_peers.note_response(from, response) {
+            // The peer recovers by applying an entry that carries its nonce.
+            primary.is_entry_due = true;
         }
-    }
-
-    /// A peer that begins to recover while its connection lasts has deleted its replica, and begun another. That one
-    /// has neither the log that the first acknowledged, nor the part of a snapshot that it had yet to acknowledge.
-    fn has_relapsed(&self, peer: NodeId, message: &RaftMessage) -> bool {
-        let is_news =
-            |nonce| self.office.as_ref().is_some_and(|office| office.recovering_peers.is_news(peer, nonce));
-        let had_progress = |peer: &Progress| peer.matched > 0 || peer.state == ProgressState::Snapshot;
-        message.recovery_nonce.is_some_and(is_news)
-            && self.raft.raft.prs().get(raft_id(peer)).is_some_and(had_progress)
-    }
-
-    fn refuse_pre_vote(&mut self, candidate: NodeId) {
-        let raft = &mut self.raft.raft;
-        let (msg_type, to) = (MessageType::MsgRequestPreVoteResponse, raft_id(candidate));
-        raft.msgs.push(Message { msg_type, to, term: raft.term, reject: true, ..Message::default() });
-    }
-
-    /// Tells Raft of as much of the recovering peers' acknowledgments as is safe.
-    pub(super) fn credit_recovering_peers(&mut self) {
-        let Some(office) = self.office.as_ref().filter(|office| !office.recovering_peers.is_empty()) else {
-            return;
-        };
-        let raft = &self.raft.raft;
-        let matched = |node| raft.prs().get(raft_id(node)).map_or(0, |progress| progress.matched);
-        let mut credits = office.recovering_peers.credits(
-            raft.raft_log.committed,
-            (self.members(), &self.must_be_intact()),
-            matched,
-        );
-        credits.retain(|&(peer, index)| index > matched(peer));
-        let (msg_type, term, to) = (MessageType::MsgAppendResponse, raft.term, raft.id);
-        for (peer, index) in credits {
-            self.step(Message { msg_type, from: raft_id(peer), to, term, index, ..Message::default() });
+        let is_acknowledgment = response.kind == RaftMessageKind::AppendResponse && response.reject.is_none();
+        if is_acknowledgment && response.recovery_nonce.is_some() {
+            self.hide_recovering_acknowledgment(from, response);
         }
-    }
-
-    pub(super) fn step(&mut self, message: Message) {
-        if let Err(error) = self.raft.step(message) {
-            tracing::debug!(self.shard, %error, "Raft dropped a message");
-        }
-        self.note_role();
     }
 }

@@ -1,44 +1,44 @@
-//! What an operator's tools ask of a shard. None of it changes an item.
+//! The commands that an operator's tools send to a shard. None of them changes an item.
 
 use bytes::Bytes;
 use liana_model::cluster::Topology;
-use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome};
+use liana_model::command::{AdminCommand, InverseWrite, Outcome};
 use smallvec::SmallVec;
 
-use super::writer::{CommandResult, Writer};
+use super::applier::Applier;
+use super::entry::CommandResult;
 
-pub fn is_pin(command: &Command) -> bool {
-    matches!(command, Command::Write(write) if matches!(write.operation, Operation::AdminCommand { admin_command: AdminCommand::OpenReadView, .. }))
-}
-
-impl Writer<'_> {
-    pub fn reshape(&mut self, shape: Bytes) -> Outcome {
-        match Topology::decode(&shape) {
+impl Applier<'_> {
+    /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two operators
+    /// who change the same config, only one succeeds.
+    pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
+        match Topology::decode(&config) {
             Err(error) => Outcome::Invalid(error.to_string()),
             Ok(next) if next.fingerprint() != self.topology.fingerprint() => {
-                Outcome::Invalid("the shape is another cluster's".into())
+                Outcome::Invalid("the cluster config is another cluster's".into())
             }
-            Ok(next) if next.epoch() != self.progress.shape_epoch + 1 => {
-                Outcome::Conflict(self.progress.shape_epoch)
+            Ok(next) if next.epoch() != self.applied.config_epoch + 1 => {
+                Outcome::Conflict(self.applied.config_epoch)
             }
             Ok(next) => {
-                self.progress.shape_epoch = next.epoch();
-                self.rows.put(self.area.shape(), shape);
+                self.applied.config_epoch = next.epoch();
+                self.rows.put(self.prefix.cluster_config(), config);
                 Outcome::Done(self.receipt(next.epoch(), 0))
             }
         }
     }
 
+    /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.
     pub fn admin_command(&mut self, admin_command: AdminCommand) -> CommandResult {
-        let version = self.progress.watermark.version;
+        let version = self.applied.watermark.version;
         match admin_command {
-            AdminCommand::OpenReadView => self.receipt(self.progress.index, version).into(),
-            AdminCommand::CheckArrived(epoch) if self.members.arrived && self.members.epoch == epoch => {
-                self.receipt(self.progress.index, self.progress.term).into()
+            AdminCommand::OpenReadView => self.receipt(self.applied.index, version).into(),
+            AdminCommand::CheckArrived(epoch) if self.has_arrived(epoch) => {
+                self.receipt(self.applied.index, self.applied.term).into()
             }
             AdminCommand::CheckArrived(_) => self.receipt(0, 0).into(),
             AdminCommand::DrainOutbox(to)
-                if to == self.area.shard || !self.topology.shards().contains(&to) =>
+                if to == self.prefix.shard || !self.topology.shards().contains(&to) =>
             {
                 Outcome::Invalid("there is no such other shard".into()).into()
             }
@@ -48,12 +48,18 @@ impl Writer<'_> {
             AdminCommand::DrainOutbox(to) => {
                 let empty =
                     InverseWrite { assignments: SmallVec::new(), version_request: None, first_number: None };
-                self.issue(to, empty, self.receipt(0, version))
+                self.add_to_outbox(to, empty, self.receipt(0, version))
             }
             AdminCommand::ReserveIds(id) => {
-                self.progress.last_id = self.progress.last_id.max(id);
-                self.receipt(self.progress.last_id, version).into()
+                self.applied.last_id = self.applied.last_id.max(id);
+                self.receipt(self.applied.last_id, version).into()
             }
         }
+    }
+
+    /// Whether the group has reached the target of the cluster config with this epoch.
+    fn has_arrived(&self, epoch: u64) -> bool {
+        fail::fail_point!("arrival-reported-early", |_| epoch > 0);
+        self.members.arrived && self.members.epoch == epoch
     }
 }

@@ -9,15 +9,15 @@ use liana_model::cluster::Topology;
 use liana_model::slot::{BLOCK, ids_in_block};
 use liana_model::{Id, Key, ShardId};
 
-use super::writer::Writer;
+use super::applier::Applier;
 use crate::engine::Result;
 
-/// Far above the ids that people count up to, and still exact as a JavaScript number.
+/// Generated ids start here: far above the ids that people count up to, and still exact as a JavaScript number.
 const FIRST_ID: Id = 1 << 50;
-/// Keeps a few objects from using up the ids that JavaScript can hold.
+/// This limit keeps a few objects from using up the ids that JavaScript can hold.
 const LONGEST_JUMP: Id = 1 << 32;
 
-/// The shard's next ids. They are found a block at a time, and the prefetch and the write share the work.
+/// The shard's next ids. They are computed a block at a time, and the prefetch and the write share the result.
 pub struct UpcomingIds {
     shard: ShardId,
     ids: VecDeque<Id>,
@@ -35,29 +35,30 @@ impl UpcomingIds {
         let last = last.max(FIRST_ID);
         self.ids.drain(..self.ids.partition_point(|&id| id <= last));
         self.next_block = self.next_block.max(last / BLOCK);
-        (0..).map(move |place| {
-            while place == self.ids.len() {
+        (0..).map(move |offset| {
+            while offset == self.ids.len() {
                 let slots = topology.slots_of(self.shard);
                 assert!(!slots.is_empty(), "the catalog's shard makes no objects");
                 self.ids.extend(ids_in_block(self.next_block, slots).into_iter().filter(|&id| id > last));
                 self.next_block += 1;
             }
-            self.ids[place]
+            self.ids[offset]
         })
     }
 }
 
-impl Writer<'_> {
+impl Applier<'_> {
     pub fn allocate_id(&mut self) -> Result<Id> {
         let mut jump = self.topology.shards().len() as Id;
         loop {
-            let id = self.ids.upcoming(self.progress.last_id, self.topology).next().expect("it is endless");
-            self.progress.last_id = id;
-            if self.rows.get(self.area.item(Key::object(id)))?.is_none() {
+            let id =
+                self.ids.upcoming(self.applied.last_id, self.topology).next().expect("the ids never end");
+            self.applied.last_id = id;
+            if self.rows.get(self.prefix.item(Key::object(id)))?.is_none() {
                 return Ok(id);
             }
             // The version follows the clock, so no set of objects can be laid out to meet every jump.
-            self.progress.last_id += jump + self.progress.watermark.version % jump;
+            self.applied.last_id += jump + self.applied.watermark.version % jump;
             jump = (2 * jump).min(LONGEST_JUMP);
         }
     }

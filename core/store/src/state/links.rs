@@ -1,5 +1,7 @@
-//! Writes to links. Each becomes a few assignments: those on this shard are made at once, and the rest
-//! are saved, in the same batch, as an inverse write to the shard of the other end.
+//! Writes to links.
+//!
+//! Each write becomes a few *assignments*, each of which sets or removes one link in one list. The assignments for this
+//! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse write.
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
@@ -7,89 +9,108 @@ use liana_model::command::{
     Digest, InverseWrite, LinkAssignment, LinkEdit, Operation, Receipt, VersionRequest,
 };
 use liana_model::{Id, Key, ShardId};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
-use super::writer::{CommandResult, Writer};
+use super::applier::Applier;
+use super::entry::CommandResult;
 use crate::engine::Result;
 
-type Edge = (Id, LinkType, Id);
+/// A link's id1, type and id2.
+type LinkId = (Id, LinkType, Id);
+/// A change of type makes the most assignments: it removes a link and its inverse, and adds another pair.
 type Assignments = SmallVec<[LinkAssignment; 4]>;
 
-/// Sets the link in its own list and, if that is a different link, in the inverse list.
-pub fn both_ways((id1, kind, id2): Edge, value: Option<(u64, Bytes)>) -> Assignments {
-    let forward = LinkAssignment { list: Key::list(id1, kind.id), id2, value: value.clone() };
-    let backward =
-        kind.inverse.map(|inverse| LinkAssignment { list: Key::list(id2, inverse), id2: id1, value });
-    let backward = backward.filter(|backward| backward.list != forward.list);
-    std::iter::once(forward).chain(backward).collect()
+/// Assigns `value` to the link and to its inverse, if it has one. A symmetric link from an id to itself is its own inverse.
+pub fn both_directions((id1, kind, id2): LinkId, value: Option<(u64, Bytes)>) -> Assignments {
+    let list = Key::list(id1, kind.id);
+    let mut assignments: Assignments = smallvec![LinkAssignment { list, id2, value: value.clone() }];
+    if let Some(inverse) = kind.inverse
+        && Key::list(id2, inverse) != list
+    {
+        assignments.push(LinkAssignment { list: Key::list(id2, inverse), id2: id1, value });
+    }
+    assignments
 }
 
-impl Writer<'_> {
+impl Applier<'_> {
+    /// `inverse_shard` is the shard of the link's other list, if that is not this shard. The list that the client named
+    /// may be either of the two.
     pub fn edit_link(
         &mut self,
-        edge: Edge,
+        link: LinkId,
         edit: LinkEdit,
-        far: Option<ShardId>,
+        inverse_shard: Option<ShardId>,
         once: Option<Digest>,
     ) -> Result<CommandResult> {
-        let named = Key::list(edge.0, edge.1.id);
-        let adding = matches!(edit, LinkEdit::Add { .. });
-        let (near, distant): (Assignments, Assignments) =
-            self.plan(edge, edit)?.into_iter().partition(|assignment| self.is_local(assignment.list.id));
+        let (id1, kind, _) = link;
+        let named_list = Key::list(id1, kind.id);
+        let is_add = matches!(edit, LinkEdit::Add { .. });
+        let (local, mut remote): (Assignments, Assignments) = self
+            .assignments_for(link, edit)?
+            .into_iter()
+            .partition(|assignment| self.is_local(assignment.list.id));
 
-        // Both sides agree, so the one that is here speaks for both.
-        let (version, mut found) = (self.next_version(), false);
-        for assignment in near {
-            *self.effort += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
-            found |= self.assign(assignment, version)?;
+        // A link and its inverse always exist together, so the list on this shard can answer for both.
+        let write_version = self.next_version();
+        let mut existed = false;
+        for assignment in local {
+            *self.cost += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
+            existed |= self.assign(assignment, write_version)?;
         }
-        let changed = adding || found;
-        // After a recovery from a damaged copy, a delete may find the link in its inverse list alone.
-        let version = if adding || !self.is_local(named.id) { version } else { self.list_version(named)? };
-        let receipt = self.receipt((found != adding).into(), version);
+        // A delete may have left the named list unchanged, so it reads the version. That can happen even if the link
+        // existed: after a recovery from a damaged copy, the link may be in its inverse list alone.
+        let version =
+            if is_add || !self.is_local(id1) { write_version } else { self.list_version(named_list)? };
+        // An add replies 1 if the link is new. The other edits reply 1 if it was there.
+        let reply = if is_add { !existed } else { existed };
+        let receipt = self.receipt(reply.into(), version);
 
-        let Some(far) = far else { return Ok(receipt.into()) };
-        let assignments = distant.into_iter().filter(|_| changed).collect();
-        let report = (!self.is_local(named.id)).then_some(VersionRequest::Version { list: named, once });
-        Ok(self.issue(
-            far,
-            InverseWrite { assignments, version_request: report, first_number: None },
-            receipt,
-        ))
+        let Some(inverse_shard) = inverse_shard else { return Ok(receipt.into()) };
+        if !is_add && !existed {
+            // The reply still waits for an empty inverse write, since an earlier write to the link may be in the outbox.
+            remote.clear();
+        }
+        let version_request =
+            if self.is_local(id1) { None } else { Some(VersionRequest::Version { list: named_list, once }) };
+        let inverse =
+            InverseWrite { assignments: remote.into_iter().collect(), version_request, first_number: None };
+        Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
-    /// Answers a write that was made before. The first attempt's inverse write may not have arrived yet, so this
-    /// one queues an empty one behind it.
-    pub fn replay(
+    /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet, so
+    /// the retry queues an empty inverse write behind it, and waits for that.
+    pub fn answer_retry(
         &mut self,
         receipt: Receipt,
         operation: &Operation,
-        far: Option<ShardId>,
+        inverse_shard: Option<ShardId>,
         digest: Digest,
     ) -> CommandResult {
-        let (Some(far), Operation::Link { id1, .. }) = (far, operation) else { return receipt.into() };
-        let report = (!self.is_local(*id1)).then_some(VersionRequest::Replay(digest));
-        self.issue(
-            far,
-            InverseWrite { assignments: SmallVec::new(), version_request: report, first_number: None },
-            receipt,
-        )
+        let (Some(inverse_shard), Operation::Link { id1, .. }) = (inverse_shard, operation) else {
+            return receipt.into();
+        };
+        let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Replay(digest)) };
+        let empty = InverseWrite { assignments: SmallVec::new(), version_request, first_number: None };
+        self.add_to_outbox(inverse_shard, empty, receipt)
     }
 
-    fn plan(&self, edge: Edge, edit: LinkEdit) -> Result<Assignments> {
-        Ok(match edit {
+    fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {
+        match edit {
             LinkEdit::Add { time, data } => {
-                both_ways(edge, Some((time.unwrap_or(self.progress.watermark.wall_us / 1000), data)))
+                let now_ms = self.applied.watermark.wall_us / 1000;
+                Ok(both_directions(link, Some((time.unwrap_or(now_ms), data))))
             }
-            LinkEdit::Delete => both_ways(edge, None),
-            LinkEdit::Retype(new) => {
-                let mut plan = both_ways(edge, None);
-                let here = plan.iter().find(|assignment| self.is_local(assignment.list.id));
-                if let Some(value) = here.map_or(Ok(None), |here| self.find_link(here.list, here.id2))? {
-                    plan.extend(both_ways((edge.0, new, edge.2), Some(value)));
+            LinkEdit::Delete => Ok(both_directions(link, None)),
+            LinkEdit::Retype(new_kind) => {
+                let (id1, _, id2) = link;
+                let mut assignments = both_directions(link, None);
+                if let Some(local) = assignments.iter().find(|assignment| self.is_local(assignment.list.id))
+                    && let Some(value) = self.find_link(local.list, local.id2)?
+                {
+                    assignments.extend(both_directions((id1, new_kind, id2), Some(value)));
                 }
-                plan
+                Ok(assignments)
             }
-        })
+        }
     }
 }

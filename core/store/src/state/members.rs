@@ -4,27 +4,32 @@ use liana_model::NodeId;
 use liana_model::cluster::Group;
 use serde::{Deserialize, Serialize};
 
+/// The members of a shard's Raft group, as its log has set them. They lag behind the cluster config while the shard moves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
-    /// That of the shape which the proposer had. A leader with an older shape leaves the group alone.
+    /// The epoch of the cluster config that the proposer had. A primary with an older config leaves the group alone.
     pub epoch: u64,
-    /// The group was all that this shape wanted of it.
+    /// The group has reached the target that this cluster config names for it.
     pub arrived: bool,
     /// An operator has started a new history on one voter, and the others have yet to rejoin. Until they do, a
-    /// write would be on one disk alone, so the group takes none.
+    /// write would be on one disk alone, so the group accepts none.
     pub awaits_voters: bool,
+    /// The replicas that count towards a majority. During joint consensus these are the new voters.
     pub voters: Vec<NodeId>,
-    /// While the voters are being changed, the former ones. Every decision then takes a majority of each set.
+    /// The former voters, during joint consensus. Every decision then takes a majority of each of the two sets.
     pub outgoing: Vec<NodeId>,
+    /// The replicas that receive the log, and have no vote.
     pub learners: Vec<NodeId>,
 }
 
 impl Members {
+    /// The members of a group whose log has never changed them.
     pub fn first(group: &Group) -> Members {
         Members { voters: group.voters.clone(), learners: group.learners.clone(), ..Members::default() }
     }
 
-    pub fn sole_survivor(voter: NodeId, epoch: u64) -> Members {
+    /// The members with which an operator starts a new history.
+    pub fn sole_voter(voter: NodeId, epoch: u64) -> Members {
         Members { epoch, awaits_voters: true, voters: vec![voter], ..Members::default() }
     }
 
@@ -33,25 +38,29 @@ impl Members {
         self.outgoing.iter().copied().filter(|node| !self.voters.contains(node))
     }
 
-    /// Everyone who has a vote.
+    /// Every node that has a vote, in either set of joint consensus. Each comes once.
     pub fn all_voters(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().copied().chain(self.retiring())
     }
 
+    /// The voters and then the learners.
     pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.all_voters().chain(self.learners.iter().copied())
     }
 
+    /// Whether the node is a voter or a learner.
     pub fn has(&self, node: NodeId) -> bool {
         self.all().any(|member| member == node)
     }
 
+    /// Whether the node has a vote, in either set of joint consensus.
     pub fn is_voter(&self, node: NodeId) -> bool {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
+    /// Whether the nodes that `agrees` accepts are a majority of the voters, and during joint consensus of both sets.
     pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
-        let carries = |set: &[NodeId]| 2 * set.iter().filter(|&&node| agrees(node)).count() > set.len();
-        carries(&self.voters) && (self.outgoing.is_empty() || carries(&self.outgoing))
+        let has_majority = |set: &[NodeId]| 2 * set.iter().filter(|&&node| agrees(node)).count() > set.len();
+        has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
     }
 }

@@ -9,77 +9,98 @@ use liana_model::command::InverseWrite;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{Id, NodeId, Version};
 
-use super::{Machine, Members, OutboxBacklog};
-use crate::engine::{Draft, Result, Space};
+use super::{Members, OutboxBacklog, StateMachine};
+use crate::engine::{Result, Space, WriteBatch};
 
-/// An import may have pushed the ids above the clock. They then keep that lead, and gain this much more. The lead is
-/// added to the new version, because two recoveries from one copy must not hand out the same ids.
+/// An import may have pushed the ids above the clock. They then stay as far ahead of the new version, and this much more.
+/// They are counted from the new version because two recoveries from one copy must not hand out the same ids.
 const IDS_SKIPPED: Id = 1 << 40;
 
+/// What an operator's recovery has chosen for the new history.
 pub struct NewHistory {
     pub history: HistoryId,
+    /// It is above every term of the old history.
     pub term: u64,
-    /// Above every version of the old history.
+    /// It is above every version of the old history.
     pub version: Version,
+    /// The only voter, until the others have rejoined.
     pub voter: NodeId,
 }
 
-impl Machine {
+impl StateMachine {
     /// Whether the shard has had another history before this one.
-    pub fn has_been_recovered(&self) -> bool {
-        self.progress.outbox_start > 0
+    pub fn has_had_earlier_history(&self) -> bool {
+        self.applied.outbox_start > 0
     }
 
-    pub fn begin_history(&mut self, new: NewHistory, topology: &Topology, draft: &mut Draft) -> Result<()> {
-        let progress = &mut self.progress;
-        (progress.history, progress.index, progress.term) = (new.history, progress.index + 1, new.term);
-        let old_version = progress.watermark.version;
-        progress.watermark.version = new.version.max(old_version.saturating_add(1));
-        let lead =
-            if progress.last_id > old_version { progress.last_id - old_version + IDS_SKIPPED } else { 0 };
-        progress.last_id = progress.watermark.version + lead;
-        progress.outbox_start = progress.watermark.version;
-        self.renumber_outboxes(draft)?;
-        if self.area.shard == topology.catalog_shard() {
-            self.keep_latest_shape(topology, draft)?;
+    /// Moves the counters past the old history's, and saves the state as if an entry of the new term had been applied.
+    pub fn begin_history(
+        &mut self,
+        new: NewHistory,
+        topology: &Topology,
+        batch: &mut WriteBatch,
+    ) -> Result<()> {
+        let applied = &mut self.applied;
+        applied.history = new.history;
+        applied.index += 1;
+        applied.term = new.term;
+        let old_version = applied.watermark.version;
+        applied.watermark.version = new.version.max(old_version.saturating_add(1));
+        let ids_ahead =
+            if applied.last_id > old_version { applied.last_id - old_version + IDS_SKIPPED } else { 0 };
+        applied.last_id = applied.watermark.version + ids_ahead;
+        applied.outbox_start = outbox_start(applied.watermark.version);
+        self.renumber_outboxes(batch)?;
+        if self.prefix.shard == topology.catalog_shard() {
+            self.keep_latest_config(topology, batch)?;
         }
         self.failover_log = FailoverLog::default();
-        self.members = Members::sole_survivor(new.voter, topology.epoch());
-        draft.save(Space::Graph, self.area.failover_log(), &self.failover_log);
-        draft.save(Space::Graph, self.area.members(), &self.members);
-        draft.save(Space::Graph, self.area.progress(), &self.progress);
+        self.members = Members::sole_voter(new.voter, topology.epoch());
+        batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
+        batch.save(Space::Graph, self.prefix.members(), &self.members);
+        batch.save(Space::Graph, self.prefix.applied_state(), &self.applied);
         Ok(())
     }
 
-    /// Another shard would take a reused sequence number for a duplicate, and drop the inverse write. Each
-    /// waiting write also keeps its first number, so that the other shard can still tell a real duplicate.
-    fn renumber_outboxes(&mut self, draft: &mut Draft) -> Result<()> {
-        let (area, start) = (self.area, self.progress.outbox_start);
-        self.progress.last_sequence = start;
+    /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting write
+    /// also keeps its first number, so that the destination can still recognize a real duplicate.
+    fn renumber_outboxes(&mut self, batch: &mut WriteBatch) -> Result<()> {
+        let prefix = self.prefix;
+        let start = self.applied.outbox_start;
+        self.applied.last_sequence = start;
         for (to, backlog) in std::mem::take(&mut self.backlogs) {
             let mut issued = start;
             for number in backlog.settled + 1..=backlog.issued {
-                if let Some(mut inverse_write) = draft.load::<InverseWrite>(area.inverse_write(to, number))? {
+                if let Some(mut inverse_write) =
+                    batch.load::<InverseWrite>(prefix.inverse_write(to, number))?
+                {
                     inverse_write.first_number.get_or_insert(number);
                     issued += 1;
-                    draft.delete(Space::Graph, area.inverse_write(to, number));
-                    draft.save(Space::Graph, area.inverse_write(to, issued), &inverse_write);
+                    batch.delete(Space::Graph, prefix.inverse_write(to, number));
+                    batch.save(Space::Graph, prefix.inverse_write(to, issued), &inverse_write);
                 }
             }
             if issued > start {
                 self.backlogs.insert(to, OutboxBacklog { settled: start, issued });
-                self.progress.last_sequence = self.progress.last_sequence.max(issued);
+                self.applied.last_sequence = self.applied.last_sequence.max(issued);
             }
         }
         Ok(())
     }
 
-    /// The nodes keep the shape that they have adopted, so a catalog that has gone back must return to it.
-    fn keep_latest_shape(&mut self, topology: &Topology, draft: &mut Draft) -> Result<()> {
-        if self.progress.shape_epoch <= topology.epoch() || draft.get(self.area.shape())?.is_none() {
-            self.progress.shape_epoch = topology.epoch();
-            draft.put(Space::Graph, self.area.shape(), topology.encode());
+    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must return to it.
+    fn keep_latest_config(&mut self, topology: &Topology, batch: &mut WriteBatch) -> Result<()> {
+        if self.applied.config_epoch <= topology.epoch() || batch.get(self.prefix.cluster_config())?.is_none()
+        {
+            self.applied.config_epoch = topology.epoch();
+            batch.put(Space::Graph, self.prefix.cluster_config(), topology.encode());
         }
         Ok(())
     }
+}
+
+/// The number after which a new history's inverse writes are numbered.
+fn outbox_start(first_version: Version) -> u64 {
+    fail::fail_point!("history-reuses-outbox-numbers", |_| 1);
+    first_version
 }

@@ -1,5 +1,7 @@
-//! Writes to objects. A deleted object leaves no trace: versions rise across the whole shard, so the
-//! next write to it needs no memory of the last.
+//! Writes to objects, and to the catalog of link types, which is stored as an object.
+//!
+//! A deleted object leaves no tombstone. Versions rise across the whole shard, so the next write to the same id needs no
+//! memory of the last.
 
 use bytes::Bytes;
 use liana_model::catalog::Catalog;
@@ -8,20 +10,20 @@ use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, Version, json};
 
-use super::MAX_EFFORT;
-use super::writer::Writer;
+use super::MAX_COST;
+use super::applier::Applier;
 use crate::engine::Result;
 
 /// A merge takes about as long as reading its object this many times.
 const READS_PER_REWRITE: usize = 8;
-/// A command that costs no more than this is never refused for what others cost.
-const LITTLE_EFFORT: usize = 1 << 10;
-/// One that costs no more than this is refused only at many times the usual limit. A refusal makes a write fail if a later
-/// one overtakes it, and long pipelines of merges into objects of this size are common.
-const MODEST_EFFORT: usize = 16 << 10;
-const MODEST_LIMIT: usize = 16 * MAX_EFFORT;
+/// A command that costs no more than this is never refused because of what the entry's other commands have cost.
+const SMALL_COST: usize = 1 << 10;
+/// A command that costs no more than this is refused only when its entry has cost [`MAX_MEDIUM_COST`]. A refusal makes a
+/// write fail if a later write overtakes it, and long pipelines of merges into objects of this size are common.
+const MEDIUM_COST: usize = 16 << 10;
+const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 
-impl Writer<'_> {
+impl Applier<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
         let id = self.allocate_id()?;
         let version = self.set_object(Key::object(id), Some((kind.as_bytes(), data)));
@@ -30,16 +32,16 @@ impl Writer<'_> {
 
     pub fn edit_object(&mut self, id: Id, if_version: Option<Version>, edit: ObjectEdit) -> Result<Outcome> {
         let key = Key::object(id);
-        let state = self.rows.get(self.area.item(key))?.unwrap_or_default();
-        let rewritten =
+        let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
+        let cost =
             if matches!(edit, ObjectEdit::Merge(_)) { state.len() } else { state.len() / READS_PER_REWRITE };
-        if !self.spend_effort(rewritten) {
+        if !self.charge(cost) {
             return Ok(Outcome::Refused(Refusal::Costly));
         }
         let old = Object::decode(&state);
-        let present = old.map_or(0, |object| object.version);
-        if if_version.is_some_and(|expected| expected != present) {
-            return Ok(Outcome::Conflict(present));
+        let current_version = old.map_or(0, |object| object.version);
+        if if_version.is_some_and(|expected| expected != current_version) {
+            return Ok(Outcome::Conflict(current_version));
         }
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
@@ -62,9 +64,10 @@ impl Writer<'_> {
         Ok(Outcome::Done(self.receipt(result.into(), version)))
     }
 
+    /// Adds a link type to the catalog. Defining the same type again changes nothing.
     pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
-        let state = self.rows.get(self.area.item(Key::CATALOG))?.unwrap_or_default();
-        if !self.spend_effort(state.len() / READS_PER_REWRITE) {
+        let state = self.rows.get(self.prefix.item(Key::CATALOG))?.unwrap_or_default();
+        if !self.charge(state.len() / READS_PER_REWRITE) {
             return Ok(Outcome::Refused(Refusal::Costly));
         }
         let mut catalog = Catalog::decode(&state);
@@ -76,24 +79,24 @@ impl Writer<'_> {
         Ok(Outcome::Done(self.receipt(0, 0)))
     }
 
-    /// Returns false if the command must be left for a later entry.
-    fn spend_effort(&mut self, bytes: usize) -> bool {
-        let limit = if bytes <= MODEST_EFFORT { MODEST_LIMIT } else { MAX_EFFORT };
-        let is_allowed = *self.effort <= limit || bytes <= LITTLE_EFFORT;
+    /// Adds a command's cost to its entry's. Returns false, and adds nothing, if the command must be left for a later entry.
+    fn charge(&mut self, bytes: usize) -> bool {
+        let limit = if bytes <= MEDIUM_COST { MAX_MEDIUM_COST } else { MAX_COST };
+        let is_allowed = *self.cost <= limit || bytes <= SMALL_COST;
         if is_allowed {
-            *self.effort += bytes;
+            *self.cost += bytes;
         }
         is_allowed
     }
 
-    /// `value` is a type and data, or `None` to delete.
+    /// Writes an object and returns its new version. `value` is the type and the data, or `None` to delete the object.
     fn set_object(&mut self, key: Key, value: Option<(&[u8], &[u8])>) -> Version {
         let version = self.next_version();
         let state =
             value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
         match value {
-            Some(_) => self.rows.put(self.area.item(key), state.clone()),
-            None => self.rows.delete(self.area.item(key)),
+            Some(_) => self.rows.put(self.prefix.item(key), state.clone()),
+            None => self.rows.delete(self.prefix.item(key)),
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
         version

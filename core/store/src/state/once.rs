@@ -1,47 +1,58 @@
-//! The memory of `ONCE` keys.
+//! Remembers `ONCE` keys, which are idempotency keys, so that a retried write is not applied twice.
 //!
-//! Keys are filed by *era* of the shard's age, which no jump of a clock can hasten. A key lasts to the
-//! end of the era after its own, and then a whole era is dropped at once.
+//! The keys are filed by *period* of the shard's age. The age is a sum of monotonic times, so no jump of a wall clock can
+//! make a key expire early. A key lasts to the end of the period after its own, and then one range deletion drops its
+//! whole period.
 
 use liana_model::command::Digest;
 use liana_model::{Millis, Version};
+use serde::{Deserialize, Serialize};
 
-use super::writer::Writer;
+use super::applier::Applier;
 use crate::engine::Result;
+use crate::timeouts::ONCE_KEY_PERIOD;
 
-/// The five minutes in which a retry may be sent, the minute that it may take to expire, and slack.
-const ERA: Millis = 7 * 60_000;
-
-/// The newest comes first.
-pub fn eras_remembered(age: Millis) -> impl Iterator<Item = u64> {
-    ((age / ERA).saturating_sub(1)..=age / ERA).rev()
+/// The reply to the first attempt of a write, which every retry gets too.
+#[derive(Serialize, Deserialize)]
+pub struct FirstAttempt {
+    pub result: u64,
+    pub version: Version,
 }
 
-impl Writer<'_> {
-    /// The first attempt's result and version, if there was one.
-    pub fn recall(&self, once: Option<Digest>) -> Result<Option<(Digest, (u64, Version))>> {
-        let Some(digest) = once else { return Ok(None) };
-        for era in eras_remembered(self.progress.watermark.age) {
-            if let Some(first) = self.rows.load(self.area.once(era, &digest))? {
-                return Ok(Some((digest, first)));
+fn period_of(age: Millis) -> u64 {
+    fail::fail_point!("once-key-expires-early", |_| age / 60_000);
+    age / ONCE_KEY_PERIOD
+}
+
+/// The periods whose keys a shard of this age still has, newest first.
+pub fn periods_remembered(age: Millis) -> impl Iterator<Item = u64> {
+    let period = period_of(age);
+    (period.saturating_sub(1)..=period).rev()
+}
+
+impl Applier<'_> {
+    pub fn find_once_key(&self, digest: Digest) -> Result<Option<FirstAttempt>> {
+        for period in periods_remembered(self.applied.watermark.age) {
+            if let Some(first) = self.rows.load(self.prefix.once(period, &digest))? {
+                return Ok(Some(first));
             }
         }
         Ok(None)
     }
 
-    pub fn remember(&mut self, once: Option<Digest>, result: u64, version: Version) {
+    /// Does nothing for a write that has no key.
+    pub fn save_once_key(&mut self, once: Option<Digest>, result: u64, version: Version) {
         if let Some(digest) = once {
-            self.rows.save(self.area.once(self.era(), &digest), &(result, version));
+            let period = period_of(self.applied.watermark.age);
+            self.rows.save(self.prefix.once(period, &digest), &FirstAttempt { result, version });
         }
     }
 
-    pub fn forget_old_keys(&mut self, age_before: Millis) {
-        if self.era() > (age_before / ERA).max(1) {
-            self.rows.clear(self.area.once_before(self.era() - 1));
+    /// If a new period has begun since the shard had the age `age_before`, deletes the keys that are no longer needed.
+    pub fn expire_once_keys(&mut self, age_before: Millis) {
+        let period = period_of(self.applied.watermark.age);
+        if period > period_of(age_before).max(1) {
+            self.rows.clear(self.prefix.once_before(period - 1));
         }
-    }
-
-    fn era(&self) -> u64 {
-        self.progress.watermark.age / ERA
     }
 }

@@ -1,14 +1,35 @@
-//! The transactional outbox, which carries the inverse half of a link to the shard of its other end.
+//! The transactional outbox, which carries the inverse of a link to the shard of the link's other end.
 //!
-//! The entry that writes a link also saves an *inverse write* in the shard's outbox, with a sequence number. The
-//! primary delivers it, perhaps more than once. The destination keeps a *cursor* for each source, so it applies the
-//! inverse writes in order, each once. A later entry at the source then *settles* them, which deletes them.
+//! # A write with an inverse
 //!
-//! Thousands of shards make millions of pairs, so a pair with nothing on its way costs no memory and no work:
+//! "Alice follows Bob" changes two lists: Alice's `follows` and Bob's `followed_by`. They usually lie on two shards, with
+//! two Raft logs. Liana uses no two-phase commit. Instead, one of the two shards is the *source* for that pair of ids,
+//! whichever direction a client writes, so all writes to the link have one order. The other shard is the *destination*.
 //!
-//! - A source knows only its [`OutboxBacklog`] for each destination that has one, and finds those at a start by scanning
-//!   the outbox. A new backlog is numbered from above every number that the shard has used. So numbers rise, and are
-//!   consecutive within a backlog. Each delivery says which number is the last confirmed, and the cursor jumps there.
+//! ```text
+//!   source shard                                     destination shard
+//!   1. entry: write its own list, and save the
+//!      inverse write as row N of the outbox
+//!   2. the primary delivers row N  --------------->  3. entry: if N is the next after the cursor,
+//!                                                       write the other list, and set the cursor to N
+//!   4. the primary replies to the client  <--------     "applied through N"
+//!   5. a later entry trims the outbox through N
+//! ```
+//!
+//! Step 1 is atomic, so a committed write always has its inverse write on disk, and step 3 cannot refuse it. If the source's
+//! primary fails, the next primary finds the row and delivers it again. The destination keeps a *cursor* for each source,
+//! so it applies the inverse writes in order, and each exactly once. The client is answered only after step 3, so an
+//! acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the other two.
+//!
+//! # Sequence numbers
+//!
+//! Thousands of shards make millions of pairs, so a pair with nothing on its way must cost no memory and no work:
+//!
+//! - A source keeps only an [`OutboxBacklog`] for each destination that has rows, and finds those at a start by scanning
+//!   the outbox. It forgets a backlog that is empty, and so it also forgets the last number that it used for that
+//!   destination. A new backlog is therefore numbered from above every number that the shard has used for any destination.
+//! - So numbers rise, and are consecutive within a backlog, but jump between backlogs. Each delivery says which number is
+//!   the last confirmed, and the cursor jumps there.
 //! - A cursor is a row like any other, and is prefetched when a delivery needs it.
 
 use std::collections::BTreeMap;
@@ -17,22 +38,27 @@ use liana_model::command::{InverseWrite, Outcome, Receipt, VersionRequest};
 use liana_model::{ShardId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::Machine;
-use super::writer::{CommandResult, PendingInverse, Writer};
+use super::StateMachine;
+use super::applier::Applier;
+use super::entry::{CommandResult, PendingInverse};
 use crate::engine::{CopyPrefix, Read, Result, Space, keys};
 
-/// The inverse writes to one shard that are not settled have the numbers `settled + 1..=issued`.
+/// The rows that a source's outbox holds for one destination. They have the numbers `settled + 1..=issued`.
 #[derive(Clone, Copy, Debug)]
 pub struct OutboxBacklog {
+    /// The inverse writes up to this number have been applied at the destination, and trimmed from the outbox.
     pub settled: u64,
+    /// The number of the newest inverse write.
     pub issued: u64,
 }
 
-/// How far a shard has applied the inverse writes of one source.
+/// How far a destination has applied the inverse writes of one source.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct OutboxCursor {
+    /// Every inverse write up to this number has been applied.
     pub received: u64,
-    /// What `received` was when the source's numbers last jumped.
+    /// What `received` was when the source's numbers last jumped. A source that has started a new history renumbers its
+    /// outbox, and this tells which of those inverse writes had already arrived under their first numbers.
     pub received_before_jump: u64,
 }
 
@@ -41,103 +67,122 @@ impl OutboxBacklog {
         OutboxBacklog { settled: sequence, issued: sequence }
     }
 
+    /// How many inverse writes the outbox holds for the destination.
     pub fn count(&self) -> u64 {
         self.issued - self.settled
     }
 }
 
-pub fn read_backlogs(engine: &dyn Read, area: CopyPrefix) -> Result<BTreeMap<ShardId, OutboxBacklog>> {
-    let (range, mut backlogs) = (area.outbox(), BTreeMap::new());
-    engine.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |key, _| {
-        let (to, sequence) = keys::place_in_outbox(key);
+/// Finds the backlogs by scanning the outbox, which is normally almost empty.
+pub fn read_backlogs(engine: &dyn Read, prefix: CopyPrefix) -> Result<BTreeMap<ShardId, OutboxBacklog>> {
+    let range = prefix.outbox();
+    let mut backlogs = BTreeMap::new();
+    engine.scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
+        let (to, sequence) = keys::parse_outbox_key(key);
         backlogs.entry(to).or_insert(OutboxBacklog::empty_at(sequence.saturating_sub(1))).issued = sequence;
         true
     })?;
     Ok(backlogs)
 }
 
-impl Machine {
+impl StateMachine {
     /// The backlogs that are not empty, by destination.
     pub fn outbox_backlogs(&self) -> &BTreeMap<ShardId, OutboxBacklog> {
         &self.backlogs
     }
 
     pub fn outbox_backlog(&self, to: ShardId) -> OutboxBacklog {
-        self.backlogs.get(&to).copied().unwrap_or(OutboxBacklog::empty_at(self.progress.last_sequence))
+        self.backlogs.get(&to).copied().unwrap_or(OutboxBacklog::empty_at(self.applied.last_sequence))
     }
 
     pub fn last_sequence(&self) -> u64 {
-        self.progress.last_sequence
+        self.applied.last_sequence
     }
 }
 
-impl Writer<'_> {
-    pub fn issue(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
-        let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.progress.last_sequence));
+impl Applier<'_> {
+    /// Saves an inverse write for the shard `to`. The client's `receipt` waits until that shard has applied it.
+    pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
+        let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
         backlog.issued = backlog.issued.saturating_add(1);
         let sequence = backlog.issued;
-        self.progress.last_sequence = self.progress.last_sequence.max(sequence);
-        self.rows.save(self.area.inverse_write(to, sequence), &write);
+        self.note_sequence_used(sequence);
+        self.rows.save(self.prefix.inverse_write(to, sequence), &write);
         CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
     }
 
-    pub fn settle(&mut self, to: ShardId, through: u64) {
+    /// Deletes the inverse writes up to the number `through`, which the destination has confirmed.
+    pub fn trim_outbox(&mut self, to: ShardId, through: u64) {
         let Some(backlog) = self.backlogs.get_mut(&to) else { return };
         while backlog.settled < through.min(backlog.issued) {
             backlog.settled += 1;
-            self.rows.delete(self.area.inverse_write(to, backlog.settled));
+            self.rows.delete(self.prefix.inverse_write(to, backlog.settled));
         }
         if backlog.count() == 0 {
             self.backlogs.remove(&to);
         }
     }
 
-    /// Skips the writes that are applied already, and applies none if some before `first` are missing.
-    pub fn receive(
+    fn note_sequence_used(&mut self, sequence: u64) {
+        fail::fail_point!("backlog-reuses-numbers", |_| ());
+        self.applied.last_sequence = self.applied.last_sequence.max(sequence);
+    }
+
+    /// Applies a delivery from the shard `from`, whose writes are numbered from `first`. `confirmed` is the last number
+    /// that the source no longer needs to deliver. Writes that were applied before are skipped. If some writes before
+    /// `first` are missing, none is applied, and the outcome tells the source where to start again.
+    pub fn receive_inverse_writes(
         &mut self,
         from: ShardId,
         confirmed: u64,
         first: u64,
         writes: Vec<InverseWrite>,
     ) -> Result<Outcome> {
-        let mut cursor: OutboxCursor = self.rows.load(self.area.cursor(from))?.unwrap_or_default();
+        let mut cursor: OutboxCursor = self.rows.load(self.prefix.outbox_cursor(from))?.unwrap_or_default();
         if confirmed > cursor.received {
             cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received };
         }
-        let mut reports = Vec::new();
-        if let Some(applied) = cursor.received.saturating_add(1).checked_sub(first) {
-            for write in writes.into_iter().skip(applied as usize) {
+        let mut versions = Vec::new();
+        let next_expected = cursor.received.saturating_add(1);
+        if first <= next_expected {
+            let duplicates = (next_expected - first) as usize;
+            for write in writes.into_iter().skip(duplicates) {
                 cursor.received = cursor.received.saturating_add(1);
-                // A source that was recovered from an old copy does not know that this one has arrived. To apply it
+                // A source that was recovered from an old copy does not know which of its writes have arrived. To apply one
                 // again would undo the later writes to the link, of which this shard may have the last copy.
-                if write.first_number.is_none_or(|number| number > cursor.received_before_jump) {
-                    reports.extend(self.apply_inverse(write)?.map(|version| (cursor.received, version)));
+                if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
+                    continue;
+                }
+                if let Some(version) = self.apply_inverse_write(write)? {
+                    versions.push((cursor.received, version));
                 }
             }
-            self.rows.save(self.area.cursor(from), &cursor);
+            self.rows.save(self.prefix.outbox_cursor(from), &cursor);
         }
         Ok(Outcome::InversesApplied {
             through: cursor.received,
-            watermark: self.progress.watermark.version,
-            versions: reports,
+            watermark: self.applied.watermark.version,
+            versions,
         })
     }
 
-    fn apply_inverse(&mut self, write: InverseWrite) -> Result<Option<Version>> {
+    /// Returns a version if the write asks for one. It does when the list that the client named is on this shard, because
+    /// the client's reply carries that list's version.
+    fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
         let version = self.next_version();
         for assignment in write.assignments {
             self.assign(assignment, version)?;
         }
-        Ok(match write.version_request {
-            None => None,
+        match write.version_request {
+            None => Ok(None),
             Some(VersionRequest::Replay(digest)) => {
-                self.recall(Some(digest))?.map(|(_, (_, version))| version)
+                Ok(self.find_once_key(digest)?.map(|first| first.version))
             }
             Some(VersionRequest::Version { list, once }) => {
                 let version = self.list_version(list)?;
-                self.remember(once, 0, version);
-                Some(version)
+                self.save_once_key(once, 0, version);
+                Ok(Some(version))
             }
-        })
+        }
     }
 }

@@ -5,7 +5,7 @@
 //! again from the links that can still be read. In a copy that could not be verified, that is every long list.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use liana_model::cluster::Topology;
@@ -14,96 +14,115 @@ use liana_model::list::{LinkPosition, List};
 use liana_model::object::Object;
 use liana_model::{Id, Key, Version};
 
-use super::Machine;
-use crate::engine::{CopyPrefix, Draft, Read, ReadableRows, Result, Space, keys};
+use super::StateMachine;
+use crate::engine::{CopyPrefix, RawKey, Read, ReadableRows, Result, Space, WriteBatch, keys};
 
-impl Machine {
+impl StateMachine {
     /// The highest version in the copy. If the row that records it is missing or may be stale, every item is read.
     pub fn latest_version(&self, rows: &ReadableRows, is_unverified: bool) -> Result<Version> {
         let mut latest = self.watermark().version;
         if is_unverified || latest == 0 {
-            let heads = self.area.items_from(Key::object(0));
-            rows.scan(Space::Graph, &heads.start[..]..&heads.end[..], &mut |row, head| {
-                latest = latest.max(match keys::key_of_row(row).is_object() {
-                    true => Object::decode(head).map_or(0, |object| object.version),
-                    false => List::decode(head).version,
-                });
+            let heads = self.prefix.items_from(Key::object(0));
+            rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
+                let version = if keys::item_of_row(row).is_object() {
+                    Object::decode(head).map_or(0, |object| object.version)
+                } else {
+                    List::decode(head).version
+                };
+                latest = latest.max(version);
                 true
             })?;
         }
         Ok(latest)
     }
 
-    /// The lists that are written again get `version`.
+    /// Deletes the unreadable ranges, and writes the affected lists again, with `version` as their version.
     pub fn salvage(
         &mut self,
         rows: &ReadableRows,
         is_unverified: bool,
         version: Version,
         topology: &Topology,
-        draft: &mut Draft,
+        batch: &mut WriteBatch,
     ) -> Result<()> {
-        let area = self.area;
+        let prefix = self.prefix;
         let mut affected = BTreeSet::new();
         if is_unverified {
             let every_list = Key::list(0, 0)..=Key::list(Id::MAX, u16::MAX);
-            find_long_lists(rows, area, &every_list, &mut affected)?;
+            find_long_lists(rows, prefix, &every_list, &mut affected)?;
         }
-        for range in rows.skipped_in(Space::Graph, &area.all()) {
-            for lists in area.items_in(&range).into_iter().chain(area.long_lists_in(&range)) {
-                find_long_lists(rows, area, &lists, &mut affected)?;
-            }
-            draft.clear(Space::Graph, range);
+        for range in rows.skipped_in(Space::Graph, &prefix.all()) {
+            find_long_lists_near(rows, prefix, &range, &mut affected)?;
+            batch.clear(Space::Graph, range);
         }
         for &list in &affected {
-            draft.delete(Space::Graph, area.item(list));
-            for range in area.link_rows_of(&(list..=list)) {
-                draft.clear(Space::Graph, range);
+            batch.delete(Space::Graph, prefix.item(list));
+            for range in prefix.link_rows_of(&(list..=list)) {
+                batch.clear(Space::Graph, range);
             }
         }
         let mut changes = Vec::new();
-        let mut writer = self.writer(topology, draft, &mut changes);
+        let mut applier = self.applier(topology, batch, &mut changes);
         for list in affected {
-            for (LinkPosition { time, id2 }, data) in readable_links(rows, area, list)? {
-                writer.assign(LinkAssignment { list, id2, value: Some((time, data)) }, version)?;
-                writer.changes.clear();
+            for (LinkPosition { time, id2 }, data) in readable_links(rows, prefix, list)? {
+                applier.assign(LinkAssignment { list, id2, value: Some((time, data)) }, version)?;
+                applier.changes.clear();
             }
         }
         Ok(())
     }
 }
 
-/// Any of a long list's three kinds of row may be the only one that is left.
+/// Adds the long lists that may have had a row in the unreadable range.
+fn find_long_lists_near(
+    rows: &ReadableRows,
+    prefix: CopyPrefix,
+    unreadable: &Range<RawKey>,
+    found: &mut BTreeSet<Key>,
+) -> Result<()> {
+    fail::fail_point!("salvage-skips-long-lists", |_| Ok(()));
+    for lists in prefix.items_in(unreadable).into_iter().chain(prefix.long_lists_in(unreadable)) {
+        find_long_lists(rows, prefix, &lists, found)?;
+    }
+    Ok(())
+}
+
+/// Adds the long lists in a range of items. Any of a long list's three kinds of row may be the only kind that is left.
 fn find_long_lists(
     rows: &ReadableRows,
-    area: CopyPrefix,
+    prefix: CopyPrefix,
     lists: &RangeInclusive<Key>,
     found: &mut BTreeSet<Key>,
 ) -> Result<()> {
-    let heads = area.heads_of(lists);
-    rows.scan(Space::Graph, &heads.start[..]..&heads.end[..], &mut |row, head| {
-        let key = keys::key_of_row(row);
+    let heads = prefix.heads_of(lists);
+    rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
+        let key = keys::item_of_row(row);
         if !key.is_object() && !List::decode(head).is_whole() {
             found.insert(key);
         }
         true
     })?;
-    for range in area.link_rows_of(lists) {
-        rows.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, _| {
-            found.insert(keys::key_of_row(row));
+    for range in prefix.link_rows_of(lists) {
+        rows.scan(Space::Graph, keys::borrow(&range), &mut |row, _| {
+            found.insert(keys::item_of_row(row));
             true
         })?;
     }
     Ok(())
 }
 
-fn readable_links(rows: &ReadableRows, area: CopyPrefix, list: Key) -> Result<BTreeMap<LinkPosition, Bytes>> {
-    let head = rows.get(Space::Graph, &area.item(list))?.unwrap_or_default();
+/// The links that survive in a list's head or in its link rows.
+fn readable_links(
+    rows: &ReadableRows,
+    prefix: CopyPrefix,
+    list: Key,
+) -> Result<BTreeMap<LinkPosition, Bytes>> {
+    let head = rows.get(Space::Graph, &prefix.item(list))?.unwrap_or_default();
     let in_head = List::decode(&head).links.map(|link| (link.position, Bytes::copy_from_slice(link.data)));
     let mut links: BTreeMap<_, _> = in_head.collect();
-    let range = area.rows_after(list, LinkPosition::TOP);
-    rows.scan(Space::Graph, &range.start[..]..&range.end[..], &mut |row, data| {
-        links.insert(keys::position_of_row(row), Bytes::copy_from_slice(data));
+    let range = prefix.link_rows_after(list, LinkPosition::TOP);
+    rows.scan(Space::Graph, keys::borrow(&range), &mut |row, data| {
+        links.insert(keys::position_of_link_row(row), Bytes::copy_from_slice(data));
         true
     })?;
     Ok(links)

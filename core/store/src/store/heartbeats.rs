@@ -1,5 +1,5 @@
 //! Gathers the heartbeats of idle shards, so that each peer gets one message for all of them.
-//! [`crate::replica::idle`] explains the three steps.
+//! [`crate::replica::replication::idle`] explains the three steps.
 
 use std::collections::BTreeMap;
 
@@ -9,24 +9,27 @@ use liana_protocol::peer::raft::{HeartbeatRound, HeartbeatStep, SharedHeartbeat}
 use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
-use crate::replica::{Confirmation, Replica};
+use crate::replica::Replica;
+use crate::replica::replication::idle::Confirmation;
 
 /// One round's confirmations for each peer.
 #[derive(Default)]
-struct Confirmations(BTreeMap<NodeId, ForPeer>);
+struct Confirmations(BTreeMap<NodeId, PeerConfirmations>);
 
 #[derive(Default)]
-struct ForPeer {
-    /// The latest from that peer.
+struct PeerConfirmations {
+    /// The latest reading of the peer's clock that any of these primaries has had.
     stamp: Option<Millis>,
     shards: Vec<(ShardId, u64)>,
 }
 
 impl Store {
-    /// To be called on each beat, after the replicas have been ticked.
-    pub(super) fn begin_round(&mut self, links: &mut Connections, now: Now) {
+    /// Sends a request for each idle shard whose primary is here. Must be called on each heartbeat tick, after the replicas'
+    /// own ticks.
+    pub(super) fn begin_round(&mut self, connections: &mut Connections, now: Now) {
         let round = HeartbeatRound { began: now.steady, wall_us: now.wall_us };
-        let (mut requests, mut confirmations) = (BTreeMap::<_, Vec<_>>::new(), Confirmations::default());
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let mut confirmations = Confirmations::default();
         for (&shard, replica) in &mut self.replicas {
             let Some(term) = replica.heartbeat_request() else { continue };
             for peer in replica.peers() {
@@ -39,26 +42,27 @@ impl Store {
             }
         }
         for (peer, shards) in requests {
-            send(peer, HeartbeatStep::Request(round), shards, links);
+            send(peer, HeartbeatStep::Request(round), shards, connections);
         }
-        confirmations.send(round, links);
+        confirmations.send(round, connections);
     }
 
+    /// Takes one step of a heartbeat round, for all the idle shards that the message lists.
     pub fn receive_heartbeat(
         &mut self,
         from: NodeId,
         heartbeat: SharedHeartbeat,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
-        if self.host.topology.node(from).role != Role::Leader || !self.takes_part() {
+        if self.node.topology.node(from).role != Role::Leader || !self.is_writable() {
             return;
         }
         let SharedHeartbeat { step, shards } = heartbeat;
         match step {
-            HeartbeatStep::Request(round) => self.respond(from, round, shards, links, now),
+            HeartbeatStep::Request(round) => self.respond(from, round, shards, connections, now),
             HeartbeatStep::Response { round, stamp } => {
-                self.count_responses(from, (round, stamp), shards, links, now)
+                self.count_responses(from, round, stamp, shards, connections, now)
             }
             HeartbeatStep::Declined => self.propose_entries(shards),
             HeartbeatStep::Confirmation { wall_us, stamp } => {
@@ -72,41 +76,43 @@ impl Store {
         to: NodeId,
         round: HeartbeatRound,
         shards: Vec<(ShardId, u64)>,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
         let (agreed, declined) = shards.into_iter().partition(|(shard, term)| {
-            self.replicas.get_mut(shard).is_some_and(|replica| replica.hear_heartbeat_request(to, *term))
+            self.replicas.get_mut(shard).is_some_and(|replica| replica.receive_heartbeat_request(to, *term))
         });
-        send(to, HeartbeatStep::Response { round, stamp: now.steady }, agreed, links);
-        send(to, HeartbeatStep::Declined, declined, links);
+        send(to, HeartbeatStep::Response { round, stamp: now.steady }, agreed, connections);
+        send(to, HeartbeatStep::Declined, declined, connections);
     }
 
     fn count_responses(
         &mut self,
         from: NodeId,
-        (round, stamp): (HeartbeatRound, Millis),
+        round: HeartbeatRound,
+        stamp: Millis,
         shards: Vec<(ShardId, u64)>,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
         let mut confirmations = Confirmations::default();
         for (shard, term) in shards {
             let Some(replica) = self.replicas.get_mut(&shard) else { continue };
-            if replica.hear_heartbeat_response((from, term), (round, stamp), now)
+            if replica.receive_heartbeat_response(from, term, round, stamp, now)
                 && let Some(confirmation) = replica.confirm_if_majority(round, now)
             {
                 confirmations.add(replica, confirmation);
                 self.events.push(replica.confirmed_event());
             }
         }
-        confirmations.send(round, links);
+        confirmations.send(round, connections);
     }
 
+    /// A member has declined the round, so each of these primaries proposes an empty entry in the next flush.
     fn propose_entries(&mut self, shards: Vec<(ShardId, u64)>) {
         for (shard, _) in shards {
-            if self.replicas.get_mut(&shard).is_some_and(Replica::hear_heartbeat_declined) {
-                self.touched.insert(shard);
+            if self.replicas.get_mut(&shard).is_some_and(Replica::receive_heartbeat_declined) {
+                self.needs_flush.insert(shard);
             }
         }
     }
@@ -120,7 +126,7 @@ impl Store {
     ) {
         for (shard, index) in shards {
             let Some(replica) = self.replicas.get_mut(&shard) else { continue };
-            if replica.hear_confirmation(from, Confirmation { index, wall_us }, stamp) {
+            if replica.receive_confirmation(from, Confirmation { index, wall_us }, stamp) {
                 self.events.push(replica.confirmed_event());
             }
         }
@@ -130,21 +136,21 @@ impl Store {
 impl Confirmations {
     fn add(&mut self, primary: &Replica, confirmation: Confirmation) {
         for peer in primary.peers() {
-            let ForPeer { stamp, shards } = self.0.entry(peer).or_default();
-            *stamp = primary.stamp_of(peer).max(*stamp);
+            let PeerConfirmations { stamp, shards } = self.0.entry(peer).or_default();
+            *stamp = primary.timestamp_of(peer).max(*stamp);
             shards.push((primary.shard(), confirmation.index));
         }
     }
 
-    fn send(self, round: HeartbeatRound, links: &mut Connections) {
-        for (peer, ForPeer { stamp, shards }) in self.0 {
-            send(peer, HeartbeatStep::Confirmation { wall_us: round.wall_us, stamp }, shards, links);
+    fn send(self, round: HeartbeatRound, connections: &mut Connections) {
+        for (peer, PeerConfirmations { stamp, shards }) in self.0 {
+            send(peer, HeartbeatStep::Confirmation { wall_us: round.wall_us, stamp }, shards, connections);
         }
     }
 }
 
-fn send(peer: NodeId, step: HeartbeatStep, shards: Vec<(ShardId, u64)>, links: &mut Connections) {
+fn send(peer: NodeId, step: HeartbeatStep, shards: Vec<(ShardId, u64)>, connections: &mut Connections) {
     if !shards.is_empty() {
-        links.send(peer, &Message::SharedHeartbeat(SharedHeartbeat { step, shards }));
+        connections.send(peer, &Message::SharedHeartbeat(SharedHeartbeat { step, shards }));
     }
 }

@@ -1,4 +1,4 @@
-//! The orders that only an operator may give. Each writes to the engine at once, and is durable after the next sync.
+//! The commands that only an operator may give. Each writes to the engine at once, and is durable after the next sync.
 
 use liana_model::history::HistoryId;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
@@ -7,20 +7,21 @@ use liana_protocol::peer::Health;
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::engine::{Draft, ReadableRows, Result};
-use crate::replica::{MAX_COUNTER, Replica};
+use crate::engine::{ReadableRows, Result, WriteBatch};
+use crate::raft::MAX_COUNTER;
+use crate::replica::Replica;
 
-/// The outer error is the disk's, and ends the store. The inner one refuses the order, and changes nothing.
+/// The outer error is the disk's, and ends the store. The inner error declines the command, which then changes nothing.
 pub type OperatorResult = Result<std::result::Result<(), Declined>>;
 
 impl Store {
-    /// A replica may already have heard of `history` from a peer that got the order sooner.
+    /// Checks that the store is new. A replica may already have heard of `history` from a peer that was bootstrapped sooner.
     pub fn may_bootstrap(&self, history: HistoryId) -> std::result::Result<(), Declined> {
         let is_new = |replica: &Replica| {
             [HistoryId::NONE, history].contains(&replica.history())
-                && replica.inventory().set_aside().is_empty()
+                && replica.inventory().quarantined().is_empty()
         };
-        if !self.takes_part() {
+        if !self.is_writable() {
             return Err(Declined::ReadOnly);
         }
         if history == HistoryId::NONE || !self.replicas().all(is_new) {
@@ -34,16 +35,17 @@ impl Store {
         assert!(self.may_bootstrap(history).is_ok(), "the caller has checked that the store is new");
         for (&shard, replica) in &mut self.replicas {
             let inventory = replica.inventory_mut();
-            (inventory.history, inventory.rebuilding) = (history, false);
-            inventory.save(&mut self.draft);
-            self.touched.insert(shard);
+            inventory.history = history;
+            inventory.rebuilding = false;
+            inventory.save(&mut self.batch);
+            self.needs_flush.insert(shard);
         }
         self.write_and_sync()
     }
 
     /// Every copy on this node, as of the last flush. A replica's live copy is listed even if it is empty.
     pub fn copies(&self) -> Result<Vec<CopyReport>> {
-        ReadableRows::with(&**self.draft.engine(), |rows| {
+        ReadableRows::with(&**self.batch.engine(), |rows| {
             let mut reports = Vec::new();
             for replica in self.replicas() {
                 reports.extend(copies::report(rows, replica.inventory(), self.topology())?);
@@ -52,16 +54,18 @@ impl Store {
         })
     }
 
+    /// Starts a new history of a shard from one of this node's copies. Any write that the copy lacks is lost for good, so the
+    /// command is declined while the shard is working.
     pub fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
         if let Err(declined) = self.check_recovery(&order, now) {
             return Ok(Err(declined));
         }
-        self.draft.write()?;
-        let Some(promotion) = self.draft_promotion(&order, now)? else {
+        self.batch.write()?;
+        let Some(promotion) = self.prepare_promotion(&order, now)? else {
             return Ok(Err(Declined::MoreDamage));
         };
         self.close(order.shard);
-        self.draft = promotion;
+        self.batch = promotion;
         self.write_and_sync()?;
         tracing::warn!(
             order.shard,
@@ -69,19 +73,20 @@ impl Store {
             "an operator has started a new history from this node's copy"
         );
         let promoted =
-            Inventory::load(&**self.draft.engine(), order.shard)?.expect("the promotion saved an inventory");
+            Inventory::load(&**self.batch.engine(), order.shard)?.expect("the promotion saved an inventory");
         self.open_replica(promoted).map(Ok)
     }
 
     /// Returns `None` if the promotion would lose more than the operator has accepted. The scrub may have found more
     /// damage since the copy was listed, and so may the promotion's own reads.
-    fn draft_promotion(&self, order: &Recovery, now: Now) -> Result<Option<Draft>> {
-        let (replica, engine) = (&self.replicas[&order.shard], self.draft.engine());
+    fn prepare_promotion(&self, order: &Recovery, now: Now) -> Result<Option<WriteBatch>> {
+        let replica = &self.replicas[&order.shard];
+        let engine = self.batch.engine();
         let mut inventory = replica.inventory().clone();
         let is_unverified =
-            inventory.set_aside().iter().any(|copy| copy.number == order.copy && copy.unverified);
+            inventory.quarantined().iter().any(|copy| copy.number == order.copy && copy.unverified);
         if inventory.live().copy != order.copy {
-            inventory.retire_live_copy(replica.position_unless_empty())?;
+            inventory.quarantine_live_copy(replica.position_unless_empty())?;
             inventory.reinstate(order.copy);
         }
         ReadableRows::with(&**engine, |rows| {
@@ -89,16 +94,17 @@ impl Store {
             {
                 return Ok(None);
             }
-            let (mut draft, node) = (Draft::new(engine.clone()), (self.host.me, &*self.host.topology));
-            copies::promote(rows, inventory.clone(), is_unverified, order, node, now, &mut draft)?;
-            Ok(Some(draft))
+            let mut batch = WriteBatch::new(engine.clone());
+            let node = (self.node.id, &*self.node.topology);
+            copies::promote(rows, inventory.clone(), is_unverified, order, node, now, &mut batch)?;
+            Ok(Some(batch))
         })
     }
 
     fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
         // The shard may have moved away. A copy that is kept here may still be its best one, or its last.
         let replica = self.replica(order.shard).ok_or(Declined::NoSuchCopy)?;
-        if replica.prefix().copy != order.copy && !has_set_aside(replica, order.copy) {
+        if replica.prefix().copy != order.copy && !has_quarantined(replica, order.copy) {
             return Err(Declined::NoSuchCopy);
         }
         if order.above_term.max(order.above_version) >= MAX_COUNTER - 1 {
@@ -111,22 +117,22 @@ impl Store {
         }
     }
 
-    /// Deletes a copy that was set aside.
+    /// Deletes a quarantined copy, unless it may be the shard's last.
     pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OperatorResult {
-        if !self.takes_part() {
+        if !self.is_writable() {
             return Ok(Err(Declined::ReadOnly));
         }
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| has_set_aside(replica, copy))
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| has_quarantined(replica, copy))
         else {
             return Ok(Err(Declined::NoSuchCopy));
         };
-        let has_moved_away = !self.host.topology.placement(shard).holders().any(|node| node == self.host.me);
+        let has_moved_away = !self.node.topology.placement(shard).holders().any(|node| node == self.node.id);
         if !has_moved_away && (replica.is_rebuilding() || replica.inventory().diverged) {
             return Ok(Err(Declined::MayBeLastCopy));
         }
-        replica.inventory_mut().delete_copy(copy, &mut self.draft);
-        replica.inventory().save(&mut self.draft);
-        self.touched.insert(shard);
+        replica.inventory_mut().delete_copy(copy, &mut self.batch);
+        replica.inventory().save(&mut self.batch);
+        self.needs_flush.insert(shard);
         self.deleted.push(shard);
         // The copy may have been all that kept a replica here.
         self.adopt_config(self.topology().clone())?;
@@ -134,8 +140,8 @@ impl Store {
     }
 }
 
-fn has_set_aside(replica: &Replica, number: CopyNumber) -> bool {
-    replica.inventory().set_aside().iter().any(|copy| copy.number == number)
+fn has_quarantined(replica: &Replica, number: CopyNumber) -> bool {
+    replica.inventory().quarantined().iter().any(|copy| copy.number == number)
 }
 
 #[cfg(test)]
@@ -166,8 +172,8 @@ mod tests {
         };
         let early = order_for(&store.copies().unwrap()[0]);
 
-        let area = store.replica(early.shard).unwrap().prefix();
-        engine.damage(Space::Graph, area.item(Key::object(1))..area.item(Key::object(9)));
+        let prefix = store.replica(early.shard).unwrap().prefix();
+        engine.damage(Space::Graph, prefix.item(Key::object(1))..prefix.item(Key::object(9)));
         engine.scrub();
         assert_eq!(store.recover(early, Now::default()).unwrap(), Err(Declined::MoreDamage));
 

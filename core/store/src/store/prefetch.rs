@@ -4,24 +4,25 @@ use super::Store;
 use crate::state::prefetch::{PrefetchRead, PrefetchResults};
 
 impl Store {
-    /// To be called after each flush. The reads may run on any thread and finish in any order, but entries wait
+    /// Must be called after each flush. The reads may run on any thread and finish in any order, but entries wait
     /// until their results have been given to [`Store::finish_prefetch`].
     pub fn start_prefetches(&mut self) -> Vec<PrefetchRead> {
-        self.prefetches.start(&**self.draft.engine())
+        self.prefetches.start(&**self.batch.engine())
     }
 
+    /// Gives the rows to their replicas. The next flush applies the entries that were waiting for them.
     pub fn finish_prefetch(&mut self, results: PrefetchResults) {
         for fetched in self.prefetches.finish(results) {
             if let Some(replica) = self.replicas.get_mut(&fetched.shard)
                 && replica.finish_prefetch(fetched, &mut self.prefetches)
             {
-                self.touched.insert(replica.shard());
+                self.needs_flush.insert(replica.shard());
             }
         }
     }
 
     /// How many rows the store has read from the engine on its own thread, because no prefetch had supplied them.
     pub fn blocking_reads(&self) -> u64 {
-        self.draft.engine_reads()
+        self.batch.engine_reads()
     }
 }

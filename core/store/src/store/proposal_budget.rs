@@ -8,40 +8,48 @@ use liana_model::command::Command;
 
 use super::Store;
 
-/// Room for a few of the largest writes.
-const LEAST_BYTES: usize = 4 << 20;
+/// However many workers share the node's budget, each has room for a few of the largest writes.
+const MIN_BYTES: usize = 4 << 20;
 
 pub struct ProposalBudget {
     limit: usize,
-    /// As of the last count, plus what has been proposed since. Counting visits every replica, so it waits until this says
-    /// that the budget is used up, and is done once in a turn at most.
+    /// The memory in use at the last count, plus what has been proposed since. Counting visits every replica, so it waits until
+    /// this figure says that the budget is used up, and is done at most once in an event-loop iteration.
     used: usize,
-    holders: usize,
+    replicas_with_proposals: usize,
     is_counted: bool,
 }
 
 impl ProposalBudget {
     pub fn new(bytes: usize, workers: usize) -> ProposalBudget {
-        ProposalBudget { limit: (bytes / workers).max(LEAST_BYTES), used: 0, holders: 0, is_counted: false }
+        ProposalBudget {
+            limit: (bytes / workers).max(MIN_BYTES),
+            used: 0,
+            replicas_with_proposals: 0,
+            is_counted: false,
+        }
     }
 
-    pub fn end_turn(&mut self) {
+    pub fn end_iteration(&mut self) {
         self.is_counted = false;
     }
 }
 
 impl Store {
-    /// Only new writes are turned away. The other commands finish work that has already begun.
+    /// Returns whether the command may be proposed. Only new writes are turned away, since the other commands finish work
+    /// that has already begun.
     pub(super) fn reserve_for_proposal(&mut self, shard: ShardId, command: &Command) -> bool {
         let budget = &mut self.proposal_budget;
-        if budget.used >= budget.limit && !std::mem::replace(&mut budget.is_counted, true) {
+        if budget.used >= budget.limit && !budget.is_counted {
+            budget.is_counted = true;
             let held = self.replicas.values().map(|replica| replica.proposal_footprint());
-            (budget.used, budget.holders) = (held.clone().sum(), held.filter(|&bytes| bytes > 0).count());
+            budget.used = held.clone().sum();
+            budget.replicas_with_proposals = held.filter(|&bytes| bytes > 0).count();
         }
         let own = || self.replicas.get(&shard).map_or(0, |replica| replica.proposal_footprint());
         let has_room = budget.used < budget.limit
             || !matches!(command, Command::Write(_))
-            || own() < budget.limit / (budget.holders + 1);
+            || own() < budget.limit / (budget.replicas_with_proposals + 1);
         if has_room {
             budget.used += command.footprint();
         }

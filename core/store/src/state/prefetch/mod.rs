@@ -14,7 +14,7 @@
 //!
 //! A prefetch never changes what an entry does. A row that is not in the cache is read on the spot. That happens
 //! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
-//! meets and handles itself. The cache belongs to the [`Machine`], so it goes when a snapshot replaces the state.
+//! meets and handles itself. The cache belongs to the [`StateMachine`], so it goes when a snapshot replaces the state.
 
 mod queue;
 mod read_set;
@@ -22,73 +22,70 @@ mod rows;
 
 use std::collections::VecDeque;
 
-use liana_model::cluster::Topology;
+use liana_model::cluster::{LogPosition, Topology};
 use liana_model::list::List;
 
-pub use self::queue::{Fetched, PrefetchQueue, PrefetchRead, PrefetchResults};
-use self::queue::{Memory, Request, Wanted};
+pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
+use self::queue::{PrefetchMemory, Request, ReservedRow, WantedRows};
 use self::read_set::Lookup;
-use self::rows::Handle;
+use self::rows::RowHandle;
 pub use self::rows::{RowCache, Rows};
-use super::{EntryPayload, Machine};
-use crate::engine::decode;
+use super::{EntryPayload, StateMachine};
 
 /// What a replica has prepared for the entries that it has not applied yet.
 #[derive(Default)]
 pub struct Lookahead {
     pub rows: RowCache,
-    /// Consecutive entries, from the next to be applied.
-    entries: VecDeque<Prepared>,
+    /// The prepared entries, which are consecutive, and start with the next to be applied.
+    entries: VecDeque<PreparedEntry>,
     entry_bytes: usize,
     /// How many ids those entries will hand out.
     new_objects: usize,
 }
 
-struct Prepared {
-    /// The entry's index and term.
-    at: (u64, u64),
-    /// Unique on the node and rising, so that a late read is never taken for that of another entry.
+struct PreparedEntry {
+    position: LogPosition,
+    /// This number is unique in the store and rises, so that a late read is never taken for that of another entry.
     number: u64,
-    /// `None` if the entry is empty, or is left for the replica to reject.
-    entry: Option<EntryPayload>,
+    /// It is `None` if the entry has no payload, or if the payload does not decode, which the replica then finds for itself.
+    payload: Option<EntryPayload>,
     bytes: usize,
     new_objects: usize,
-    read_set: Vec<Handle>,
+    read_set: Vec<RowHandle>,
     unfinished_reads: usize,
 }
 
 impl Lookahead {
-    /// The index and term of the last entry that has been prepared.
-    pub fn last(&self) -> Option<(u64, u64)> {
-        self.entries.back().map(|prepared| prepared.at)
+    /// The last entry that has been prepared.
+    pub fn last(&self) -> Option<LogPosition> {
+        self.entries.back().map(|prepared| prepared.position)
     }
 
     /// The log has a new entry at that index. If it overwrites one that was prepared, the lookahead starts again.
     pub fn note_appended(&mut self, index: u64) {
-        if self.last().is_some_and(|(last, _)| index <= last) {
+        if self.last().is_some_and(|last| index <= last.index) {
             *self = Lookahead::default();
         }
     }
 
-    pub fn memory(&self) -> Memory {
-        Memory { entries: self.entry_bytes + self.rows.table_bytes(), values: self.rows.value_bytes() }
+    pub fn memory(&self) -> PrefetchMemory {
+        PrefetchMemory {
+            entries: self.entry_bytes + self.rows.table_bytes(),
+            values: self.rows.value_bytes(),
+        }
     }
 
-    /// Whether the next entry waits for its rows.
-    pub fn is_waiting(&self) -> bool {
-        self.entries.front().is_some_and(|next| next.unfinished_reads > 0)
+    /// Whether the next prepared entry is the one at `position`, and all of its reads have finished.
+    pub fn is_ready(&self, position: LogPosition) -> bool {
+        self.entries.front().is_some_and(|next| next.position == position && next.unfinished_reads == 0)
     }
 
-    pub fn is_prepared(&self, at: (u64, u64)) -> bool {
-        self.entries.front().is_some_and(|next| next.at == at)
+    /// The next entry's payload, if it has been decoded.
+    pub fn take_payload(&mut self) -> Option<EntryPayload> {
+        self.entries.front_mut()?.payload.take()
     }
 
-    /// The next entry, if it has been decoded.
-    pub fn take_entry(&mut self) -> Option<EntryPayload> {
-        self.entries.front_mut()?.entry.take()
-    }
-
-    /// The next entry has been applied.
+    /// Releases the rows of the entry that has just been applied.
     pub(super) fn advance(&mut self) {
         let Some(applied) = self.entries.pop_front() else { return };
         self.entry_bytes -= applied.bytes;
@@ -98,11 +95,11 @@ impl Lookahead {
         }
     }
 
-    pub fn finish_read(&mut self, fetched: Fetched) {
-        let Ok(at) = self.entries.binary_search_by_key(&fetched.entry, |prepared| prepared.number) else {
+    pub fn finish_read(&mut self, fetched: FetchedRows) {
+        let Ok(offset) = self.entries.binary_search_by_key(&fetched.entry, |prepared| prepared.number) else {
             return;
         };
-        self.entries[at].unfinished_reads -= 1;
+        self.entries[offset].unfinished_reads -= 1;
         // The entry has not been applied, so its handles are still valid.
         for (handle, value) in fetched.rows {
             self.rows.fill(handle, value);
@@ -110,54 +107,68 @@ impl Lookahead {
     }
 
     /// Reserves the lookup's rows, and adds them to the read set. Returns what must be read for them, if anything.
-    fn reserve(&mut self, lookup: Lookup, read_set: &mut Vec<Handle>) -> Option<Wanted> {
+    fn reserve(&mut self, lookup: Lookup, read_set: &mut Vec<RowHandle>) -> Option<WantedRows> {
         let mut reserve = |key| {
             let (handle, is_new) = self.rows.reserve(&key);
             read_set.push(handle);
-            ((key, handle), is_new)
+            (ReservedRow { key, handle }, is_new)
         };
-        let ((head, _), (time, is_time_new)) = match lookup {
+        match lookup {
             Lookup::Row(key) => {
                 let (row, is_new) = reserve(key);
-                return is_new.then_some(Wanted::Row(row));
+                if is_new { Some(WantedRows::Row(row)) } else { None }
             }
-            Lookup::Link { head, time } => (reserve(head), reserve(time)),
-        };
-        // A time is only ever reserved together with its head.
-        if !is_time_new {
-            return None;
+            Lookup::Link { head, time } => {
+                let (head, _) = reserve(head);
+                let (time, is_new) = reserve(time);
+                // A link time is only ever reserved together with its head, so if it is not new, both are being read.
+                if is_new { self.wanted_for_link(head, time) } else { None }
+            }
         }
-        match self.rows.value(head.1) {
-            None => Some(Wanted::Link { head, time }),
-            Some(Some(state)) if !List::decode(state).is_whole() => Some(Wanted::Row(time)),
-            // A list that fits in its head has no times.
+    }
+
+    fn wanted_for_link(&mut self, head: ReservedRow, time: ReservedRow) -> Option<WantedRows> {
+        match self.rows.value(head.handle) {
+            None => Some(WantedRows::Link { head, time }),
+            Some(Some(state)) if !List::decode(state).is_whole() => Some(WantedRows::Row(time)),
+            // A list that fits in its head has no link times.
             Some(_) => {
-                self.rows.fill(time.1, None);
+                self.rows.fill(time.handle, None);
                 None
             }
         }
     }
 }
 
-impl Machine {
-    /// Starts the reads for the entry that follows [`Lookahead::last`], or the last one applied.
-    pub fn prepare(&mut self, at: (u64, u64), data: &[u8], topology: &Topology, queue: &mut PrefetchQueue) {
-        let entry: Option<EntryPayload> = if data.is_empty() { None } else { decode(data).ok() };
-        let commands = entry.as_ref().map_or(&[][..], |entry| &entry.commands);
+impl StateMachine {
+    /// Starts the reads for the entry that follows [`Lookahead::last`], or that follows the last entry applied.
+    pub fn prepare(
+        &mut self,
+        position: LogPosition,
+        data: &[u8],
+        topology: &Topology,
+        queue: &mut PrefetchQueue,
+    ) {
+        let payload = EntryPayload::decode(data).unwrap_or(None);
+        let commands = payload.as_ref().map_or(&[][..], |payload| &payload.commands);
         let (lookups, new_objects) = self.read_set(commands, topology);
 
-        let (lookahead, number) = (&mut self.lookahead, queue.next_entry_number());
-        let (mut read_set, mut unfinished_reads) = (Vec::with_capacity(2 * lookups.len()), 0);
+        let lookahead = &mut self.lookahead;
+        let number = queue.next_entry_number();
+        let mut read_set = Vec::with_capacity(2 * lookups.len());
+        let mut unfinished_reads = 0;
         for lookup in lookups {
             if let Some(wanted) = lookahead.reserve(lookup, &mut read_set) {
-                queue.push(Request { shard: self.area.shard, entry: number, wanted });
+                queue.push(Request { shard: self.prefix.shard, entry: number, wanted });
                 unfinished_reads += 1;
             }
         }
-        let bytes = size_of::<Prepared>() + data.len() + size_of_val(commands) + size_of_val(&read_set[..]);
+        let bytes =
+            size_of::<PreparedEntry>() + data.len() + size_of_val(commands) + size_of_val(&read_set[..]);
         lookahead.entry_bytes += bytes;
         lookahead.new_objects += new_objects;
-        let prepared = Prepared { at, number, entry, bytes, new_objects, read_set, unfinished_reads };
+        let prepared =
+            PreparedEntry { position, number, payload, bytes, new_objects, read_set, unfinished_reads };
         lookahead.entries.push_back(prepared);
     }
 }

@@ -8,75 +8,91 @@ use liana_model::list::List;
 use liana_model::{Map, ShardId};
 use smallvec::{SmallVec, smallvec};
 
-use super::rows::Handle;
+use super::rows::RowHandle;
 use crate::engine::{DiskError, Engine, RawKey, Read, Result, Space};
 
 /// One reader thread takes this many lookups at a time.
-const BATCH: usize = 64;
-/// Misses share the reader threads, so no more of a node's lookups than this may be ahead of a miss.
+const LOOKUPS_PER_READ: usize = 64;
+/// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
-/// A worker prepares no more entries than this. Those of a longer backlog would leave the processor's cache before they
-/// were applied.
+/// A worker prepares no more entries than this. The entries of a longer backlog would leave the processor's cache before
+/// they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
 
+/// One lookup that an entry waits for.
 pub struct Request {
     pub shard: ShardId,
-    /// The number of the entry that waits for it.
+    /// The number of the prepared entry that waits for it.
     pub entry: u64,
-    pub wanted: Wanted,
+    pub wanted: WantedRows,
 }
 
-/// Each row is given by its key, and by where the replica will keep it.
-pub enum Wanted {
-    Row((RawKey, Handle)),
-    /// The time is read only if the list is too long for its head.
+/// A row's key, and the place in the replica's cache that is reserved for its value.
+pub struct ReservedRow {
+    pub key: RawKey,
+    pub handle: RowHandle,
+}
+
+pub enum WantedRows {
+    Row(ReservedRow),
+    /// The link time is read only if the list turns out to be too long for its head.
     Link {
-        head: (RawKey, Handle),
-        time: (RawKey, Handle),
+        head: ReservedRow,
+        time: ReservedRow,
     },
 }
 
-impl Wanted {
+impl WantedRows {
     fn first_key(&self) -> &RawKey {
         match self {
-            Wanted::Row((key, _)) | Wanted::Link { head: (key, _), .. } => key,
+            WantedRows::Row(row) | WantedRows::Link { head: row, .. } => &row.key,
         }
     }
 }
 
 /// The answer to one request. It has no rows if they could not be read.
-pub struct Fetched {
+pub struct FetchedRows {
     pub shard: ShardId,
     pub entry: u64,
-    pub rows: SmallVec<[(Handle, Option<Bytes>); 2]>,
+    pub rows: SmallVec<[(RowHandle, Option<Bytes>); 2]>,
 }
 
+/// The bytes that prepared entries hold.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Memory {
-    /// Decoded entries and their keys.
+pub struct PrefetchMemory {
+    /// The decoded entries and the keys of their rows.
     pub entries: usize,
+    /// The rows' values.
     pub values: usize,
 }
 
+/// The lookups that a store's replicas wait for, and the memory that they hold.
+///
 /// As memory runs short, replicas first stop looking more than a little ahead. Then reads go one batch at a time. Only
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
-    waiting: Waiting,
+    waiting: RequestQueues,
     in_flight: usize,
-    entries: u64,
+    entries_numbered: u64,
     max_in_flight: usize,
     /// The memory of each replica that has prepared any entries, and the sum.
-    held: Map<ShardId, Memory>,
-    total: Memory,
+    held: Map<ShardId, PrefetchMemory>,
+    total: PrefetchMemory,
     limit: usize,
 }
 
 impl PrefetchQueue {
     /// `limit` is in bytes, for all of the node's `workers`.
     pub fn new(limit: usize, workers: usize) -> PrefetchQueue {
-        let (waiting, held, total) = Default::default();
-        let (limit, max_in_flight) = (limit / workers, MAX_IN_FLIGHT / workers);
-        PrefetchQueue { waiting, in_flight: 0, entries: 0, max_in_flight, held, total, limit }
+        PrefetchQueue {
+            waiting: RequestQueues::default(),
+            in_flight: 0,
+            entries_numbered: 0,
+            max_in_flight: MAX_IN_FLIGHT / workers,
+            held: Map::default(),
+            total: PrefetchMemory::default(),
+            limit: limit / workers,
+        }
     }
 
     /// Whether a replica may prepare entries beyond its small reserve.
@@ -88,17 +104,21 @@ impl PrefetchQueue {
         self.total.values < self.limit
     }
 
-    pub fn note_held(&mut self, shard: ShardId, now: Memory) {
-        let before =
-            if now == Memory::default() { self.held.remove(&shard) } else { self.held.insert(shard, now) };
+    /// Records how much a replica holds now.
+    pub fn note_memory(&mut self, shard: ShardId, now: PrefetchMemory) {
+        let before = if now == PrefetchMemory::default() {
+            self.held.remove(&shard)
+        } else {
+            self.held.insert(shard, now)
+        };
         let before = before.unwrap_or_default();
         self.total.entries = self.total.entries - before.entries + now.entries;
         self.total.values = self.total.values - before.values + now.values;
     }
 
     pub(super) fn next_entry_number(&mut self) -> u64 {
-        self.entries += 1;
-        self.entries
+        self.entries_numbered += 1;
+        self.entries_numbered
     }
 
     pub(super) fn push(&mut self, request: Request) {
@@ -107,7 +127,8 @@ impl PrefetchQueue {
 
     /// The engine must have been given every write of the entries applied so far.
     pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
-        let (mut reads, mut snapshot) = (Vec::new(), None);
+        let mut reads = Vec::new();
+        let mut snapshot = None;
         // A queue that holds no values has none to wait for, however low its limit is.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
@@ -119,7 +140,7 @@ impl PrefetchQueue {
         reads
     }
 
-    pub fn finish(&mut self, results: PrefetchResults) -> Vec<Fetched> {
+    pub fn finish(&mut self, results: PrefetchResults) -> Vec<FetchedRows> {
         self.in_flight -= results.0.len();
         results.0
     }
@@ -128,37 +149,37 @@ impl PrefetchQueue {
 /// The requests that have not been started. Shards are served round-robin, so that one entry with thousands of lookups
 /// does not hold up the entries of every other shard.
 #[derive(Default)]
-struct Waiting {
-    /// Each request is for an entry that a replica holds, which bounds these queues. None is empty.
+struct RequestQueues {
+    /// Each request is for an entry that a replica holds, which bounds these queues. An empty queue is removed.
     by_shard: Map<ShardId, VecDeque<Request>>,
     /// The shards that have a queue, in the order in which they will be served.
-    turns: VecDeque<ShardId>,
+    rotation: VecDeque<ShardId>,
 }
 
-impl Waiting {
+impl RequestQueues {
     fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.rotation.is_empty()
     }
 
     fn push(&mut self, request: Request) {
         let queue = self.by_shard.entry(request.shard).or_default();
         if queue.is_empty() {
-            self.turns.push_back(request.shard);
+            self.rotation.push_back(request.shard);
         }
         queue.push_back(request);
     }
 
     fn next_batch(&mut self) -> Vec<Request> {
         let mut batch = Vec::new();
-        while batch.len() < BATCH
-            && let Some(shard) = self.turns.pop_front()
+        while batch.len() < LOOKUPS_PER_READ
+            && let Some(shard) = self.rotation.pop_front()
         {
-            let queue = self.by_shard.get_mut(&shard).expect("a shard with a turn has a queue");
-            batch.extend(queue.drain(..queue.len().min(BATCH - batch.len())));
+            let queue = self.by_shard.get_mut(&shard).expect("a shard in the rotation has a queue");
+            batch.extend(queue.drain(..queue.len().min(LOOKUPS_PER_READ - batch.len())));
             if queue.is_empty() {
                 self.by_shard.remove(&shard);
             } else {
-                self.turns.push_back(shard);
+                self.rotation.push_back(shard);
             }
         }
         batch
@@ -171,13 +192,16 @@ pub struct PrefetchRead {
     requests: Vec<Request>,
 }
 
-pub struct PrefetchResults(Vec<Fetched>);
+/// The rows that a [`PrefetchRead`] has read, for [`Store::finish_prefetch`](crate::Store::finish_prefetch).
+pub struct PrefetchResults(Vec<FetchedRows>);
 
 impl PrefetchRead {
+    /// How many lookups the batch has, as a measure of its work.
     pub fn lookups(&self) -> usize {
         self.requests.len()
     }
 
+    /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
     pub fn run(self) -> Result<PrefetchResults> {
         let values = match self.read() {
             // Each replica reads its rows for itself, and the one that owns the damage then deals with it.
@@ -188,12 +212,12 @@ impl PrefetchRead {
         let answer = |Request { shard, entry, wanted }| {
             let rows = match (wanted, values.next()) {
                 (_, None) => SmallVec::new(),
-                (Wanted::Row(row), Some([value, _])) => smallvec![(row.1, value)],
-                (Wanted::Link { head, time }, Some([first, second])) => {
-                    smallvec![(head.1, first), (time.1, second)]
+                (WantedRows::Row(row), Some([value, _])) => smallvec![(row.handle, value)],
+                (WantedRows::Link { head, time }, Some([first, second])) => {
+                    smallvec![(head.handle, first), (time.handle, second)]
                 }
             };
-            Fetched { shard, entry, rows }
+            FetchedRows { shard, entry, rows }
         };
         Ok(PrefetchResults(self.requests.into_iter().map(answer).collect()))
     }
@@ -208,12 +232,13 @@ impl PrefetchRead {
             values.extend(std::iter::repeat_n([first, None], run.len()));
         }
 
-        let (mut time_keys, mut times) = (Vec::new(), Vec::new());
+        let mut time_keys = Vec::new();
+        let mut times = Vec::new();
         for (request, [first, second]) in self.requests.iter().zip(&mut values) {
-            if let (Wanted::Link { time: (time, _), .. }, Some(head)) = (&request.wanted, first)
+            if let (WantedRows::Link { time, .. }, Some(head)) = (&request.wanted, first)
                 && !List::decode(head).is_whole()
             {
-                time_keys.push(time.clone());
+                time_keys.push(time.key.clone());
                 times.push(second);
             }
         }
@@ -234,10 +259,13 @@ mod tests {
     #[test]
     fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
         let (handle, _) = RowCache::default().reserve(&RawKey::default());
-        let request =
-            |shard, entry| Request { shard, entry, wanted: Wanted::Row((RawKey::default(), handle)) };
-        let mut waiting = Waiting::default();
-        (0..10 * BATCH).for_each(|_| waiting.push(request(1, 1)));
+        let request = |shard, entry| Request {
+            shard,
+            entry,
+            wanted: WantedRows::Row(ReservedRow { key: RawKey::default(), handle }),
+        };
+        let mut waiting = RequestQueues::default();
+        (0..10 * LOOKUPS_PER_READ).for_each(|_| waiting.push(request(1, 1)));
         waiting.push(request(2, 2));
 
         let mut served = waiting.next_batch();
@@ -247,6 +275,6 @@ mod tests {
         while !waiting.is_empty() {
             served.extend(waiting.next_batch());
         }
-        assert_eq!(served.len(), 10 * BATCH + 1);
+        assert_eq!(served.len(), 10 * LOOKUPS_PER_READ + 1);
     }
 }

@@ -6,7 +6,7 @@ use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, V
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
-use crate::state::{Machine, links, once};
+use crate::state::{StateMachine, links, once};
 
 pub enum Lookup {
     Row(RawKey),
@@ -18,31 +18,32 @@ pub enum Lookup {
 }
 
 struct ReadSet<'a> {
-    area: CopyPrefix,
+    prefix: CopyPrefix,
     topology: &'a Topology,
     age: Millis,
     lookups: Vec<Lookup>,
     new_objects: usize,
 }
 
-impl Machine {
-    /// Also returns how many ids the commands will hand out.
+impl StateMachine {
+    /// Returns the lookups, and how many ids the commands will hand out.
     pub(super) fn read_set(&mut self, commands: &[Command], topology: &Topology) -> (Vec<Lookup>, usize) {
-        let (area, age) = (self.area, self.progress.watermark.age);
+        let prefix = self.prefix;
+        let age = self.applied.watermark.age;
         let lookups = Vec::with_capacity(commands.len());
-        let mut set = ReadSet { area, topology, age, lookups, new_objects: 0 };
+        let mut set = ReadSet { prefix, topology, age, lookups, new_objects: 0 };
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
                 Command::InverseWrites { from, writes, .. } => {
-                    set.lookups.push(Lookup::Row(area.cursor(*from)));
+                    set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
                     writes.iter().for_each(|write| set.add_inverse_write(write));
                 }
                 Command::Barrier | Command::TrimOutbox { .. } => {}
             }
         }
         if set.new_objects > 0 {
-            let ids = self.ids.upcoming(self.progress.last_id, topology).skip(self.lookahead.new_objects);
+            let ids = self.ids.upcoming(self.applied.last_id, topology).skip(self.lookahead.new_objects);
             ids.take(set.new_objects).for_each(|id| set.add_item(Key::object(id)));
         }
         (set.lookups, set.new_objects)
@@ -56,14 +57,14 @@ impl ReadSet<'_> {
         }
         match write.operation {
             // No id lies on the catalog's shard.
-            Operation::Add { .. } if self.area.shard == self.topology.catalog_shard() => {}
+            Operation::Add { .. } if self.prefix.shard == self.topology.catalog_shard() => {}
             Operation::Add { .. } => self.new_objects += 1,
             Operation::Object { id, .. } => self.add_item(Key::object(id)),
             Operation::Define { .. } => self.add_item(Key::CATALOG),
             Operation::Link { id1, kind, id2, ref edit } => {
-                self.add_local_sides((id1, kind, id2));
+                self.add_local_directions((id1, kind, id2));
                 if let LinkEdit::Retype(new) = *edit {
-                    self.add_local_sides((id1, new, id2));
+                    self.add_local_directions((id1, new, id2));
                 }
             }
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {}
@@ -81,24 +82,26 @@ impl ReadSet<'_> {
         }
     }
 
-    fn add_local_sides(&mut self, edge: (Id, LinkType, Id)) {
-        for side in links::both_ways(edge, None) {
-            if self.topology.shard_of(side.list.id) == self.area.shard {
-                self.add_link(side.list, side.id2);
+    fn add_local_directions(&mut self, link: (Id, LinkType, Id)) {
+        for direction in links::both_directions(link, None) {
+            if self.topology.shard_of(direction.list.id) == self.prefix.shard {
+                self.add_link(direction.list, direction.id2);
             }
         }
     }
 
     fn add_link(&mut self, list: Key, id2: Id) {
-        self.lookups.push(Lookup::Link { head: self.area.item(list), time: self.area.time(list, id2) });
+        self.lookups
+            .push(Lookup::Link { head: self.prefix.item(list), time: self.prefix.link_time(list, id2) });
     }
 
     fn add_item(&mut self, key: Key) {
-        self.lookups.push(Lookup::Row(self.area.item(key)));
+        self.lookups.push(Lookup::Row(self.prefix.item(key)));
     }
 
     fn add_once(&mut self, digest: &Digest) {
-        let rows = once::eras_remembered(self.age).map(|era| Lookup::Row(self.area.once(era, digest)));
+        let rows =
+            once::periods_remembered(self.age).map(|period| Lookup::Row(self.prefix.once(period, digest)));
         self.lookups.extend(rows);
     }
 }

@@ -10,21 +10,23 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
 
-use crate::engine::{Draft, RawKey, Result, Space, decode};
+use crate::engine::{RawKey, Result, Space, WriteBatch, decode};
 
 /// A cache that has grown past this many rows is freed when it empties.
 const FEW_ROWS: usize = 64;
 
 /// Where a row is kept, from its reservation to its release.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Handle(u32);
+pub struct RowHandle(u32);
 
-/// Under a bulk load it has tens of thousands of rows, and a search by key then waits for main memory. So the rows lie
-/// in about the order in which they are used, and only reserving a row and applying an entry search for them.
+/// The rows that a replica's prepared entries need.
+///
+/// Under a bulk load the cache has tens of thousands of rows, and a search by key then waits for main memory. So the rows
+/// lie in about the order in which they are used, and only reserving a row and applying an entry search by key.
 #[derive(Default)]
 pub struct RowCache {
     rows: Slab<Row>,
-    index: HashTable<Handle>,
+    index: HashTable<RowHandle>,
     value_bytes: usize,
 }
 
@@ -49,7 +51,7 @@ fn hash_of(key: &RawKey) -> u64 {
 
 impl RowCache {
     pub(super) fn table_bytes(&self) -> usize {
-        self.rows.len() * (size_of::<Row>() + size_of::<Handle>())
+        self.rows.len() * (size_of::<Row>() + size_of::<RowHandle>())
     }
 
     pub(super) fn value_bytes(&self) -> usize {
@@ -57,19 +59,19 @@ impl RowCache {
     }
 
     /// Keeps the row until the handle is released. Also returns whether the row is new, and so must be read.
-    pub(super) fn reserve(&mut self, key: &RawKey) -> (Handle, bool) {
+    pub(super) fn reserve(&mut self, key: &RawKey) -> (RowHandle, bool) {
         if let Some(handle) = self.find(key) {
             self.rows[handle.0 as usize].reservations += 1;
             return (handle, false);
         }
         let hash = hash_of(key);
         let row = Row { key: RawKey::from_slice(key), hash, value: None, reservations: 1 };
-        let handle = Handle(self.rows.insert(row) as u32);
+        let handle = RowHandle(self.rows.insert(row) as u32);
         self.index.insert_unique(hash, handle, |other| self.rows[other.0 as usize].hash);
         (handle, true)
     }
 
-    pub(super) fn release(&mut self, handle: Handle) {
+    pub(super) fn release(&mut self, handle: RowHandle) {
         let row = &mut self.rows[handle.0 as usize];
         row.reservations -= 1;
         if row.reservations > 0 {
@@ -84,18 +86,18 @@ impl RowCache {
     }
 
     /// Takes the result of a read, unless a write has overtaken it.
-    pub(super) fn fill(&mut self, handle: Handle, value: Option<Bytes>) {
+    pub(super) fn fill(&mut self, handle: RowHandle, value: Option<Bytes>) {
         if self.value(handle).is_none() {
             self.set(handle, value);
         }
     }
 
     /// `None` if the row has been neither read nor written yet.
-    pub(super) fn value(&self, handle: Handle) -> Option<&Option<Bytes>> {
+    pub(super) fn value(&self, handle: RowHandle) -> Option<&Option<Bytes>> {
         self.rows[handle.0 as usize].value.as_ref()
     }
 
-    fn find(&self, key: &RawKey) -> Option<Handle> {
+    fn find(&self, key: &RawKey) -> Option<RowHandle> {
         self.index.find(hash_of(key), |handle| self.rows[handle.0 as usize].key == *key).copied()
     }
 
@@ -103,13 +105,19 @@ impl RowCache {
         self.value(self.find(key)?)
     }
 
+    fn note_put(&mut self, key: &RawKey, value: &Bytes) {
+        fail::fail_point!("stale-prefetch", |_| ());
+        self.update(key, || Some(value.clone()));
+    }
+
+    /// Passes a write on to the row, if the cache has the row.
     fn update(&mut self, key: &RawKey, value: impl FnOnce() -> Option<Bytes>) {
         if let Some(handle) = self.find(key) {
             self.set(handle, value());
         }
     }
 
-    fn set(&mut self, handle: Handle, value: Option<Bytes>) {
+    fn set(&mut self, handle: RowHandle, value: Option<Bytes>) {
         let row = &mut self.rows[handle.0 as usize];
         self.value_bytes -= row.value_bytes();
         row.value = Some(value);
@@ -117,21 +125,21 @@ impl RowCache {
     }
 }
 
-/// A replica's rows in the graph space, as the turn has left them so far.
+/// A replica's rows in the graph space, including the writes that have not reached the engine yet.
 pub struct Rows<'a> {
-    draft: &'a mut Draft,
+    batch: &'a mut WriteBatch,
     cache: &'a mut RowCache,
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(draft: &'a mut Draft, cache: &'a mut RowCache) -> Rows<'a> {
-        Rows { draft, cache }
+    pub fn new(batch: &'a mut WriteBatch, cache: &'a mut RowCache) -> Rows<'a> {
+        Rows { batch, cache }
     }
 
     pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
         match self.cache.get(&key) {
             Some(value) => Ok(value.clone()),
-            None => self.draft.get(key),
+            None => self.batch.get(key),
         }
     }
 
@@ -141,26 +149,26 @@ impl<'a> Rows<'a> {
 
     pub fn put(&mut self, key: RawKey, value: impl Into<Bytes>) {
         let value = value.into();
-        self.cache.update(&key, || Some(value.clone()));
-        self.draft.put(Space::Graph, key, value);
+        self.cache.note_put(&key, &value);
+        self.batch.put(Space::Graph, key, value);
     }
 
     pub fn save(&mut self, key: RawKey, value: &impl Serialize) {
-        let value = self.draft.encode(value);
+        let value = self.batch.encode(value);
         self.put(key, value);
     }
 
     pub fn delete(&mut self, key: RawKey) {
         self.cache.update(&key, || None);
-        self.draft.delete(Space::Graph, key);
+        self.batch.delete(Space::Graph, key);
     }
 
     pub fn clear(&mut self, range: Range<RawKey>) {
         let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
-        let cleared: Vec<_> = rows.map(|(at, _)| Handle(at as u32)).collect();
+        let cleared: Vec<_> = rows.map(|(at, _)| RowHandle(at as u32)).collect();
         for handle in cleared {
             self.cache.set(handle, None);
         }
-        self.draft.clear(Space::Graph, range);
+        self.batch.clear(Space::Graph, range);
     }
 }

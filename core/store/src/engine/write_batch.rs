@@ -1,0 +1,119 @@
+//! The writes of one event-loop iteration, which can be read back before they reach the engine. A key that is written many
+//! times in an iteration, such as the head of a hot list, reaches the engine once.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use liana_model::ShardId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::batch::{Batch, Space};
+use super::error::{DiskError, Result};
+use super::keys::{self, CopyPrefix, RawKey};
+use super::traits::Engine;
+
+/// A [`Batch`] that is being filled, and the engine that it is for. All of a store's replicas share one.
+pub struct WriteBatch {
+    engine: Arc<dyn Engine>,
+    pending: Batch,
+    /// Where a record is encoded, so that it then takes one allocation of the right size.
+    scratch: Vec<u8>,
+    engine_reads: Cell<u64>,
+}
+
+impl WriteBatch {
+    pub fn new(engine: Arc<dyn Engine>) -> WriteBatch {
+        WriteBatch { engine, pending: Batch::default(), scratch: Vec::new(), engine_reads: Cell::new(0) }
+    }
+
+    pub fn engine(&self) -> &Arc<dyn Engine> {
+        &self.engine
+    }
+
+    /// Reads a key of the graph space as it will be after the batch.
+    pub fn get(&self, key: RawKey) -> Result<Option<Bytes>> {
+        let key = (Space::Graph, key);
+        if let Some(value) = self.pending.find(&key) {
+            return Ok(value);
+        }
+        self.engine_reads.update(|count| count + 1);
+        self.engine.get(key.0, &key.1)
+    }
+
+    /// How many reads the batch has had to pass on to the engine.
+    pub fn engine_reads(&self) -> u64 {
+        self.engine_reads.get()
+    }
+
+    /// Reads and decodes a record of the graph space.
+    pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
+        self.get(key)?.map(|bytes| decode(&bytes)).transpose()
+    }
+
+    pub fn put(&mut self, space: Space, key: RawKey, value: impl Into<Bytes>) {
+        self.pending.values.insert((space, key), Some(value.into()));
+    }
+
+    /// Encodes and puts a record.
+    pub fn save(&mut self, space: Space, key: RawKey, value: &impl Serialize) {
+        let value = self.encode(value);
+        self.put(space, key, value);
+    }
+
+    pub fn encode(&mut self, value: &impl Serialize) -> Bytes {
+        self.scratch.clear();
+        self.scratch =
+            postcard::to_io(value, std::mem::take(&mut self.scratch)).expect("a record always encodes");
+        Bytes::copy_from_slice(&self.scratch)
+    }
+
+    pub fn delete(&mut self, space: Space, key: RawKey) {
+        self.pending.values.insert((space, key), None);
+    }
+
+    /// Deletes a range of keys, including those that the batch has set so far.
+    pub fn clear(&mut self, space: Space, range: Range<RawKey>) {
+        self.discard_pending(space, &range);
+        self.pending.cleared.push((space, range));
+    }
+
+    pub fn clear_copy(&mut self, prefix: CopyPrefix) {
+        self.clear(Space::Graph, prefix.all());
+        self.clear(Space::Log, prefix.all());
+    }
+
+    pub fn clear_shard(&mut self, shard: ShardId) {
+        self.clear(Space::Graph, keys::replica(shard));
+        self.clear(Space::Log, keys::replica(shard));
+    }
+
+    /// Drops the pending puts and deletes in the range, so that the engine keeps what it has.
+    pub fn discard_pending(&mut self, space: Space, range: &Range<RawKey>) {
+        self.pending.values.retain(|(other, key), _| *other != space || !range.contains(key));
+    }
+
+    /// How many keys the batch sets or deletes, apart from ranges.
+    pub fn len(&self) -> usize {
+        self.pending.values.len()
+    }
+
+    /// Gives the pending changes to the engine. They are durable only after the next sync.
+    pub fn write(&mut self) -> Result<()> {
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        // The next iteration is likely to be of the same size.
+        let mut next = Batch::default();
+        next.values.reserve(self.len());
+        self.engine.write(Arc::new(std::mem::replace(&mut self.pending, next)))
+    }
+}
+
+/// Decodes a record that has passed the engine's checksum, so a failure is not damage.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let what = std::any::type_name::<T>();
+    postcard::from_bytes(bytes).map_err(|error| DiskError::Invalid(format!("a record of {what}: {error}")))
+}

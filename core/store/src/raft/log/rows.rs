@@ -1,0 +1,79 @@
+//! The log's rows: one header, and a row for each entry that holds its term and then its data.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use liana_model::cluster::LogPosition;
+use raft::eraftpb::Entry;
+use serde::{Deserialize, Serialize};
+
+use super::spans::SpanIndex;
+use crate::engine::{CopyPrefix, DiskError, Read, Result, Space, WriteBatch, decode, keys};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Header {
+    pub term: u64,
+    /// The library's id for the candidate that this replica voted for in `term`, or 0.
+    pub vote: u64,
+    /// Says where the log starts, and describes its older entries, so that a restart need not read them.
+    pub summary: SpanIndex,
+}
+
+/// Writes an empty log that begins after the entry `base`.
+pub fn create(prefix: CopyPrefix, base: LogPosition, batch: &mut WriteBatch) {
+    let header = Header { term: base.term, vote: raft::INVALID_ID, summary: SpanIndex::after(base) };
+    batch.save(Space::Log, prefix.log_header(), &header);
+}
+
+/// The latest term that a copy has seen, read without opening its log.
+pub fn read_term(engine: &dyn Read, prefix: CopyPrefix) -> Result<u64> {
+    Ok(read_header(engine, prefix)?.term)
+}
+
+/// The entries after the index `applied`, up to the first that is missing.
+pub fn read_tail(engine: &dyn Read, prefix: CopyPrefix, applied: u64) -> Result<Vec<Entry>> {
+    let mut tail = Vec::new();
+    read_entries(engine, prefix, applied + 1..u64::MAX, |entry| {
+        let is_next = entry.index == applied + 1 + tail.len() as u64;
+        if is_next {
+            tail.push(entry);
+        }
+        is_next
+    })?;
+    Ok(tail)
+}
+
+pub fn read_header(engine: &dyn Read, prefix: CopyPrefix) -> Result<Header> {
+    match engine.get(Space::Log, &prefix.log_header())? {
+        Some(bytes) => decode(&bytes),
+        None => Ok(Header::default()),
+    }
+}
+
+pub fn write_entry(prefix: CopyPrefix, entry: &Entry, batch: &mut WriteBatch) {
+    let value = [&entry.term.to_le_bytes()[..], &entry.data].concat();
+    batch.put(Space::Log, prefix.log_entry(entry.index), value);
+}
+
+/// Visits the entries in order, until `visit` returns false.
+pub fn read_entries(
+    engine: &dyn Read,
+    prefix: CopyPrefix,
+    indexes: Range<u64>,
+    mut visit: impl FnMut(Entry) -> bool,
+) -> Result<()> {
+    let range = &prefix.log_entry(indexes.start)[..]..&prefix.log_entry(indexes.end)[..];
+    engine.scan(Space::Log, range, &mut |key, value| {
+        let (term, data) = value.split_first_chunk().unwrap_or((&[0; 8], &[]));
+        visit(Entry {
+            index: keys::index_of_entry(key),
+            term: u64::from_le_bytes(*term),
+            data: Bytes::copy_from_slice(data),
+            ..Entry::default()
+        })
+    })
+}
+
+pub fn gap_error(prefix: CopyPrefix) -> DiskError {
+    DiskError::Invalid(format!("the log of shard {} has a gap", prefix.shard))
+}

@@ -1,0 +1,244 @@
+//! Who campaigns, and when. [`crate::replica::recovery::quorum`] says whose votes count.
+//!
+//! Raft would draw each election timeout at random, and among many shards some vote would always split. Here a voter's
+//! timeout depends on its rank instead. If two voters still campaign at once, the worse one yields during the pre-vote.
+//!
+//! The timeouts allow for a round trip, but each vote also needs a sync, which may take any time. Three rules keep the
+//! timeouts from interrupting an election that is making progress:
+//!
+//! - A candidate asks for votes at once, and counts them only when its own vote is on its disk, as etcd does. If it
+//!   asked later, other voters would campaign meanwhile, or a primary that is handing over would give up and add to its log.
+//! - While a voter's vote waits for its own disk, its timer stands still. The voter ignores other candidates until the
+//!   vote has had time to take effect.
+//! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late votes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::NodeId;
+use liana_model::cluster::LogPosition;
+use liana_model::history::HistoryId;
+use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
+
+use crate::raft::Role;
+use crate::replica::Replica;
+use crate::replica::recovery::quorum::{Candidate, VoteTally};
+use crate::timeouts::{ELECTION_TIMEOUT_TICKS, TICKS_PER_RANK};
+
+/// Joint consensus between two sets of five voters has ten ranks. The limit keeps the timeout within what raft-rs allows.
+const MAX_RANK: usize = 9;
+
+/// What a voter knows of the election that is going on.
+#[derive(Default)]
+pub struct Election {
+    pre_votes: VoteTally,
+    votes: VoteTally,
+    /// The votes that arrived before the candidate's own vote was synced.
+    early_votes: BTreeMap<NodeId, RaftMessage>,
+    /// The voter has been a candidate in its present term, and has done nothing since but ask for pre-votes.
+    counts_late_votes: bool,
+    /// The voters that have responded since the last request for pre-votes, which shows that they can hear this voter.
+    responded: BTreeSet<NodeId>,
+    /// For how many more ticks each better candidate is given the chance to win.
+    better_rivals: BTreeMap<NodeId, usize>,
+    /// For how many more ticks a vote that was slow to sync is given the chance to elect its candidate.
+    vote_in_flight_ticks: usize,
+    /// Some voter is recovering, so a winner may need every other vote.
+    any_recovering: bool,
+}
+
+impl Election {
+    /// The voter has asked for pre-votes. It counts them afresh, although the term may be the same as last time.
+    fn begin_campaign(&mut self, former_role: Role) {
+        self.counts_late_votes = match former_role {
+            Role::Candidate => true,
+            Role::PreCandidate => self.counts_late_votes,
+            Role::Secondary | Role::Primary => false,
+        };
+        self.pre_votes = VoteTally::default();
+        self.responded.clear();
+    }
+
+    fn tick(&mut self, has_primary: bool, is_syncing_vote: bool) {
+        self.vote_in_flight_ticks =
+            if is_syncing_vote { TICKS_PER_RANK } else { self.vote_in_flight_ticks.saturating_sub(1) };
+        self.better_rivals.values_mut().for_each(|ticks| *ticks -= 1);
+        self.better_rivals.retain(|_, ticks| *ticks > 0);
+        if has_primary {
+            self.any_recovering = false;
+        }
+    }
+
+    /// Two candidates that need each other's vote would both lose, so the worse one yields. It does not yield to a rival
+    /// that has not responded, because that may be the former primary, which can send but not receive.
+    fn yields_to_rival(&self) -> bool {
+        self.better_rivals.keys().any(|rival| self.any_recovering || self.responded.contains(rival))
+    }
+}
+
+impl Replica {
+    /// Advances Raft's timers, which starts a campaign when this voter's timeout has passed.
+    pub(crate) fn tick_raft(&mut self) {
+        self.election.tick(self.primary().is_some(), self.is_syncing_vote());
+        let may_campaign = self.includes_last_move(self.raft.last_position()) && self.could_win();
+        if !self.is_primary() && !may_campaign {
+            // The timer must still run, so that the lease of a dead primary ends and this voter can vote for another.
+            self.raft.set_election_timer(self.raft.election_timer() + 1);
+            return;
+        }
+        if self.would_win_unsynced() || self.is_syncing_vote() {
+            return;
+        }
+        self.raft.set_election_timeout(self.election_timeout());
+        if self.is_sole_voter() && !self.is_primary() {
+            self.raft.campaign();
+        }
+        let former_role = self.raft.role();
+        if self.raft.tick() {
+            self.election.begin_campaign(former_role);
+        }
+        self.update_role();
+        if let Some(primary) = &mut self.as_primary {
+            primary.quorum_check.tick(self.node.id, self.state.members());
+        }
+    }
+
+    /// Raft counts a candidate's own vote without asking, so a sole voter that has lost data must not campaign.
+    fn could_win(&self) -> bool {
+        let is_intact = |voter| voter != self.node.id || !self.is_rebuilding();
+        self.history() != HistoryId::NONE && self.members().is_quorum(is_intact)
+    }
+
+    fn is_sole_voter(&self) -> bool {
+        self.members().all_voters().eq([self.node.id])
+    }
+
+    /// A sole voter wins the moment that it campaigns, and raft-rs panics if its log is not synced by then. With several
+    /// voters, the counting of the votes waits for the sync.
+    pub(crate) fn would_win_unsynced(&self) -> bool {
+        !self.is_primary() && self.raft.synced_index() < self.raft.last_index() && self.is_sole_voter()
+    }
+
+    /// Whether granting a pre-vote could depose the candidate that this replica has voted for, just as it wins.
+    pub(crate) fn has_vote_in_flight(&self) -> bool {
+        self.is_syncing_vote() || self.election.vote_in_flight_ticks > 0
+    }
+
+    /// Whether a vote that this replica has cast, for itself or for another, is still waiting for its sync.
+    fn is_syncing_vote(&self) -> bool {
+        let is_grant =
+            |message: &RaftMessage| message.kind == RaftMessageKind::VoteResponse && message.reject.is_none();
+        let mut waiting = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
+        self.is_syncing_own_vote()
+            || (self.primary().is_none() && waiting.any(|(_, message)| is_grant(message)))
+    }
+
+    fn is_syncing_own_vote(&self) -> bool {
+        self.raft.role() == Role::Candidate && self.raft.term() > self.synced_term
+    }
+
+    /// A candidate that won before its own vote was synced could lose power, and vote for another in the same term.
+    fn must_defer_votes(&self) -> bool {
+        fail::fail_point!("win-before-own-vote-syncs", |_| false);
+        self.is_syncing_own_vote()
+    }
+
+    /// Must be called after each sync.
+    pub(crate) fn count_early_votes(&mut self) {
+        for (from, vote) in std::mem::take(&mut self.election.early_votes) {
+            self.receive_vote_response(from, vote);
+        }
+    }
+
+    /// Takes note of another voter's request for a pre-vote. Fixed timeouts can bring two candidates together again and
+    /// again, so this voter remembers to yield to a better one.
+    pub(crate) fn note_rival_candidate(&mut self, rival: NodeId, request: &RaftMessage) {
+        self.note_recovering_voters(request);
+        let own_log = self.raft.last_position();
+        let rivals_log = LogPosition { term: request.log_term, index: request.index };
+        if rivals_log > own_log || (rivals_log == own_log && self.rank_of(rival) < self.rank()) {
+            self.election.better_rivals.insert(rival, TICKS_PER_RANK);
+        } else if rivals_log < own_log && self.election.any_recovering {
+            // The rival may need every vote, and will not get this one, so there is no point in waiting for it.
+            self.campaign_soon();
+        }
+    }
+
+    /// Takes a response to a request for a vote or a pre-vote, and passes Raft the grants that count.
+    pub(crate) fn receive_vote_response(&mut self, from: NodeId, response: RaftMessage) {
+        self.election.responded.insert(from);
+        if response.reject.is_some() {
+            self.step(from, response);
+            return;
+        }
+        self.note_recovering_voters(&response);
+        let is_pre_vote = response.kind == RaftMessageKind::PreVoteResponse;
+        let campaign_term = if is_pre_vote { self.raft.term() + 1 } else { self.raft.term() };
+        if response.term != campaign_term || !self.members().is_voter(from) {
+            return;
+        }
+        if is_pre_vote && self.election.yields_to_rival() {
+            return;
+        }
+        if !is_pre_vote && self.must_defer_votes() {
+            self.election.early_votes.insert(from, response);
+            return;
+        }
+        let candidate = Candidate { recovering: self.recovering, rebuilding: self.is_rebuilding() };
+        let must_be_intact = self.voters_that_must_be_intact();
+        let tally = if is_pre_vote { &mut self.election.pre_votes } else { &mut self.election.votes };
+        tally.add(from, response);
+        let grants = tally.grants_that_count(candidate, self.state.members(), &must_be_intact);
+        if !is_pre_vote {
+            self.resume_candidacy_if_won(&grants);
+        }
+        for (from, grant) in grants {
+            self.step(from, grant);
+        }
+    }
+
+    fn note_recovering_voters(&mut self, message: &RaftMessage) {
+        if self.recovering || message.recovery_nonce.is_some() {
+            self.election.any_recovering = true;
+        }
+    }
+
+    /// Asking for pre-votes changes neither the term, the vote nor the log. So a candidate that has done only that may
+    /// win with late votes, as if its timeout had been longer.
+    fn resume_candidacy_if_won(&mut self, votes: &[(NodeId, RaftMessage)]) {
+        let has_voted = |voter| voter == self.node.id || votes.iter().any(|&(from, _)| from == voter);
+        let has_won = self.election.counts_late_votes && self.members().is_quorum(has_voted);
+        if has_won && self.raft.role() == Role::PreCandidate {
+            self.raft.resume_candidacy();
+        }
+    }
+
+    /// A pre-candidate could not ask this voter before, so it asks again without waiting for a whole timeout.
+    pub(crate) fn voter_became_reachable(&mut self) {
+        if self.raft.role() == Role::PreCandidate {
+            self.campaign_soon();
+        }
+    }
+
+    /// Advances the election timer to one tick before the timeout, and one more for each rank, so that ranks still go in order.
+    fn campaign_soon(&mut self) {
+        if self.primary().is_none() && self.raft.role() != Role::Candidate {
+            let nearly_due = self.election_timeout() - 1 - self.rank();
+            self.raft.set_election_timer(self.raft.election_timer().max(nearly_due));
+        }
+    }
+
+    fn election_timeout(&self) -> usize {
+        ELECTION_TIMEOUT_TICKS + self.rank().min(MAX_RANK) * TICKS_PER_RANK
+    }
+
+    fn rank(&self) -> usize {
+        self.rank_of(self.node.id)
+    }
+
+    /// The voter's rank among the present voters. Voters that the cluster config no longer lists come last.
+    pub(super) fn rank_of(&self, voter: NodeId) -> usize {
+        let target = self.node.topology.group(self.shard);
+        let order = |node| (target.rank(node).unwrap_or(usize::MAX), node);
+        self.members().all_voters().filter(|&other| order(other) < order(voter)).count()
+    }
+}

@@ -1,0 +1,101 @@
+//! Passes the primary's role to another voter, which Raft calls leadership transfer.
+//!
+//! A handover begins when a preferred voter asks for it, or when the primary's node is stopping or is to lose its vote.
+//! The primary then refuses new writes, waits for the ones in progress, and tells its *successor* to campaign at once.
+
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Health;
+use liana_protocol::peer::raft::GroupMessage;
+
+use crate::replica::{Context, Replica};
+use crate::timeouts::{
+    HANDOVER_DRAIN_TIMEOUT, HANDOVER_TIMEOUT, HEALTHY_BEFORE_HANDOVER, MIN_TIME_AS_PRIMARY,
+};
+
+/// A handover that is under way.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    successor: NodeId,
+    began: Millis,
+}
+
+impl Replica {
+    /// The voter asks, rather than the primary offering, because only the voter knows whether it can reach a majority.
+    pub(crate) fn request_handover_if_preferred(&mut self, context: &mut Context) {
+        let me = self.node.id;
+        let reaches_majority =
+            self.members().is_quorum(|voter| voter == me || context.connections.is_up(voter));
+        if self.health(context.now) != Health::Current || !reaches_majority || self.node.is_stopping {
+            self.healthy_since = None;
+            return;
+        }
+        let healthy_since = *self.healthy_since.get_or_insert(context.now.steady);
+        if context.now.since(healthy_since) >= HEALTHY_BEFORE_HANDOVER
+            && let Some(primary) = self.primary()
+            && self.is_preferred_to(me, primary.node)
+        {
+            self.send(primary.node, GroupMessage::RequestHandover, context.connections);
+        }
+    }
+
+    /// A handover pauses writes, so it is worth making only to the voter of the best rank, or into the home region.
+    fn is_preferred_to(&self, voter: NodeId, primary: NodeId) -> bool {
+        if !self.members().voters.contains(&voter) {
+            return false;
+        }
+        let topology = &self.node.topology;
+        let is_at_home = |node| topology.region_of(node) == topology.home(self.shard);
+        match topology.group(self.shard).rank(voter) {
+            Some(0) => voter != primary,
+            Some(_) => is_at_home(voter) && !is_at_home(primary),
+            None => false,
+        }
+    }
+
+    pub(crate) fn receive_handover_request(&mut self, from: NodeId, now: Now) {
+        // A voter that no longer hears the primary goes on asking for a while, but could never take over.
+        if !self.is_caught_up(from) || !self.is_preferred_to(from, self.node.id) {
+            return;
+        }
+        if let Some(primary) = &mut self.as_primary
+            && primary.first_entry_at.is_some_and(|at| now.since(at) >= MIN_TIME_AS_PRIMARY)
+        {
+            primary.handover.get_or_insert(Handover { successor: from, began: now.steady });
+        }
+    }
+
+    /// Does nothing unless this replica is the primary, and some voter could take over.
+    pub(crate) fn begin_handover_to_successor(&mut self, now: Now) {
+        if let Some(successor) = self.best_successor()
+            && let Some(primary) = &mut self.as_primary
+        {
+            primary.handover.get_or_insert(Handover { successor, began: now.steady });
+        }
+    }
+
+    /// Only this node can answer the writes that it accepted, so it finishes them, and their inverse writes, first.
+    pub(crate) fn continue_handover(&mut self, now: Now) {
+        let Some(Handover { successor, began }) =
+            self.as_primary.as_ref().and_then(|primary| primary.handover)
+        else {
+            return;
+        };
+        let has_fallen_behind = !self.is_caught_up(successor);
+        let is_drained = self.proposals.is_empty() && self.outbox_backlogs().is_empty();
+        let Some(primary) = &mut self.as_primary else { return };
+        if has_fallen_behind || now.since(began) >= HANDOVER_TIMEOUT {
+            primary.handover = None;
+            self.raft.abort_handover();
+        } else if is_drained || now.since(began) >= HANDOVER_DRAIN_TIMEOUT {
+            self.raft.hand_over_to(successor);
+        }
+    }
+
+    /// The healthy voter of the best rank that could take over, if this replica is the primary.
+    pub(crate) fn best_successor(&self) -> Option<NodeId> {
+        let voters = self.members().voters.iter().copied();
+        voters
+            .filter(|&node| node != self.node.id && self.is_healthy_member(node))
+            .min_by_key(|&node| self.rank_of(node))
+    }
+}

@@ -1,0 +1,12 @@
+//! Decides which voter is the primary.
+//!
+//! The cluster config lists a shard's voters in order of preference, with those in the shard's home region first. A
+//! voter's place in that list is its *rank*, and rank 0 is the best.
+//!
+//! - [`campaign`]: when the primary is gone, the voters campaign one after another, in order of rank.
+//! - [`handover`]: a working primary passes its role to a preferred voter, or away from a node that is stopping.
+//! - [`quorum_check`]: a primary that cannot hear a majority falls silent, so that it is replaced sooner.
+
+pub mod campaign;
+pub mod handover;
+pub mod quorum_check;

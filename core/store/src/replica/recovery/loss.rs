@@ -1,0 +1,210 @@
+//! Detects that a shard has lost more data than its voters can restore, so that the shard refuses to serve.
+//!
+//! No protocol can keep a write whose every copy is gone. What Liana promises is that such a loss is not silent, as long
+//! as anything survives that shows it. There are two kinds of evidence.
+//!
+//! # Too few intact voters
+//!
+//! A replica that is empty, damaged or rolled back knows it, and tells its peers that it is *rebuilding*. If the other
+//! voters are no majority, a committed entry may have been only on the disks that were lost. The
+//! [rules for recovering voters](super::quorum) then allow no election and no commit, and this module merely reports
+//! that. The verdict is not saved, because the right disks may yet come back.
+//!
+//! # Divergence
+//!
+//! Voters that all return with old disks notice nothing. They elect a primary, perhaps in a term that they have used
+//! before, and write different entries at the same indexes:
+//!
+//! ```text
+//!                       +-- nonce 7: versions 101..150     the lost writes, which a follower has seen
+//!  ... version 100 -----+
+//!  (the old disks)      +-- nonce 9: versions 160..        what the voters write now
+//! ```
+//!
+//! Terms and indexes cannot tell the two branches apart, so each primary draws a random nonce for its term, and each
+//! replica keeps a failover log that says at which version each nonce ended. A learner, a follower or a quarantined copy
+//! that has seen the upper branch reports its position. A replica has proof of a loss if any of these happens:
+//!
+//! - It passes a reported position without passing through it.
+//! - As the primary, it commits an entry that it proposed after the report, and has still not reached the position.
+//! - It is sent an entry or a snapshot that does not follow from what it has applied.
+//!
+//! The proof is saved on disk and spreads to the other replicas, and the group stops for good. Only an operator can end
+//! that, by [starting a new history](crate::copies) from the best copy that survives.
+
+use liana_model::history::{HistoryId, Relation, ShardPosition};
+use liana_model::recovery::Loss;
+use liana_model::{NodeId, Now};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
+
+use crate::copies::QuarantinedCopy;
+use crate::engine::WriteBatch;
+use crate::replica::Replica;
+use crate::state::Members;
+use crate::timeouts::LEASE_TICKS;
+
+impl Replica {
+    /// Whether this replica's history passes through a position that another node has seen.
+    pub fn relation(&self, other: &ShardPosition) -> Relation {
+        self.state.failover_log().relation(&self.position(), other)
+    }
+
+    /// Why the shard is lost, if this replica believes that it is.
+    pub fn loss(&self, now: Now) -> Option<Loss> {
+        if self.inventory.diverged {
+            return Some(Loss::Divergence);
+        }
+        // The peers' reports arrive at different times, so a recent commit outweighs them.
+        if self.lacks_intact_majority() && !self.freshness.is_current(now) {
+            return Some(Loss::Majority);
+        }
+        None
+    }
+
+    /// The voters of which a majority must be intact, because they hold every committed entry between them.
+    ///
+    /// During joint consensus, the outgoing voters hold everything until an entry ends the change. So the incoming voters
+    /// may lose their disks just as they are promoted, and still be rebuilt.
+    pub(crate) fn voters_that_must_be_intact(&self) -> Members {
+        let members = self.members();
+        let is_leaving_joint_consensus = self.raft.log().has_unapplied_membership_change()
+            || self
+                .as_primary
+                .as_ref()
+                .is_some_and(|primary| primary.membership_change_index > self.applied().index);
+        if members.outgoing.is_empty() || is_leaving_joint_consensus {
+            return members.clone();
+        }
+        Members { voters: members.outgoing.clone(), ..Members::default() }
+    }
+
+    fn lacks_intact_majority(&self) -> bool {
+        if !self.is_rebuilding() && self.evidence.rebuilding_peers.is_empty() {
+            return false;
+        }
+        let is_intact = |voter| {
+            if voter == self.node.id {
+                !self.is_rebuilding()
+            } else {
+                !self.evidence.rebuilding_peers.contains(&voter)
+            }
+        };
+        if self.applied().index > 0 {
+            return !self.voters_that_must_be_intact().is_quorum(is_intact);
+        }
+        // An empty replica does not know who the voters are now. If it hears a primary, it leaves the verdict to that.
+        let hears_primary = self.primary().is_some() && self.raft.election_timer() < LEASE_TICKS;
+        let lacks_majority =
+            |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| is_intact(node)).count() <= nodes.len();
+        // While the shard moves, its new voters are all empty, and the old ones still have it.
+        let placement = self.node.topology.placement(self.shard);
+        !hears_primary && lacks_majority(&placement.target.voters) && lacks_majority(&placement.from)
+    }
+
+    /// Judges a position at which another node has seen the shard, or keeps it until this replica has come that far.
+    pub(crate) fn observe_position(&mut self, position: ShardPosition) {
+        match self.relation(&position) {
+            Relation::Diverged => {
+                fail::fail_point!("ignored-divergence", |_| ());
+                self.mark_diverged();
+            }
+            Relation::NotReached if position.history == self.history() => {
+                self.evidence.add_unreached(position)
+            }
+            _ => {}
+        }
+    }
+
+    /// Must be called after the state machine has advanced, and before anyone is told so.
+    pub(crate) fn review_evidence(&mut self) {
+        // A peer that is still rebuilding says so again on its next heartbeat tick.
+        self.evidence.rebuilding_peers.clear();
+        let own = self.position();
+        let failover_log = self.state.failover_log();
+        if self.evidence.shows_divergence(own.entry, |other| failover_log.relation(&own, other)) {
+            self.mark_diverged();
+        }
+    }
+
+    /// Deletes each quarantined copy that the rebuilt replica is known to have passed.
+    pub(crate) fn delete_redundant_copies(&mut self, batch: &mut WriteBatch) {
+        if self.inventory.quarantined().is_empty() || !self.has_sound_live_copy() {
+            return;
+        }
+        for copy in self.inventory.quarantined().to_vec() {
+            if self.is_redundant(&copy) {
+                self.inventory_mut().delete_copy(copy.number, batch);
+            }
+        }
+    }
+
+    fn has_sound_live_copy(&self) -> bool {
+        fail::fail_point!("copy-deleted-before-rebuild", |_| true);
+        !self.is_rebuilding() && !self.inventory.diverged
+    }
+
+    /// To finish rebuilding is not enough, since the peers that the replica was rebuilt from may all have had old disks.
+    fn is_redundant(&self, copy: &QuarantinedCopy) -> bool {
+        match copy.position.history {
+            // The copy no longer says which history it has. If the shard has had only one, it must be that one.
+            HistoryId::UNKNOWN => !self.state.has_had_earlier_history(),
+            history => history == self.history() && self.has_passed(&copy.position),
+        }
+    }
+
+    fn has_passed(&self, position: &ShardPosition) -> bool {
+        fail::fail_point!("copy-deleted-before-rebuild", |_| self.relation(position) != Relation::Diverged);
+        matches!(self.relation(position), Relation::Reached | Relation::Obsolete)
+    }
+
+    pub(crate) fn receive_status(&mut self, from: NodeId, status: ReplicaStatus) {
+        if status.rebuilding {
+            self.evidence.rebuilding_peers.insert(from);
+        } else {
+            self.evidence.rebuilding_peers.remove(&from);
+        }
+        if status.diverged && status.position.history == self.history() {
+            self.mark_diverged();
+        }
+        for position in status.unverified.into_iter().chain([status.position]) {
+            self.observe_position(position);
+        }
+    }
+
+    /// A peer that cannot be heard may have caught up meanwhile. But a verdict of loss holds until something disproves it.
+    pub(crate) fn forget_status(&mut self, peer: NodeId) {
+        if !self.lacks_intact_majority() {
+            self.evidence.rebuilding_peers.remove(&peer);
+        }
+    }
+
+    /// Sends this replica's status to each of the shard's other holders for which `is_recipient` is true.
+    pub(crate) fn send_status(&self, is_recipient: impl Fn(NodeId) -> bool, connections: &mut Connections) {
+        let status = ReplicaStatus {
+            position: self.position(),
+            // Reported positions are passed on, so that the primary has them before it acknowledges a write.
+            unverified: self.evidence.unreached_positions().collect(),
+            rebuilding: self.is_rebuilding(),
+            diverged: self.inventory.diverged,
+        };
+        for peer in self.node.topology.placement(self.shard).holders() {
+            if peer != self.node.id && connections.is_up(peer) && is_recipient(peer) {
+                self.send(peer, GroupMessage::Status(status.clone()), connections);
+            }
+        }
+    }
+
+    /// Records for good that this history has lost committed writes, and takes no further part in the group.
+    pub(crate) fn mark_diverged(&mut self) {
+        if !self.inventory.diverged {
+            tracing::error!(
+                self.shard,
+                "committed writes have been lost, so the shard refuses; run `liana recover`"
+            );
+            self.inventory_mut().diverged = true;
+            self.raft.step_down();
+            self.update_role();
+        }
+    }
+}

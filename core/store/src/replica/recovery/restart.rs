@@ -1,0 +1,107 @@
+//! When a restarted replica stops recovering, and when it may answer reads.
+//!
+//! A replica cannot tell from its own disk that the disk is old. If it answered from an old disk, a client could see an
+//! item go back in time. So after a restart it answers nothing until one of these is true:
+//!
+//! - It has applied an entry that was proposed after it started, which also makes its [vote](super::quorum) count again.
+//! - It has reached the position that it had last reported before the restart. A follower of its region remembers that
+//!   position and sends it back as a *reminder*. This lets a region that is cut off survive a restart of its leader.
+//! - It is the shard's only voter, so no other disk can hold more.
+//!
+//! The second proof works only if a replica never reports more than its disk would keep through a power cut. Raft applies
+//! only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits for that sync.
+
+use liana_model::Now;
+use liana_model::cluster::LogPosition;
+use liana_model::history::{Relation, ShardPosition};
+
+use crate::engine::WriteBatch;
+use crate::raft::Role;
+use crate::replica::Replica;
+
+impl Replica {
+    /// Whether the replica may answer reads. An empty or rebuilding replica never may, and neither may a replica of a lost
+    /// shard. A restarted replica may once it knows that its disk is not old.
+    pub fn may_answer(&self, now: Now) -> bool {
+        let is_intact = self.watermark().version > 0 && !self.is_rebuilding() && self.loss(now).is_none();
+        is_intact && self.is_applied_state_synced() && self.knows_disk_is_not_old()
+    }
+
+    /// Whether the replica knows that it is empty, damaged or rolled back, and has not caught up since.
+    pub fn is_rebuilding(&self) -> bool {
+        self.inventory.rebuilding
+    }
+
+    pub(crate) fn is_recovering(&self) -> bool {
+        self.recovering
+    }
+
+    /// The replica now holds all that it ever acknowledged. If it was rebuilding, it stays recovering until the sync
+    /// numbered `sync` is done, because a power cut would bring the old inventory back.
+    pub(crate) fn finish_recovering(&mut self, sync: u64, batch: &mut WriteBatch) {
+        if self.is_rebuilding() {
+            self.inventory_mut().rebuilding = false;
+            self.inventory.save(batch);
+            self.recovered_after_sync = Some(sync);
+        } else if self.recovered_after_sync.is_none() {
+            self.recovering = false;
+        }
+    }
+
+    /// Must be called when the node starts. After `liana recover`, the shard's sole voter needs nobody's vote, so nothing
+    /// would notice if its disk were a copy from before the other voters rejoined. The operator must run the command again.
+    pub(crate) fn distrust_unfinished_recovery(&mut self) {
+        fail::fail_point!("trusted-sole-voter", |_| ());
+        let should_have_other_voters = self.node.topology.group(self.shard).voters != [self.node.id];
+        if self.is_sole_voter_of_new_history() && should_have_other_voters {
+            self.inventory.rebuilding = true;
+            self.recovering = true;
+        }
+    }
+
+    /// Whether an operator has started a new history from this replica, and the other voters have yet to rejoin.
+    pub(crate) fn is_sole_voter_of_new_history(&self) -> bool {
+        self.members().awaits_voters && self.members().is_voter(self.node.id)
+    }
+
+    /// Records the position in a follower's reminder, unless an earlier reminder has already been satisfied.
+    pub(crate) fn note_reported(&mut self, reported: ShardPosition) {
+        if reported.version > 0 && !self.holds_what_it_reported() {
+            self.reported_before_restart = Some(reported);
+        }
+    }
+
+    /// Commits the log up to the entry in a follower's reminder. A log that has an entry of that index and term is the
+    /// committed log up to there, however old its disk is.
+    pub(crate) fn commit_reported(&mut self, entry: LogPosition) {
+        // To raft-rs, an entry that it lacks has term 0, and it would panic at committing such an entry.
+        if entry.term == 0 || self.is_primary() {
+            return;
+        }
+        let has_advanced = self.raft.commit_if_in_log(entry);
+        // A campaign must end if the commit may change the members. raft-rs does the same when a vote tells it of a commit.
+        if has_advanced
+            && self.raft.role() != Role::Secondary
+            && self.raft.log().has_unapplied_membership_change()
+        {
+            self.raft.step_down();
+        }
+    }
+
+    fn is_applied_state_synced(&self) -> bool {
+        fail::fail_point!("answer-from-unsynced-snapshot", |_| true);
+        self.applied().index <= self.raft.synced_index()
+    }
+
+    fn knows_disk_is_not_old(&self) -> bool {
+        fail::fail_point!("answer-before-catching-up", |_| true);
+        let is_majority_alone = || self.members().is_quorum(|voter| voter == self.node.id);
+        !self.recovering || self.holds_what_it_reported() || is_majority_alone()
+    }
+
+    fn holds_what_it_reported(&self) -> bool {
+        let Some(reported) = &self.reported_before_restart else { return false };
+        fail::fail_point!("any-reminder-is-proof", |_| self.relation(reported) != Relation::Diverged);
+        self.relation(reported) == Relation::Reached
+    }
+}

@@ -1,0 +1,157 @@
+//! Moves a group to the *target* that the cluster config names, one log entry at a time.
+//!
+//! 1. Every new holder becomes a learner, and catches up from the log or from a snapshot.
+//! 2. The new voters join the old ones in *joint consensus*, in which each decision takes a majority of both sets.
+//! 3. The primary hands over to a new voter, if need be. The old voters then become learners.
+//! 4. The group records that it has *arrived* at its target.
+//!
+//! So the group never has fewer healthy voters than before, and at each step it survives the failures that it would
+//! survive at either end. The old holders go on serving their followers until a later cluster config removes them. That
+//! config records the log position of the arrival, which then stands in for the memory of the deleted replicas.
+//!
+//! The primary keeps no plan. On each heartbeat tick it compares the members with the target and works out the next
+//! step, so a new primary simply carries on.
+
+use liana_model::cluster::LogPosition;
+use liana_model::{NodeId, Now};
+
+use crate::engine::{Result, decode};
+use crate::replica::Replica;
+use crate::state::{EntryPayload, Members};
+
+impl Replica {
+    /// On a primary, schedules the next membership change, if one is due. Must be called on each heartbeat tick.
+    pub(crate) fn advance_membership(&mut self, now: Now) {
+        let Some(primary) = &mut self.as_primary else { return };
+        primary.note_commit_index(self.raft.commit_index());
+        // Having applied an entry of its own term, the primary has applied every change that earlier primaries made.
+        let applied = self.state.applied();
+        let has_applied_last_change =
+            applied.term == primary.term && applied.index >= primary.membership_change_index;
+        if !has_applied_last_change || primary.handover.is_some() || self.config_is_older_than_members() {
+            return;
+        }
+        if !self.members().voters.contains(&self.node.id) {
+            self.begin_handover_to_successor(now);
+            return;
+        }
+        if let Some(next) = self.next_members()
+            && next != *self.members()
+            && let Some(primary) = &mut self.as_primary
+        {
+            primary.next_members = Some(next);
+            primary.is_entry_due = true;
+        }
+    }
+
+    /// A primary that has not heard of the latest cluster config would move the group back.
+    fn config_is_older_than_members(&self) -> bool {
+        fail::fail_point!("move-towards-old-config", |_| self.node.topology.epoch() < 1);
+        self.node.topology.epoch() < self.members().epoch
+    }
+
+    /// The members after the next step, or `None` if the group is not ready for that step.
+    fn next_members(&self) -> Option<Members> {
+        let members = self.members();
+        let placement = self.node.topology.placement(self.shard);
+        let base = Members { epoch: self.node.topology.epoch(), arrived: false, ..members.clone() };
+        if !members.outgoing.is_empty() {
+            return self.leave_joint_consensus(base);
+        }
+        let learners: Vec<_> = placement.holders().filter(|&node| !members.is_voter(node)).collect();
+        if !are_same_nodes(&learners, &members.learners) {
+            return Some(Members { learners, ..base });
+        }
+        if !are_same_nodes(&placement.target.voters, &members.voters) {
+            return self.enter_joint_consensus(&placement.target.voters, Members { learners, ..base });
+        }
+        if members.awaits_voters {
+            return Some(Members { awaits_voters: false, ..base });
+        }
+        let has_shard = |node| placement.from.contains(&node) || self.is_healthy_member(node);
+        if placement.is_moving() && placement.target.replicas().all(has_shard) {
+            return Some(Members { arrived: true, ..base });
+        }
+        None
+    }
+
+    fn enter_joint_consensus(&self, new_voters: &[NodeId], mut next: Members) -> Option<Members> {
+        let members = self.members();
+        // After `liana recover`, any majority is better than one voter, and some voter may be gone for good.
+        let are_ready = members.awaits_voters
+            || new_voters.iter().all(|&node| members.is_voter(node) || self.is_healthy_member(node));
+        next.outgoing = std::mem::replace(&mut next.voters, new_voters.to_vec());
+        next.learners.retain(|node| !new_voters.contains(node));
+        next.awaits_voters = false;
+        if are_ready && next.is_quorum(|node| self.is_healthy_member(node)) { Some(next) } else { None }
+    }
+
+    fn leave_joint_consensus(&self, mut next: Members) -> Option<Members> {
+        let members = self.members();
+        // The new voters must have responded since they were promoted, because they may have lost their disks just then.
+        let has_committed_jointly = self
+            .as_primary
+            .as_ref()
+            .is_some_and(|primary| self.applied().index > primary.membership_change_index);
+        if !has_committed_jointly || !members.is_quorum(|node| self.is_healthy_member(node)) {
+            return None;
+        }
+        next.learners.extend(members.retiring());
+        next.outgoing.clear();
+        Some(next)
+    }
+
+    /// Acts on a membership change that the state machine has just applied.
+    pub(crate) fn members_changed(&mut self, former: &Members) -> Result<()> {
+        let members = self.state.members();
+        self.raft.change_members(former, members)?;
+        self.outgoing_snapshots.retain(|&to, _| members.has(to));
+        if let Some(primary) = &mut self.as_primary {
+            tracing::info!(self.shard, ?members, "changed the group's members");
+            for removed in former.all().filter(|&node| !members.has(node)) {
+                primary.recovering_peers.forget(removed);
+                primary.snapshots.cancel(removed);
+            }
+            if !members.is_voter(self.node.id) {
+                self.raft.step_down();
+            }
+        }
+        self.update_role();
+        Ok(())
+    }
+
+    /// Whether a log that ends at `log_end` includes the shard's last arrival, as a candidate's log must. An older log may
+    /// name a group whose other members have since deleted their replicas, and so would vote for anyone.
+    pub(crate) fn includes_last_move(&self, log_end: LogPosition) -> bool {
+        log_end >= self.node.topology.placement(self.shard).arrived
+    }
+
+    /// Whether the cluster config has moved the shard away from this node, and it is safe to delete the replica.
+    pub(crate) fn should_be_deleted(&self) -> bool {
+        let is_holder = self.node.topology.placement(self.shard).holders().any(|node| node == self.node.id);
+        // The sole voter of a new history may have the last copy.
+        !is_holder
+            && !self.keeps_quarantined_copy()
+            && !self.is_sole_voter_of_new_history()
+            && !self.config_is_older_than_log()
+    }
+
+    /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old config.
+    fn keeps_quarantined_copy(&self) -> bool {
+        fail::fail_point!("copy-deleted-by-old-config", |_| false);
+        !self.inventory.quarantined().is_empty()
+    }
+
+    /// If the log has followed a later cluster config than this node has, that config may have made this replica a voter.
+    fn config_is_older_than_log(&self) -> bool {
+        fail::fail_point!("replica-deleted-by-old-config", |_| false);
+        let changes = self.raft.log().unapplied_membership_changes();
+        let logged = changes.filter_map(|entry| decode::<EntryPayload>(&entry.data).ok()?.members);
+        let latest_epoch = logged.map(|members| members.epoch).fold(self.members().epoch, u64::max);
+        self.node.topology.epoch() < latest_epoch
+    }
+}
+
+fn are_same_nodes(some: &[NodeId], others: &[NodeId]) -> bool {
+    some.len() == others.len() && some.iter().all(|node| others.contains(node))
+}

@@ -1,0 +1,110 @@
+//! Decides how much of its log a replica keeps.
+//!
+//! Applied entries are kept only for the peers that lack them. Each append says how far *every* member has acknowledged
+//! the log, and every replica drops the entries up to there, apart from a short tail. So in a healthy group most entries
+//! are deleted while they are still in the engine's write buffer, and never reach a table file.
+//!
+//! When a member falls behind or goes away, that index stops, and the log grows on all the other members, since any of
+//! them may be the primary when the member returns. The log grows up to a limit of age, and up to the replica's share of
+//! the node's limit of size. A member that needs more than that is sent a [snapshot](crate::replica::snapshot).
+//!
+//! A replica that has diverged leaves its log as it is, for the operator.
+
+use crate::raft::PeerProgress;
+use crate::raft::log::LogLimits;
+use crate::replica::{Context, Replica};
+use crate::settings::Settings;
+
+/// For a peer that is connected, the log may have this many times the usual limit of entries.
+const CATCH_UP_FACTOR: usize = 8;
+/// This stands for no limit, and leaves room for the quarter by which a log may exceed its limits.
+const UNLIMITED_ENTRIES: usize = usize::MAX / 2;
+
+impl Replica {
+    /// The size of the data in the entries that the log still holds.
+    pub fn log_bytes(&self) -> usize {
+        self.raft.log().total_bytes()
+    }
+
+    /// Drops the entries that every member has. This is cheap enough for every flush.
+    pub(crate) fn truncate_replicated_log(&mut self, context: &mut Context) {
+        if self.inventory.diverged {
+            return;
+        }
+        if self.is_primary() {
+            let on_every_member = self.members().all().map(|node| self.raft.matched(node)).min().unwrap_or(0);
+            self.replicated = self.replicated.max(on_every_member);
+        }
+        self.raft.log_mut().truncate_through(
+            self.replicated,
+            self.node.settings.log_tail_bytes,
+            context.batch,
+        );
+    }
+
+    /// Drops entries that a member still lacks, if they exceed the limits. `bytes` is this replica's share of the node's limit.
+    pub(crate) fn limit_log(&mut self, bytes: usize, context: &mut Context) {
+        if self.inventory.diverged {
+            return;
+        }
+        let limits = self.log_limits(bytes, context);
+        let age = self.watermark().age;
+        let log = self.raft.log_mut();
+        log.summarize(self.node.settings.log_summary_entries, age, context.batch);
+        log.truncate_to_limits(limits, context.batch);
+    }
+
+    /// A snapshot is of no use unless the log after it is still there when it arrives, however long that takes. But a
+    /// log that has outgrown the snapshot is not worth keeping.
+    fn log_limits(&mut self, bytes: usize, context: &Context) -> LogLimits {
+        let Settings { log_entries, log_age, .. } = self.node.settings;
+        match self.largest_snapshot_awaiting_log(context.now) {
+            Some(snapshot_bytes) => {
+                LogLimits { entries: UNLIMITED_ENTRIES, bytes: bytes + snapshot_bytes, min_age: 0 }
+            }
+            None => LogLimits {
+                entries: self.longest_lag(context).clamp(log_entries, log_entries * CATCH_UP_FACTOR),
+                bytes,
+                min_age: self.watermark().age.saturating_sub(log_age),
+            },
+        }
+    }
+
+    /// On a primary, how many entries a connected peer may still lack. A new primary must not truncate those entries while
+    /// the first responses of its term are on their way.
+    fn longest_lag(&self, context: &Context) -> usize {
+        if !self.is_primary() {
+            return 0;
+        }
+        let connected = self.members().all().filter(|&peer| context.connections.is_up(peer));
+        let least_matched =
+            connected.filter_map(|peer| self.raft.peer(peer)).map(PeerProgress::matched).min();
+        least_matched.map_or(0, |matched| self.raft.last_index().saturating_sub(matched) as usize)
+    }
+}
+
+/// The size to which the longest logs must be truncated for all of them to fit the budget: a max-min fair share.
+pub fn fair_share(mut sizes: Vec<usize>, mut budget: usize) -> usize {
+    sizes.sort_unstable();
+    let mut sharers = sizes.len().max(1);
+    for size in sizes {
+        if sharers == 1 || size > budget / sharers {
+            break;
+        }
+        budget -= size;
+        sharers -= 1;
+    }
+    budget / sharers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_shards_divide_what_the_quiet_ones_leave() {
+        assert_eq!(fair_share(vec![900, 10, 30, 700], 1000), 480);
+        assert_eq!(fair_share(vec![10, 20, 30], 1000), 970);
+        assert_eq!(fair_share(vec![], 1000), 1000);
+    }
+}

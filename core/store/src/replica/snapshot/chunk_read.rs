@@ -1,0 +1,84 @@
+//! Reads a snapshot's next chunks, away from the store's own thread.
+//!
+//! The keys in a chunk lack the copy's prefix, because the receiver keeps the rows under a prefix of its own.
+
+use std::sync::Arc;
+
+use liana_model::{NodeId, ShardId};
+use liana_protocol::peer::raft::PackedRows;
+
+use crate::engine::{CopyPrefix, DiskError, RawKey, Read, Result, Space};
+
+/// A read of a snapshot's next chunks, which may run on any thread.
+pub struct ChunkRead {
+    pub(super) id: ReadId,
+    pub(super) view: Arc<dyn Read>,
+    pub(super) prefix: CopyPrefix,
+    /// The first key to read, without the prefix.
+    pub(super) start: RawKey,
+    /// The most chunks to read.
+    pub(super) chunks: usize,
+    pub(super) chunk_bytes: usize,
+}
+
+/// Says what a read is for. Its result is dropped if the transfer has ended or gone back meanwhile.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ReadId {
+    pub to: NodeId,
+    pub transfer: u64,
+    pub rewinds: u64,
+}
+
+/// The chunks that a [`ChunkRead`] has read, for [`Store::finish_chunk_read`](crate::Store::finish_chunk_read) to send.
+pub struct ChunkReadResult {
+    pub(crate) shard: ShardId,
+    pub(super) id: ReadId,
+    /// It is `None` if the read met damage.
+    pub(super) chunks: Option<Vec<ChunkRows>>,
+}
+
+/// The rows of one chunk.
+#[derive(Default)]
+pub(super) struct ChunkRows {
+    /// In the format of [`PackedRows`].
+    pub packed: Vec<u8>,
+    /// The size of the keys and values in the engine.
+    pub bytes: usize,
+    /// Where the next chunk starts, or `None` if this is the last.
+    pub next_key: Option<RawKey>,
+}
+
+impl ChunkRead {
+    /// Reads from the engine, and may block. Damage is no error here: it only ends the transfer.
+    pub fn run(self) -> Result<ChunkReadResult> {
+        let chunks = match self.scan() {
+            // The view is an old one, so the replica's present rows may be sound. If they are not, the engine reports
+            // the damage, and the next tick quarantines the copy.
+            Err(DiskError::Damaged(_)) => None,
+            chunks => Some(chunks?),
+        };
+        Ok(ChunkReadResult { shard: self.prefix.shard, id: self.id, chunks })
+    }
+
+    fn scan(&self) -> Result<Vec<ChunkRows>> {
+        let start = self.prefix.key(&self.start);
+        let end = self.prefix.all().end;
+        let mut chunks = Vec::new();
+        let mut chunk = ChunkRows::default();
+        self.view.scan(Space::Graph, &start[..]..&end[..], &mut |full_key, value| {
+            let key = &full_key[CopyPrefix::LENGTH..];
+            if chunk.bytes >= self.chunk_bytes {
+                chunk.next_key = Some(key.into());
+                if chunks.len() + 1 == self.chunks {
+                    return false;
+                }
+                chunks.push(std::mem::take(&mut chunk));
+            }
+            chunk.bytes += full_key.len() + value.len();
+            PackedRows::append(&mut chunk.packed, key, value);
+            true
+        })?;
+        chunks.push(chunk);
+        Ok(chunks)
+    }
+}

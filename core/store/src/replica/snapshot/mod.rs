@@ -1,0 +1,48 @@
+//! Copies a whole shard to a replica that the log can no longer bring up to date.
+//!
+//! A shard may hold many gigabytes, so its snapshot is never in memory, and never passes through Raft. It is streamed in
+//! *chunks* of sorted rows. Three replicas take part, although the primary may also be the sender:
+//!
+//! ```text
+//!   primary                    sender                                receiver
+//!      | --- order ------------> | opens a view of its engine           |
+//!      |                         | --- chunk 0, 1, 2, ... ------------> | writes table files into its spare copy
+//!      | <-- progress ---------- | <-- acknowledgments ---------------- |
+//!      | <-- finished ---------- | <-- last acknowledgment ------------ | makes the spare copy the live one
+//!      | --- the log after the snapshot ------------------------------> |
+//! ```
+//!
+//! 1. Raft tells the primary that a peer needs a snapshot. The primary [orders] the healthy replica that is
+//!    nearest to that peer to send one, so that the rows need not cross between regions.
+//! 2. The [sender] reads chunks from one unchanging view of its engine, on [other threads](chunk_read). Each
+//!    [transfer] has a window of unacknowledged chunks, and after a broken connection it resumes at the first of them.
+//! 3. The [receiver] turns the chunks into table files, also on [other threads](chunk_write), and has the engine ingest
+//!    them under the key prefix of its *spare* copy. It goes on answering reads from its live copy meanwhile.
+//! 4. When every chunk is in, the receiver shows Raft the snapshot's position. If Raft accepts it, one small write swaps
+//!    the two copies. A crash at any earlier moment costs nothing but the transfer.
+//!
+//! The snapshot needs no header, because the state machine's rows include its applied index and its members. The store
+//! [paces](crate::store::snapshots) all of a node's snapshots together.
+
+pub mod chunk_read;
+pub mod chunk_write;
+pub mod orders;
+pub mod receiver;
+mod sender;
+#[cfg(test)]
+mod tests;
+pub mod transfer;
+
+use super::Replica;
+
+/// A sender never has more chunks of one transfer unacknowledged than this, which bounds the receiver's memory.
+pub const CHUNK_WINDOW: u64 = 32;
+
+impl Replica {
+    /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of one
+    /// store differ in their low bits, so the count goes in the high bits.
+    fn next_snapshot_id(&mut self) -> u64 {
+        self.snapshots_begun += 1;
+        self.boot_nonce.wrapping_add(self.snapshots_begun << 32)
+    }
+}

@@ -1,0 +1,137 @@
+//! The primary's part in a snapshot: it chooses the sender, and keeps the log that the receiver will need afterwards.
+//!
+//! The primary repeats its order on each heartbeat tick, and the sender responds with its progress. If the sender declines
+//! or falls silent, the primary sends the snapshot itself. An order ends with the term, or with the connection to the
+//! receiver. But a sender keeps its place for a while, so a later order resumes the transfer.
+
+use std::collections::BTreeMap;
+
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
+
+use crate::raft::PeerProgress;
+use crate::replica::Replica;
+use crate::timeouts::{KEEP_LOG_AFTER_SNAPSHOT, SNAPSHOT_SENDER_TIMEOUT};
+
+/// A peer reports the size of a snapshot, and the size is added to a limit of the log, which must not overflow.
+const MAX_REPORTED_BYTES: usize = usize::MAX / 4;
+
+/// The snapshots that a primary has ordered in its term.
+#[derive(Default)]
+pub struct SnapshotOrders {
+    /// The orders that are in force, by receiver.
+    active: BTreeMap<NodeId, ActiveOrder>,
+    orders_given: u64,
+    /// How much of its snapshot each receiver has been sent. A receiver stays here until it has caught up from the log.
+    bytes_sent: BTreeMap<NodeId, usize>,
+    /// Until this time the log is kept for those receivers.
+    keep_log_until: Millis,
+}
+
+struct ActiveOrder {
+    order: SnapshotOrder,
+    sender: NodeId,
+    last_heard: Millis,
+}
+
+impl SnapshotOrders {
+    pub fn cancel(&mut self, receiver: NodeId) {
+        self.active.remove(&receiver);
+    }
+}
+
+impl Replica {
+    /// Orders the healthy member that is nearest to `to` to send it a snapshot. On a tie, the primary sends it.
+    pub(crate) fn order_snapshot(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
+        let me = self.node.id;
+        let senders =
+            self.members().all().filter(|&node| node == me || (node != to && self.is_healthy_member(node)));
+        let sender =
+            senders.min_by_key(|&node| (self.node.topology.distance(node, to), node != me)).unwrap_or(me);
+        let history = self.history();
+        let Some(primary) = &mut self.as_primary else { return };
+        let snapshots = &mut primary.snapshots;
+        snapshots.orders_given += 1;
+        let order = SnapshotOrder {
+            history,
+            term: primary.term,
+            nonce: primary.nonce,
+            number: snapshots.orders_given,
+            to,
+            least_index: self.raft.first_index() - 1,
+        };
+        snapshots.active.insert(to, ActiveOrder { order, sender, last_heard: now.steady });
+        snapshots.bytes_sent.insert(to, 0);
+        snapshots.keep_log_until = now.steady + KEEP_LOG_AFTER_SNAPSHOT;
+        tracing::info!(self.shard, to, sender, "ordered a snapshot");
+        self.send_snapshot_order(to, connections, now);
+    }
+
+    /// Must be called on each heartbeat tick.
+    pub(crate) fn repeat_snapshot_orders(&mut self, connections: &mut Connections, now: Now) {
+        let Some(primary) = &mut self.as_primary else { return };
+        let active = &mut primary.snapshots.active;
+        active.retain(|&to, _| self.raft.peer(to).is_some_and(PeerProgress::awaits_snapshot));
+        let receivers: Vec<_> = active.keys().copied().collect();
+        for to in receivers {
+            self.send_snapshot_order(to, connections, now);
+        }
+    }
+
+    fn send_snapshot_order(&mut self, to: NodeId, connections: &mut Connections, now: Now) {
+        let Some(primary) = &mut self.as_primary else { return };
+        let Some(active) = primary.snapshots.active.get_mut(&to) else { return };
+        if now.since(active.last_heard) > SNAPSHOT_SENDER_TIMEOUT {
+            active.sender = self.node.id;
+        }
+        let ActiveOrder { order, sender, .. } = *active;
+        if sender == self.node.id {
+            self.receive_snapshot_order(sender, order, connections, now);
+        } else {
+            self.send(sender, GroupMessage::SendSnapshot(order), connections);
+        }
+    }
+
+    pub(crate) fn receive_snapshot_progress(
+        &mut self,
+        from: NodeId,
+        order: SnapshotOrder,
+        progress: SnapshotProgress,
+        now: Now,
+    ) {
+        let Some(primary) = &mut self.as_primary else { return };
+        let snapshots = &mut primary.snapshots;
+        let Some(active) = snapshots.active.get_mut(&order.to) else { return };
+        if active.sender != from || active.order != order {
+            return;
+        }
+        active.last_heard = now.steady;
+        snapshots.keep_log_until = now.steady + KEEP_LOG_AFTER_SNAPSHOT;
+        match progress {
+            SnapshotProgress::Sent { bytes } => {
+                snapshots.bytes_sent.insert(order.to, (bytes as usize).min(MAX_REPORTED_BYTES));
+            }
+            SnapshotProgress::Unable if from != self.node.id => active.sender = self.node.id,
+            SnapshotProgress::Unable | SnapshotProgress::Refused => {
+                snapshots.cancel(order.to);
+                self.raft.report_snapshot_failed(order.to);
+            }
+            SnapshotProgress::Finished => {
+                snapshots.cancel(order.to);
+                self.raft.report_snapshot_finished(order.to);
+            }
+        }
+    }
+
+    /// The size of the largest snapshot whose receiver has yet to catch up from the log. The others are forgotten here.
+    pub(crate) fn largest_snapshot_awaiting_log(&mut self, now: Now) -> Option<usize> {
+        let mut bytes_sent = std::mem::take(&mut self.as_primary.as_mut()?.snapshots.bytes_sent);
+        bytes_sent.retain(|&receiver, _| self.members().has(receiver) && !self.is_caught_up(receiver));
+        let snapshots = &mut self.as_primary.as_mut()?.snapshots;
+        if now.steady < snapshots.keep_log_until {
+            snapshots.bytes_sent = bytes_sent;
+        }
+        snapshots.bytes_sent.values().copied().max()
+    }
+}

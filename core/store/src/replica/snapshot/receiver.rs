@@ -1,0 +1,244 @@
+//! Receives a snapshot into the replica's spare copy, and then installs it.
+//!
+//! A chunk is acknowledged only once it is in a table, so the receiver's disk sets the sender's pace. After a broken
+//! connection the [sender](super::sender) goes on where it was, unless either end has restarted.
+
+use std::sync::Arc;
+
+use liana_model::cluster::Role;
+use liana_model::history::Relation;
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, PackedRows, SnapshotChunk};
+
+use super::CHUNK_WINDOW;
+use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
+use crate::engine::{Engine, Result, Space};
+use crate::event::Event;
+use crate::raft::MAX_COUNTER;
+use crate::replica::{Context, Replica};
+use crate::state::StateMachine;
+use crate::timeouts::SNAPSHOT_RESUME_WITHIN;
+
+/// A snapshot that is arriving.
+pub struct IncomingSnapshot {
+    sender: NodeId,
+    /// The sender's id for the transfer.
+    transfer: u64,
+    /// The receiver's own id for it, by which a [`ChunkWrite`] that outlived an earlier snapshot is recognized.
+    local_id: u64,
+    /// The primary that gave the latest order, and its term.
+    primary: NodeId,
+    term: u64,
+    last_heard: Millis,
+    chunks_received: u64,
+    /// How many of the received chunks are in tables.
+    chunks_written: u64,
+    has_last_chunk: bool,
+    /// The received chunks that no [`ChunkWrite`] has taken yet.
+    waiting: Vec<PackedRows>,
+    /// It is `None` while a [`ChunkWrite`] has the table.
+    table: Option<OpenTable>,
+}
+
+impl IncomingSnapshot {
+    /// Whether the sender has by now dropped the view from which it could resume.
+    pub fn is_abandoned(&self, now: Now) -> bool {
+        now.since(self.last_heard) > SNAPSHOT_RESUME_WITHIN
+    }
+
+    /// A chunk may be a repeat, or the next one within the window.
+    fn expects_chunk(&self, number: u64) -> bool {
+        let is_next = number == self.chunks_received && !self.has_last_chunk;
+        number < self.chunks_received || (is_next && number < self.chunks_written + CHUNK_WINDOW)
+    }
+
+    fn is_all_written(&self) -> bool {
+        self.has_last_chunk && self.chunks_written == self.chunks_received
+    }
+
+    /// The last chunk is left out, because it is acknowledged only when the snapshot is given to Raft.
+    fn acknowledgment(&self) -> GroupMessage {
+        let chunks = if self.is_all_written() { self.chunks_written - 1 } else { self.chunks_written };
+        GroupMessage::Received { transfer: self.transfer, chunks: Some(chunks) }
+    }
+}
+
+impl Replica {
+    /// Whether the spare copy holds a snapshot that is arriving, or is about to be installed.
+    pub(crate) fn is_receiving_snapshot(&self) -> bool {
+        self.incoming_snapshot.is_some() || self.raft.has_pending_snapshot()
+    }
+
+    pub(crate) fn receive_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let SnapshotChunk { transfer, primary, term, number, rows, last, .. } = chunk;
+        let known = self
+            .incoming_snapshot
+            .as_ref()
+            .filter(|known| known.sender == from && known.transfer == transfer);
+        let is_expected = known.map_or(number == 0, |known| known.expects_chunk(number));
+        // While Raft holds a snapshot, the spare copy is about to become the live one, and must not be touched.
+        if !is_expected || !self.could_be_primary(primary, term) || self.raft.has_pending_snapshot() {
+            self.send(from, GroupMessage::Received { transfer, chunks: None }, context.connections);
+            return;
+        }
+        if known.is_none() {
+            self.begin_receiving(from, transfer, context);
+        }
+        let incoming = self.incoming_snapshot.as_mut().expect("the snapshot was known or has begun");
+        incoming.primary = primary;
+        incoming.term = term;
+        incoming.last_heard = context.now.steady;
+        if number == incoming.chunks_received {
+            incoming.waiting.push(rows);
+            incoming.chunks_received += 1;
+            incoming.has_last_chunk = last;
+        } else {
+            // A sender that resumes repeats the chunks whose acknowledgments it missed.
+            let acknowledgment = incoming.acknowledgment();
+            self.send(from, acknowledgment, context.connections);
+        }
+    }
+
+    /// Whether Raft would take a message from that node, as the primary of that term.
+    fn could_be_primary(&self, node: NodeId, term: u64) -> bool {
+        let is_leader =
+            self.node.topology.nodes().get(usize::from(node)).is_some_and(|spec| spec.role == Role::Leader);
+        is_leader && node != self.node.id && term >= self.raft.term().max(1)
+    }
+
+    fn begin_receiving(&mut self, sender: NodeId, transfer: u64, context: &mut Context) {
+        self.inventory.renew_spare(context.batch);
+        self.incoming_snapshot = Some(IncomingSnapshot {
+            sender,
+            transfer,
+            local_id: self.next_snapshot_id(),
+            primary: sender,
+            term: 0,
+            last_heard: context.now.steady,
+            chunks_received: 0,
+            chunks_written: 0,
+            has_last_chunk: false,
+            waiting: Vec::new(),
+            table: Some(OpenTable::default()),
+        });
+    }
+
+    /// Hands the waiting chunks to another thread. The store's write batch must have been written.
+    ///
+    /// A snapshot's first [`ChunkWrite`] also checks that the spare copy is empty. Its last one has no chunks, and only
+    /// waits until the engine has ingested every table, so that the store's thread need not wait.
+    pub(crate) fn start_chunk_write(&mut self, engine: &Arc<dyn Engine>) -> Option<ChunkWrite> {
+        let incoming = self.incoming_snapshot.as_mut()?;
+        if incoming.waiting.is_empty() && !incoming.is_all_written() {
+            return None;
+        }
+        let table = incoming.table.take()?;
+        let is_first_or_last = incoming.chunks_written == 0 || incoming.is_all_written();
+        Some(ChunkWrite {
+            table,
+            snapshot_id: incoming.local_id,
+            engine: engine.clone(),
+            prefix: self.inventory.spare(),
+            table_bytes: self.node.settings.snapshot_table_bytes,
+            view: if is_first_or_last { Some(engine.snapshot()) } else { None },
+            chunks: std::mem::take(&mut incoming.waiting),
+            ends_snapshot: incoming.has_last_chunk,
+        })
+    }
+
+    /// Ingests the finished tables and acknowledges their chunks, or ends the transfer.
+    pub(crate) fn finish_chunk_write(
+        &mut self,
+        result: ChunkWriteResult,
+        context: &mut Context,
+    ) -> Result<()> {
+        let Some(mut incoming) =
+            self.incoming_snapshot.take_if(|incoming| incoming.local_id == result.snapshot_id)
+        else {
+            return Ok(());
+        };
+        if result.table.is_none() || self.inventory.diverged {
+            self.end_transfer(&incoming, None, context.connections);
+            return Ok(());
+        }
+        if incoming.is_all_written() {
+            self.end_transfer(&incoming, Some(incoming.chunks_written), context.connections);
+            return self.offer_snapshot_to_raft(incoming.primary, incoming.term, context);
+        }
+        if result.spare_had_rows {
+            // An inventory that was rolled back can forget a spare copy that it had begun to fill.
+            context.batch.clear(Space::Graph, self.inventory.spare().all());
+        }
+        // The batch may delete the spare copy's rows, which must happen before the tables add theirs.
+        context.batch.write()?;
+        for table in result.finished_tables {
+            context.batch.engine().ingest(table)?;
+        }
+        incoming.table = result.table;
+        incoming.chunks_written += result.chunks;
+        self.send(incoming.sender, incoming.acknowledgment(), context.connections);
+        self.incoming_snapshot = Some(incoming);
+        Ok(())
+    }
+
+    /// Sends the last acknowledgment, or a refusal if `chunks` is `None`.
+    fn end_transfer(&self, incoming: &IncomingSnapshot, chunks: Option<u64>, connections: &mut Connections) {
+        self.send(
+            incoming.sender,
+            GroupMessage::Received { transfer: incoming.transfer, chunks },
+            connections,
+        );
+    }
+
+    fn offer_snapshot_to_raft(&mut self, primary: NodeId, term: u64, context: &mut Context) -> Result<()> {
+        let snapshot =
+            StateMachine::open(&**context.batch.engine(), self.inventory.spare(), &self.node.topology)?;
+        // raft-rs panics at a huge index, and at a term of 0, which it takes to match an entry that it lacks.
+        let position = snapshot.applied();
+        if position.index >= MAX_COUNTER || !(1..=term).contains(&position.term) {
+            return Ok(());
+        }
+        if self.has_diverged_from(&snapshot) {
+            self.mark_diverged();
+            return Ok(());
+        }
+        self.raft.offer_snapshot(primary, term, &snapshot);
+        self.update_role();
+        Ok(())
+    }
+
+    /// Whether the snapshot lacks writes that this replica has applied, although it is not simply older.
+    fn has_diverged_from(&self, snapshot: &StateMachine) -> bool {
+        let theirs = snapshot.position();
+        let own = self.position();
+        match snapshot.failover_log().relation(&theirs, &own) {
+            Relation::Diverged => true,
+            // A new term's first entry has no nonce and no version, so only its place in the log shows the divergence.
+            Relation::NotReached => {
+                theirs.history == own.history
+                    && (theirs.entry >= own.entry || theirs.entry.index >= own.entry.index)
+            }
+            Relation::Reached | Relation::Obsolete => false,
+        }
+    }
+
+    /// Raft has accepted the snapshot, so the spare copy becomes the live one, and the old live copy is deleted.
+    pub(crate) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
+        let old = self.inventory.live();
+        let new = self.inventory.spare();
+        assert_ne!(old, new, "a snapshot is never received into the live copy");
+        self.apply_backlog.clear();
+        self.outgoing_snapshots.clear();
+        self.state = StateMachine::open(&**context.batch.engine(), new, &self.node.topology)?;
+        self.raft.log_mut().restart_after_snapshot(self.state.applied(), new, context.batch);
+        self.inventory.switch_to_spare();
+        self.inventory.save(context.batch);
+        context.batch.clear_copy(old);
+        self.review_evidence();
+        context.events.push(Event::SnapshotInstalled { shard: self.shard });
+        self.abandon_appended_proposals(context.events);
+        tracing::info!(self.shard, "installed a snapshot");
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! Applies committed entries to the state machine, a few in each flush, and announces what they did.
+
+use liana_model::Version;
+use liana_model::change::Change;
+use liana_model::cluster::LogPosition;
+use liana_model::command::{Outcome, Refusal};
+
+use crate::engine::Result;
+use crate::event::{Event, ReplyAddress};
+use crate::raft::LogEntry;
+use crate::read::{Reader, ShardView};
+use crate::replica::{Context, Replica};
+use crate::state::{CommandResult, EntryPayload, MAX_COST};
+
+/// A flush applies no further entry once it has applied this much of the log, so that event-loop iterations stay short.
+const APPLY_BYTES: usize = 8 << 10;
+
+/// What the entries of one flush have done, and what they cost.
+#[derive(Default)]
+struct Effects {
+    changes: Vec<Change>,
+    results: Vec<(ReplyAddress, CommandResult)>,
+    /// See [`MAX_COST`].
+    cost: usize,
+    log_bytes: usize,
+}
+
+impl Replica {
+    /// Whether the next entry is committed, and the rows that it needs have been prefetched.
+    pub(crate) fn can_apply(&self) -> bool {
+        let Some(next) = self.apply_backlog.front() else { return false };
+        self.state.lookahead.is_ready(LogPosition { term: next.term, index: next.index })
+            && !self.inventory.diverged
+    }
+
+    /// `sync` is the number of the next sync.
+    pub(crate) fn apply_committed(&mut self, sync: u64, context: &mut Context) -> Result<()> {
+        let applied_before = self.applied();
+        let version_before = self.watermark().version;
+        let mut effects = Effects::default();
+        self.state.set_history(self.history());
+        while effects.cost < MAX_COST
+            && effects.log_bytes < APPLY_BYTES
+            && self.can_apply()
+            && let Some(entry) = self.apply_backlog.pop_front()
+        {
+            self.apply_entry(entry, sync, &mut effects, context)?;
+        }
+        self.raft.set_applied(self.state.applied());
+        if self.applied() != applied_before {
+            self.review_evidence();
+        }
+        self.announce_effects(effects, version_before, context);
+        Ok(())
+    }
+
+    fn apply_entry(
+        &mut self,
+        entry: LogEntry,
+        sync: u64,
+        effects: &mut Effects,
+        context: &mut Context,
+    ) -> Result<()> {
+        let position = LogPosition { term: entry.term, index: entry.index };
+        debug_assert_eq!(position.index, self.applied().index + 1, "entries are applied in order");
+        let payload = match self.state.lookahead.take_payload() {
+            Some(payload) => Some(payload),
+            None => EntryPayload::decode(&entry.data)?,
+        };
+        // Raft has matched the logs by term and index alone. The nonce shows whether they really had the same entry.
+        if payload.as_ref().is_some_and(|payload| !self.state.is_followed_by(payload)) {
+            self.mark_diverged();
+            return Ok(());
+        }
+        let ends_recovery =
+            payload.as_ref().is_some_and(|payload| payload.recovery_nonces.contains(&self.boot_nonce));
+        let opens_read_view = payload.as_ref().is_some_and(EntryPayload::opens_read_view);
+        let former_members =
+            if EntryPayload::changes_members(&entry.data) { Some(self.members().clone()) } else { None };
+
+        let results =
+            self.state.apply(position, payload, &self.node.topology, context.batch, &mut effects.changes)?;
+        effects.cost += self.state.last_entry_cost() + entry.data.len();
+        effects.log_bytes += entry.data.len();
+        if let Some(former_members) = former_members {
+            self.members_changed(&former_members)?;
+        }
+        if ends_recovery {
+            self.finish_recovering(sync, context.batch);
+        }
+        if opens_read_view {
+            self.open_read_view(position.index, context)?;
+        }
+
+        let decided = self.proposals.decide(position);
+        for reply_to in decided.superseded {
+            effects.results.push((reply_to, Outcome::Refused(Refusal::NoPrimary).into()));
+        }
+        for (reply_to, result) in decided.committed.into_iter().zip(results) {
+            if let Some(reply_to) = reply_to {
+                effects.results.push((reply_to, result));
+            }
+        }
+        Ok(())
+    }
+
+    fn announce_effects(&self, effects: Effects, version_before: Version, context: &mut Context) {
+        if self.inventory.diverged {
+            // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
+            let reply_addresses = effects.results.into_iter().map(|(reply_to, _)| reply_to);
+            self.report_outcome(reply_addresses, &Outcome::Unknown, context.events);
+            return;
+        }
+        let shard = self.shard;
+        if self.watermark().version != version_before {
+            context.events.push(Event::Advanced { shard, changes: effects.changes });
+        }
+        let decided =
+            effects.results.into_iter().map(|(reply_to, result)| Event::Decided { shard, reply_to, result });
+        context.events.extend(decided);
+    }
+
+    /// Writes the batch early, because the later entries of this flush must not show in the view. That is safe between
+    /// two entries, when no replica's part of the batch is half done.
+    fn open_read_view(&self, index: u64, context: &mut Context) -> Result<()> {
+        context.batch.write()?;
+        let view = ShardView::new(Reader::new(context.batch.engine().snapshot()), self.prefix());
+        context.events.push(Event::ReadViewOpened { shard: self.shard, id: index, view });
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! Keeps the state machine's lookahead in step with the log. [`crate::state::prefetch`] explains the method.
+
+use liana_model::cluster::LogPosition;
+
+use crate::replica::Replica;
+use crate::state::{FetchedRows, PrefetchQueue};
+
+/// A replica may prepare this much of its log even if the shared memory is used up. Otherwise it would apply only one
+/// small entry for each read of the disk.
+const RESERVED_BYTES: usize = 4 << 10;
+
+impl Replica {
+    /// Starts the reads for the entries that have been appended, as far as memory allows. The next entry to be applied
+    /// is always prepared, so the replica cannot get stuck.
+    pub(crate) fn prefetch(&mut self, queue: &mut PrefetchQueue) {
+        let state = &mut self.state;
+        let last_prepared = state.lookahead.last().unwrap_or(state.applied());
+        for entry in self.raft.log().unapplied_after(last_prepared.index) {
+            queue.note_memory(self.shard, state.lookahead.memory());
+            let has_room = state.lookahead.memory().entries < RESERVED_BYTES || queue.has_room_for_entries();
+            if state.lookahead.last().is_some() && !has_room {
+                break;
+            }
+            let position = LogPosition { term: entry.term, index: entry.index };
+            state.prepare(position, &entry.data, &self.node.topology, queue);
+        }
+        queue.note_memory(self.shard, state.lookahead.memory());
+    }
+
+    /// Takes the result of one read. Returns whether a committed entry can be applied now.
+    pub(crate) fn finish_prefetch(&mut self, mut fetched: FetchedRows, queue: &mut PrefetchQueue) -> bool {
+        if !queue.has_room_for_rows() {
+            fetched.rows.clear();
+        }
+        self.state.lookahead.finish_read(fetched);
+        queue.note_memory(self.shard, self.state.lookahead.memory());
+        self.can_apply()
+    }
+}

@@ -1,0 +1,164 @@
+//! The commands that a primary has accepted, from then until their results are known.
+
+use std::collections::VecDeque;
+
+use liana_model::cluster::LogPosition;
+use liana_model::command::Command;
+
+use crate::event::ReplyAddress;
+
+/// Commands join one entry until it is this large.
+const ENTRY_BYTES: usize = 128 << 10;
+/// A replica with this many bytes of undecided commands refuses further commands.
+const MAX_UNDECIDED_BYTES: usize = 8 << 20;
+
+/// The commands of one entry.
+#[derive(Default)]
+pub struct ProposalBatch {
+    pub commands: Vec<Command>,
+    /// One for each command. A command whose result nobody waits for has `None`.
+    pub reply_addresses: Vec<Option<ReplyAddress>>,
+    /// An estimate of the commands' encoded size, which is usually a little high.
+    pub bytes: usize,
+    /// About how much memory the commands take.
+    footprint: usize,
+}
+
+/// What the commit of one entry means for the commands that a replica has proposed.
+#[derive(Default)]
+pub struct Decided {
+    /// If this replica proposed the entry, the reply address of each of its commands.
+    pub committed: Vec<Option<ReplyAddress>>,
+    /// The reply addresses of commands whose entries can now never be committed.
+    pub superseded: Vec<ReplyAddress>,
+}
+
+/// A replica keeps these after it has stopped being the primary, since its entries may still be committed.
+#[derive(Default)]
+pub struct Proposals {
+    /// The batches that are not in the log yet, each with the term in which its commands were accepted.
+    queued: VecDeque<(u64, ProposalBatch)>,
+    /// The batches that are in the log, each with its entry's position.
+    appended: VecDeque<(LogPosition, ProposalBatch)>,
+    bytes: usize,
+    footprint: usize,
+}
+
+impl Proposals {
+    /// About how much memory the undecided commands take.
+    pub fn footprint(&self) -> usize {
+        self.footprint
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes > MAX_UNDECIDED_BYTES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    pub fn push(&mut self, term: u64, reply_to: Option<ReplyAddress>, command: Command) {
+        if self.queued.back().is_none_or(|(its_term, batch)| *its_term != term || batch.bytes >= ENTRY_BYTES)
+        {
+            self.queued.push_back((term, ProposalBatch::default()));
+        }
+        let (_, batch) = self.queued.back_mut().expect("a batch was just added");
+        batch.bytes += command.size();
+        self.bytes += command.size();
+        batch.footprint += command.footprint();
+        self.footprint += command.footprint();
+        batch.commands.push(command);
+        batch.reply_addresses.push(reply_to);
+    }
+
+    /// Takes the oldest queued batch and its term. The caller must pass the batch to [`Proposals::note_appended`], or
+    /// refuse its commands.
+    pub fn pop_queued(&mut self) -> Option<(u64, ProposalBatch)> {
+        let (term, batch) = self.queued.pop_front()?;
+        self.subtract_size(&batch);
+        Some((term, batch))
+    }
+
+    pub fn note_appended(&mut self, position: LogPosition, batch: ProposalBatch) {
+        if !batch.reply_addresses.is_empty() {
+            self.bytes += batch.bytes;
+            self.footprint += batch.footprint;
+            self.appended.push_back((position, batch));
+        }
+    }
+
+    /// Decides the batches that the commit of an entry settles. No other entry can be committed at that index, and no
+    /// entry of an earlier term can be committed after it.
+    pub fn decide(&mut self, committed: LogPosition) -> Decided {
+        let mut decided = Decided::default();
+        while self
+            .appended
+            .front()
+            .is_some_and(|(at, _)| at.term < committed.term || at.index <= committed.index)
+        {
+            let (position, batch) = self.appended.pop_front().expect("the queue has a front");
+            self.subtract_size(&batch);
+            if position == committed {
+                decided.committed = batch.reply_addresses;
+            } else {
+                decided.superseded.extend(batch.reply_addresses.into_iter().flatten());
+            }
+        }
+        decided
+    }
+
+    /// Gives up on the batches that are in the log, because this replica will never apply their entries. Returns the
+    /// reply addresses of their commands.
+    pub fn abandon_appended(&mut self) -> Vec<ReplyAddress> {
+        let mut abandoned = Vec::new();
+        while let Some((_, batch)) = self.appended.pop_front() {
+            self.subtract_size(&batch);
+            abandoned.extend(batch.reply_addresses.into_iter().flatten());
+        }
+        abandoned
+    }
+
+    fn subtract_size(&mut self, batch: &ProposalBatch) {
+        self.bytes -= batch.bytes;
+        self.footprint -= batch.footprint;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn client(request: u64) -> ReplyAddress {
+        ReplyAddress { via: 0, origin: 0, request }
+    }
+
+    /// A primary of term 1 has appended one command at each of the indexes 5, 6 and 7.
+    fn three_appended_entries() -> Proposals {
+        let mut proposals = Proposals::default();
+        for index in 5..=7 {
+            proposals.push(1, Some(client(index)), Command::Barrier);
+            let (term, batch) = proposals.pop_queued().unwrap();
+            proposals.note_appended(LogPosition { term, index }, batch);
+        }
+        proposals
+    }
+
+    #[test]
+    fn a_commit_in_the_same_term_decides_only_its_own_commands() {
+        let mut proposals = three_appended_entries();
+        let decided = proposals.decide(LogPosition { term: 1, index: 5 });
+        assert_eq!(decided.committed, [Some(client(5))]);
+        assert_eq!(decided.superseded, []);
+        assert_eq!(proposals.abandon_appended(), [client(6), client(7)]);
+    }
+
+    #[test]
+    fn the_next_primarys_first_commit_supersedes_every_command_that_is_left() {
+        let mut proposals = three_appended_entries();
+        let decided = proposals.decide(LogPosition { term: 2, index: 5 });
+        assert_eq!(decided.committed, []);
+        assert_eq!(decided.superseded, [client(5), client(6), client(7)]);
+        assert!(proposals.is_empty());
+    }
+}

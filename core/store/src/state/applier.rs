@@ -1,0 +1,116 @@
+//! Executes the commands of one entry. The sibling modules add a method to [`Applier`] for each kind of command.
+
+use std::collections::BTreeMap;
+
+use liana_model::change::Change;
+use liana_model::cluster::Topology;
+use liana_model::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
+use liana_model::{Id, ShardId, Version, Watermark};
+
+use super::AppliedState;
+use super::entry::{CommandResult, EntryPayload, PendingInverse};
+use super::ids::UpcomingIds;
+use super::members::Members;
+use super::outbox::OutboxBacklog;
+use super::prefetch::Rows;
+use crate::engine::{CopyPrefix, Result};
+
+/// The state machine's fields and outputs, borrowed while one entry is applied.
+pub(super) struct Applier<'a> {
+    pub prefix: CopyPrefix,
+    pub applied: &'a mut AppliedState,
+    pub members: &'a Members,
+    pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
+    pub topology: &'a Topology,
+    pub rows: Rows<'a>,
+    pub ids: &'a mut UpcomingIds,
+    pub changes: &'a mut Vec<Change>,
+    /// How many bytes of stored data the entry's commands have processed. See [`MAX_COST`](super::MAX_COST).
+    pub cost: &'a mut usize,
+}
+
+impl Applier<'_> {
+    /// The version follows the proposer's wall clock, but rises with every entry even if that clock has gone back.
+    pub fn advance_clocks(&mut self, payload: &EntryPayload) {
+        let before = self.applied.watermark;
+        self.applied.watermark = Watermark {
+            version: payload.wall_us.max(before.version.saturating_add(1)),
+            wall_us: payload.wall_us,
+            age: before.age.saturating_add(payload.elapsed),
+        };
+        self.expire_once_keys(before.age);
+    }
+
+    pub fn execute(&mut self, command: Command) -> Result<CommandResult> {
+        match command {
+            Command::Write(write) => self.write(write),
+            Command::InverseWrites { from, confirmed, first, writes } => {
+                Ok(self.receive_inverse_writes(from, confirmed, first, writes)?.into())
+            }
+            Command::Barrier => Ok(self.receipt(0, 0).into()),
+            Command::TrimOutbox { to, through } => {
+                self.trim_outbox(to, through);
+                Ok(self.receipt(0, 0).into())
+            }
+        }
+    }
+
+    fn write(&mut self, Write { operation, once, expires }: Write) -> Result<CommandResult> {
+        if self.applied.watermark.age > expires {
+            return Ok(Outcome::Refused(Refusal::Expired).into());
+        }
+        let (shard, inverse_shard) =
+            self.topology.shards_for(&operation).unwrap_or((self.prefix.shard, None));
+        // No id lies on the catalog's shard, so an `OBJ.ADD` there would search for one for ever.
+        let fits_catalog = matches!(
+            operation,
+            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reconfigure { .. }
+        );
+        if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
+            return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
+        }
+        if let Some(digest) = once
+            && let Some(first) = self.find_once_key(digest)?
+        {
+            return Ok(self.answer_retry(
+                self.receipt(first.result, first.version),
+                &operation,
+                inverse_shard,
+                digest,
+            ));
+        }
+        let result = match operation {
+            Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
+            Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
+            Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
+            Operation::Reconfigure { config } => self.reconfigure(config).into(),
+            Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
+            Operation::Link { id1, kind, id2, edit } => {
+                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
+            }
+        };
+        if let CommandResult::Final(Outcome::Done(receipt))
+        | CommandResult::AwaitsInverse(PendingInverse { receipt, .. }) = &result
+        {
+            self.save_once_key(once, receipt.result, receipt.version);
+        }
+        Ok(result)
+    }
+
+    /// Advances the watermark, and returns the version for the next write.
+    pub fn next_version(&mut self) -> Version {
+        let version = &mut self.applied.watermark.version;
+        *version = version.saturating_add(1);
+        *version
+    }
+
+    /// `result` is the number in the client's reply, and `version` is that of the item which the client named.
+    pub fn receipt(&self, result: u64, version: Version) -> Receipt {
+        Receipt { result, version, watermark: self.applied.watermark.version, inverse: None }
+    }
+
+    /// Whether the id's object and lists lie on this shard.
+    pub fn is_local(&self, id: Id) -> bool {
+        self.topology.shard_of(id) == self.prefix.shard
+    }
+}

@@ -1,0 +1,82 @@
+//! What goes into the state machine, and what comes out.
+
+use liana_model::Millis;
+use liana_model::ShardId;
+use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome, Receipt, Write};
+use serde::{Deserialize, Serialize};
+
+use super::members::Members;
+use crate::engine::{Result, decode};
+
+/// The data of a log entry. An *empty entry* has no commands, and only advances the watermark.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct EntryPayload {
+    /// The group's members from this entry on. This field comes first, so that the first byte shows whether it is set.
+    pub members: Option<Members>,
+    /// The random nonce of the proposer's term.
+    pub nonce: u32,
+    /// The nonce in the entry before this one. The nonces chain the entries, so a replica never applies an entry on top
+    /// of a diverged log, even if the terms and indexes match.
+    pub previous_nonce: u32,
+    /// The proposer's wall clock, which the entry's versions follow.
+    pub wall_us: u64,
+    /// The monotonic time since the proposer's last entry of this term. The shard's *age* is the sum of these.
+    pub elapsed: Millis,
+    /// The boot nonces of the replicas that the proposer knew to be recovering. Applying the entry ends their recovery.
+    pub recovery_nonces: Vec<u64>,
+    /// The commands are applied in order, and each has its own result.
+    pub commands: Vec<Command>,
+}
+
+impl EntryPayload {
+    /// Returns `None` for the entry with which Raft opens a term, which has no data.
+    pub(crate) fn decode(data: &[u8]) -> Result<Option<EntryPayload>> {
+        if data.is_empty() { Ok(None) } else { decode(data).map(Some) }
+    }
+
+    /// Whether an encoded payload has `members`. postcard encodes `Some` as the byte 1.
+    pub(crate) fn changes_members(data: &[u8]) -> bool {
+        data.first() == Some(&1)
+    }
+
+    pub(crate) fn opens_read_view(&self) -> bool {
+        self.commands.iter().any(|command| {
+            let Command::Write(Write { operation, .. }) = command else { return false };
+            matches!(operation, Operation::AdminCommand { admin_command: AdminCommand::OpenReadView, .. })
+        })
+    }
+}
+
+/// What came of a command on the shard whose log it went into.
+#[derive(Debug)]
+pub enum CommandResult {
+    /// The outcome can be sent to the client at once.
+    Final(Outcome),
+    /// The write is committed here, and may be acknowledged once another shard has applied its inverse write.
+    AwaitsInverse(PendingInverse),
+}
+
+/// An inverse write that has entered the outbox, and the reply that waits for it.
+#[derive(Debug)]
+pub struct PendingInverse {
+    /// The reply. If the inverse write has a version request, the destination supplies the reply's version.
+    pub receipt: Receipt,
+    /// The shard that must apply the inverse write.
+    pub to: ShardId,
+    /// The inverse write's number among those for that shard.
+    pub sequence: u64,
+    /// A copy of the outbox's row, so that the first delivery needs no read.
+    pub write: InverseWrite,
+}
+
+impl From<Outcome> for CommandResult {
+    fn from(outcome: Outcome) -> CommandResult {
+        CommandResult::Final(outcome)
+    }
+}
+
+impl From<Receipt> for CommandResult {
+    fn from(receipt: Receipt) -> CommandResult {
+        CommandResult::Final(Outcome::Done(receipt))
+    }
+}

@@ -1,0 +1,90 @@
+//! A link whose inverse lies on another shard.
+
+use super::*;
+
+/// Alice's id lies on the source shard, and Bob's on the destination.
+struct Story {
+    source: Shard,
+    destination: Shard,
+    alice: Id,
+    bob: Id,
+}
+
+impl Story {
+    fn new() -> Story {
+        let (source, destination) = source_and_destination();
+        Story { alice: source.some_id(), bob: destination.some_id(), source, destination }
+    }
+
+    /// Returns the sequence number of the inverse write that the client now waits for.
+    fn alice_follows_bob(&mut self, time: u64) -> u64 {
+        match self.source.add_link(self.alice, FOLLOWS, self.bob, time) {
+            CommandResult::AwaitsInverse(pending) => pending.sequence,
+            other => panic!("the write was answered before its inverse was applied: {other:?}"),
+        }
+    }
+
+    fn deliver(&mut self, sequence: u64) -> u64 {
+        self.source.deliver_one(sequence, &mut self.destination)
+    }
+
+    fn trim(&mut self, through: u64) {
+        self.source.apply(Command::TrimOutbox { to: self.destination.number(), through });
+    }
+
+    fn bobs_followers(&self) -> Vec<u64> {
+        self.destination.link_times(Key::list(self.bob, FOLLOWED_BY))
+    }
+}
+
+#[test]
+fn an_inverse_write_survives_a_restart_and_stays_in_the_outbox_until_it_is_trimmed() {
+    let mut story = Story::new();
+    let sequence = story.alice_follows_bob(10);
+    assert_eq!(story.source.link_times(Key::list(story.alice, FOLLOWS.id)), [10]);
+    assert_eq!(story.bobs_followers(), [0; 0]);
+
+    story.source.restart();
+    assert_eq!(story.source.state.outbox_backlog(story.destination.number()).count(), 1);
+    assert_eq!(story.deliver(sequence), sequence);
+    assert_eq!(story.bobs_followers(), [10]);
+
+    story.trim(sequence);
+    story.source.restart();
+    assert!(story.source.state.outbox_backlogs().is_empty());
+}
+
+#[test]
+fn a_repeated_delivery_does_not_undo_a_later_write() {
+    let mut story = Story::new();
+    let first = story.alice_follows_bob(10);
+    let second = story.alice_follows_bob(20);
+    story.deliver(first);
+    story.deliver(second);
+
+    assert_eq!(story.deliver(first), second);
+    assert_eq!(story.bobs_followers(), [20]);
+}
+
+#[test]
+fn a_delivery_that_overtakes_an_earlier_one_is_not_applied() {
+    let mut story = Story::new();
+    let first = story.alice_follows_bob(10);
+    let second = story.alice_follows_bob(20);
+
+    assert_eq!(story.deliver(second), first - 1);
+    assert_eq!(story.bobs_followers(), [0; 0]);
+}
+
+#[test]
+fn a_new_backlog_is_not_mistaken_for_the_one_that_the_source_has_forgotten() {
+    let mut story = Story::new();
+    let first = story.alice_follows_bob(10);
+    story.deliver(first);
+    story.trim(first);
+    story.source.restart();
+
+    let second = story.alice_follows_bob(20);
+    story.deliver(second);
+    assert_eq!(story.bobs_followers(), [20]);
+}

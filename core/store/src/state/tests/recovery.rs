@@ -1,0 +1,67 @@
+//! What `liana recover` does to lists, and to the inverse writes between two shards.
+
+use liana_model::history::HistoryId;
+use liana_model::list::LinkPosition;
+
+use super::*;
+use crate::engine::{ReadableRows, Space};
+use crate::state::NewHistory;
+
+impl Shard {
+    fn begin_history(&mut self) {
+        let new = NewHistory { history: HistoryId(9), term: 9, version: 1 << 40, voter: 0 };
+        self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
+    }
+}
+
+#[test]
+fn an_old_copy_does_not_undo_the_inverse_writes_that_came_after_it() {
+    let (mut source, mut destination) = source_and_destination();
+    let (mut old_copy, _) = source_and_destination();
+    let alice = source.some_id();
+    let bob = destination.some_id();
+    for time in [1, 2] {
+        source.add_link(alice, FOLLOWS, bob, time);
+        old_copy.add_link(alice, FOLLOWS, bob, time);
+    }
+    source.add_link(alice, FOLLOWS, bob, 3);
+    source.deliver_all(&mut destination);
+
+    old_copy.begin_history();
+    old_copy.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [3]);
+
+    old_copy.add_link(alice, FOLLOWS, bob, 4);
+    old_copy.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [4]);
+}
+
+#[test]
+fn a_recovered_shard_delivers_the_inverse_writes_that_had_not_arrived() {
+    let (mut source, mut destination) = source_and_destination();
+    let alice = source.some_id();
+    let bob = destination.some_id();
+    source.add_link(alice, FOLLOWS, bob, 1);
+    source.deliver_all(&mut destination);
+    source.add_link(alice, FOLLOWS, bob, 2);
+
+    source.begin_history();
+    source.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [2]);
+}
+
+#[test]
+fn a_long_list_in_an_unverified_copy_is_counted_again() {
+    let mut shard = Shard::new(0);
+    let list = Key::list(shard.some_id(), LIKES.id);
+    for id2 in 0..200 {
+        shard.add_link(list.id, LIKES, id2, id2);
+    }
+    // A table file that is missing from a salvaged store leaves no unreadable range.
+    shard.batch.delete(Space::Graph, shard.state.prefix.link_row(list, LinkPosition { time: 5, id2: 5 }));
+    shard.batch.write().unwrap();
+
+    let Shard { topology, engine, batch, state } = &mut shard;
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
+    assert_eq!(List::decode(&shard.head(list)).count, 199);
+}

@@ -1,0 +1,77 @@
+//! What the store does as time passes: it ticks its replicas, renews the shared limits, and tests its disk.
+
+use liana_model::Now;
+use liana_protocol::peer::{Connections, Health};
+
+use super::Store;
+use crate::engine::{Space, keys};
+use crate::replica::replication::retention::fair_share;
+use crate::replica::{Context, Replica};
+use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
+
+const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
+
+impl Store {
+    /// Must be called every [`TICK`], and missed ticks must not be made up. Returns whether this is a *heartbeat tick*, on
+    /// which idle shards show that they are current.
+    pub fn tick(&mut self, connections: &mut Connections, now: Now) -> bool {
+        self.checks_for_damage = true;
+        if !self.is_writable() {
+            return false;
+        }
+        self.ticks += 1;
+        let is_heartbeat = self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT);
+        self.renew_snapshot_allowance();
+        for &peer in &self.peers {
+            connections.want(peer);
+        }
+        let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
+        for (&shard, replica) in &mut self.replicas {
+            replica.tick(is_heartbeat, &mut context);
+            // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
+            if (is_heartbeat && !replica.is_idle())
+                || replica.is_busy()
+                || replica.health(now) != Health::Current
+            {
+                self.needs_flush.insert(shard);
+            }
+        }
+        if is_heartbeat {
+            self.limit_logs(connections, now);
+            self.begin_round(connections, now);
+            self.probe_disk();
+        }
+        is_heartbeat
+    }
+
+    /// The allowance is a token bucket that holds one tick's worth. A read that overdraws it delays the next read.
+    fn renew_snapshot_allowance(&mut self) {
+        let per_second = self.node.settings.snapshot_bytes_per_second / self.shards.workers();
+        let per_tick = (per_second / TICKS_PER_SECOND) as isize;
+        self.snapshot_allowance = (self.snapshot_allowance + per_tick).min(per_tick);
+    }
+
+    fn limit_logs(&mut self, connections: &mut Connections, now: Now) {
+        // A log is truncated only when it is a quarter over its share, so the shares add up to four fifths of the limit.
+        let budget = self.node.settings.log_bytes / self.shards.workers() / 5 * 4;
+        let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
+        let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
+        for replica in self.replicas.values_mut() {
+            replica.limit_log(share, &mut context);
+        }
+    }
+
+    /// Idle shards write nothing, but a disk that is full or has failed must be noticed before a client's write meets it.
+    /// Some probes are also synced, which tests the sync and saves the last writes that needed none, such as a truncation.
+    fn probe_disk(&mut self) {
+        let has_asked_for_sync = self.sync != self.sync_at_last_heartbeat;
+        self.sync_at_last_heartbeat = self.sync;
+        if has_asked_for_sync || self.engine_is_behind {
+            return;
+        }
+        self.batch.delete(Space::Log, keys::disk_probe());
+        if self.ticks.is_multiple_of(HEARTBEATS_PER_IDLE_SYNC * TICKS_PER_HEARTBEAT) {
+            self.sync += 1;
+        }
+    }
+}

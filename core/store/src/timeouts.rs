@@ -1,0 +1,81 @@
+//! Every timeout of the store, and how the timeouts depend on each other.
+//!
+//! The store reads no clock. Its owner calls [`Store::tick`](crate::Store::tick) every [`TICK`], and passes the time to
+//! each call that needs it. Elections count ticks, which a paused process does not receive, so a node that resumes
+//! does not campaign at once. The other timeouts are in milliseconds of the monotonic clock.
+//!
+//! When a primary stops hearing from its group, or dies, things happen in this order:
+//!
+//! | After | What happens | Constant |
+//! |---|---|---|
+//! | 0.7 s | The primary, if it is alive, stops sending. | [`QUORUM_LOST_TICKS`] |
+//! | 1.0 s | A voter that has not heard from the primary will vote for another. | [`LEASE_TICKS`] |
+//! | 1.2 s | The voter of the best rank campaigns. | [`ELECTION_TIMEOUT_TICKS`] |
+//! | 1.7 s | The next voter campaigns, if the first has not won. | [`TICKS_PER_RANK`] |
+//! | 1.9 s | A replica that has learned nothing new is no longer current. | [`STALE_AFTER`] |
+
+use liana_model::Millis;
+
+// Ticks and heartbeats.
+
+/// The interval at which the store's owner must call [`Store::tick`](crate::Store::tick).
+pub const TICK: Millis = 100;
+/// Every third tick is a *heartbeat tick*, on which each primary shows its group that it is alive.
+pub const TICKS_PER_HEARTBEAT: u64 = 3;
+/// A store that has nothing to write still syncs its disk on one in this many heartbeat ticks, to test the disk.
+pub const HEARTBEATS_PER_IDLE_SYNC: u64 = 8;
+/// A shard that has had no entry for this long gets an empty entry, or a heartbeat round, on the next heartbeat tick.
+pub const IDLE_AFTER: Millis = 150;
+/// Even an idle shard commits an entry this often. Only entries advance a shard's age, and a write expires a minute
+/// after the age that its follower knew.
+pub const MAX_TIME_WITHOUT_ENTRY: Millis = 20_000;
+/// A healthy member answers on every heartbeat tick. If one has been silent for this long, its primary commits empty
+/// entries again, which make the member fall visibly behind.
+pub const MEMBER_SILENT_AFTER: Millis = 750;
+/// A replica is current while it has all that was committed this long ago. A healthy group commits, or confirms that
+/// it is idle, several times a second.
+pub const STALE_AFTER: Millis = 1900;
+
+// Elections.
+
+/// A primary that has not heard from a majority for this many ticks sends nothing more. A healthy majority answers on
+/// every third tick.
+pub const QUORUM_LOST_TICKS: usize = 7;
+/// A primary that has not heard from a majority for this many ticks steps down, and a voter that has heard from a
+/// primary within as many ticks ignores candidates. No read relies on this lease.
+pub const LEASE_TICKS: usize = 10;
+/// The voter of the best rank campaigns after this many ticks without a primary, when the others' leases have run out.
+pub const ELECTION_TIMEOUT_TICKS: usize = LEASE_TICKS + 2;
+/// Each further rank waits this much longer to campaign, which is time enough for the rank before it to win.
+pub const TICKS_PER_RANK: usize = 5;
+
+// Handovers.
+
+/// How long a voter must have been current and connected before it asks to become the primary.
+pub const HEALTHY_BEFORE_HANDOVER: Millis = 1000;
+/// A new primary ignores requests for a handover for this long, so that the writes that waited for the election do not
+/// have to wait for a handover as well.
+pub const MIN_TIME_AS_PRIMARY: Millis = 1500;
+/// How long a handover waits for the writes that are in progress.
+pub const HANDOVER_DRAIN_TIMEOUT: Millis = 1000;
+/// A handover that has not finished this long after it began is abandoned, and the primary takes writes again.
+pub const HANDOVER_TIMEOUT: Millis = 2500;
+
+// Snapshots.
+
+/// If the replica that was ordered to send a snapshot is silent for this long, the primary sends the snapshot itself.
+pub const SNAPSHOT_SENDER_TIMEOUT: Millis = 3000;
+/// The primary repeats its order on each heartbeat tick. A sender that has had no order for this long pauses.
+pub const SNAPSHOT_ORDER_LEASE: Millis = 3000;
+/// How long a snapshot's receiver may be silent, or out of reach, before the sender reports that it cannot go on.
+pub const SNAPSHOT_RECEIVER_TIMEOUT: Millis = 10_000;
+/// How long after a snapshot's last reported progress the primary keeps the log that the receiver will need next.
+pub const KEEP_LOG_AFTER_SNAPSHOT: Millis = 30_000;
+/// A paused transfer keeps the engine from discarding old rows, so both ends give it up after this long.
+pub const SNAPSHOT_RESUME_WITHIN: Millis = 600_000;
+
+// Retried writes.
+
+/// A shard remembers a `ONCE` key for at least this much of its age: the five minutes in which a retry may be sent,
+/// the minute that the retry may take to expire, and some slack.
+pub const ONCE_KEY_PERIOD: Millis = 7 * 60_000;

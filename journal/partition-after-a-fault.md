@@ -26,7 +26,7 @@ could, and **every miss on those shards was refused, on every connection, until 
 | Let the replica apply its log up to the follower's version | Unsafe. An old disk may hold other entries there, and two different entries can have the same version. |
 | The follower *reminds* the replica of the index and term of the last entry that the replica had applied | Chosen. If a log has that entry, then the log is committed up to that entry. Raft learns of commits from votes by the same argument. |
 
-So each watermark on a stream now comes with the index and term of its entry, in about four bytes, which made the peer protocol `LIANA/3`. The planted defect `blind-reminder` leaves the term unchecked, and with it seed 17 applied an entry that was never committed.
+So each watermark on a stream now comes with the index and term of its entry, in about four bytes, which made the peer protocol `LIANA/3`. The planted defect `reminder-commits-any-entry` leaves the term unchecked, and with it seed 17 applied an entry that was never committed.
 
 A review found that the near replica's answer to a separate query also set a position that the follower could not go back from. So we made that answer carry its entry too. Without that, one seed of 15,000 failed.
 

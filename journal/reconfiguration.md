@@ -36,17 +36,17 @@ The first 20,000 seeds went through 39,210 cluster configs, with no wrong answer
   production. We let the log grow by as many bytes as the snapshot has.
 - **In seed 9877, a handover left two voters 2 s behind.** The new primary truncated the entries that they lacked before their first answers came. We made it keep what a connected peer lacks, within a bound.
 
-Random seeds are a weak test of these rules. Of six planted defects, the seeds caught one (`early-arrival`), and a story caught another (`arrival-not-recorded`). Each of the other four removes a guard against a race that lasts only milliseconds. So we wrote
+Random seeds are a weak test of these rules. Of six planted defects, the seeds caught one (`arrival-reported-early`), and a story caught another (`arrival-not-recorded`). Each of the other four removes a guard against a race that lasts only milliseconds. So we wrote
 [stories](../testing/sim/tests/stories/membership_changes.rs) that make those moments last. They showed that none of the four defects is harmless.
 
 | Planted defect | What the story does | What happens without the guard |
 |---|---|---|
-| `forgotten-commit` | A voter saves all the entries of a move in its log, and restarts before it applies any of them. | The old voters elect it, and a committed entry is overwritten. |
-| `hasty-candidate` | The same voter does not restart, but is slow to apply a long log. | The same. |
-| `backward-move` | A leader has received the log entries of a move, but not the cluster config that caused it. | As primary, it moves the group back to voters that are then deleted, and the shard never recovers. |
-| `late-deletion` | One cluster config removes two voters, and a later one adds them back. They receive the first only after the later one has taken effect. | Both delete their replicas, and one lost disk then stops the shard. |
+| `commit-not-inferred` | A voter saves all the entries of a move in its log, and restarts before it applies any of them. | The old voters elect it, and a committed entry is overwritten. |
+| `campaign-before-applying` | The same voter does not restart, but is slow to apply a long log. | The same. |
+| `move-towards-old-config` | A leader has received the log entries of a move, but not the cluster config that caused it. | As primary, it moves the group back to voters that are then deleted, and the shard never recovers. |
+| `replica-deleted-by-old-config` | One cluster config removes two voters, and a later one adds them back. They receive the first only after the later one has taken effect. | Both delete their replicas, and one lost disk then stops the shard. |
 
-The last two need a fault that real connections hardly ever have: cluster configs are held back while the logs flow. Our first story for `backward-move` passed even with the defect, because its primary still had the cluster's very first config, and no primary changes its group under that config.
+The last two need a fault that real connections hardly ever have: cluster configs are held back while the logs flow. Our first story for `move-towards-old-config` passed even with the defect, because its primary still had the cluster's very first config, and no primary changes its group under that config.
 
 ## What a move costs the renders
 

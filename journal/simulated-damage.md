@@ -77,7 +77,7 @@ These were the two failures:
 Later, on eight cores, the 30,000 seeds from 100000 had four failures, with [two causes](bugs-found.md#a-token-from-a-lost-history-was-ahead-of-the-recovered-shard). At db90fe0, after the fixes, all of those seeds passed. The next 15,000 passed with
 [the elections for slow disks](slow-syncs.md). Seed 170133 then failed at commit 3085487, because [a replica that had diverged delivered an inverse write](bugs-found.md#a-replica-that-had-diverged-still-delivered-inverse-writes). So a long run without failures does not show that no rare bug is left.
 
-Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One of them, `unheard-copy`, stops a damaged copy's position from counting as evidence. Its story missed it at first, because the damaged replica there reported its position just before it was quarantined.
+Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One of them, `quarantined-copy-not-evidence`, stops a damaged copy's position from counting as evidence. Its story missed it at first, because the damaged replica there reported its position just before it was quarantined.
 
 ## What is left
 

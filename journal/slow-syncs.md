@@ -34,7 +34,7 @@ The chosen design has four parts.
   sync, because an answer also says whether its sender is recovering, and those statements must stay in order.
 
 [The model that we check](model-checking.md) has no timers, and each of its steps is durable at once. So it covers the late votes, but not the early
-request for votes. A story and the planted defect `unsaved-own-vote` guard the early request.
+request for votes. A story and the planted defect `win-before-own-vote-syncs` guard the early request.
 
 ## Results
 

@@ -27,7 +27,7 @@ So we raised the default `--snapshot-rate` from 32 MiB to 200 MiB a second.
 
 ## How it works
 
-Background threads turn chunks into tables of 64 MiB of rows ([chunk_write.rs](../core/store/src/replica/chunk_write.rs)). That work changes nothing in the storage engine. The replica then has each finished table ingested, in order with its own
+Background threads turn chunks into tables of 64 MiB of rows ([chunk_write.rs](../core/store/src/replica/snapshot/chunk_write.rs)). That work changes nothing in the storage engine. The replica then has each finished table ingested, in order with its own
 batches, and only if it still wants the snapshot. Our first plan let the background threads ingest the tables themselves. But work that outlived its replica could then have written under a key prefix that had meanwhile become the live copy's.
 
 The simulator runs the same code, with an engine that represents a table as a batch. For less than 1 MiB of rows, the RocksDB engine uses a batch too, since an ingestion holds up the node's writes for three syncs.

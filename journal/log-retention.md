@@ -11,7 +11,7 @@ healthy group, in which every entry lived long enough to be flushed to a table a
 |---|---|
 | Always keep an hour of the log, or a tenth of the disk | This was our first plan. Every entry would be written at least three times, and a tenth of each disk would always be taken. Not built. |
 | Only the primary keeps what a peer lacks | Not enough. The peer may return after a failover, or the absent peer may itself have been the primary. |
-| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../core/store/src/replica/retention.rs)). It costs one number in each append, which says how far every member has acknowledged the log. |
+| **Every replica keeps what any member lacks, up to limits of age and size** | Chosen ([retention.rs](../core/store/src/replica/replication/retention.rs)). It costs one number in each append, which says how far every member has acknowledged the log. |
 
 With this choice, a long log does not conflict with a [low write volume](write-volume.md) while all members are up, because the log is then short. While a member is away, the log is flushed and compacted as it always was.
 The one case that gets worse is a disk that comes back *older* than what it had acknowledged. The other replicas have kept only a tail of 128 KiB for each shard, and beyond that the replica needs a snapshot.
@@ -21,7 +21,7 @@ clocks do not affect it.
 
 ## Three mechanisms had relied on a short log
 
-- **The log's index in memory** took 16 bytes for each entry, and a node read the whole log at each start to build it. Applied entries are now merged into a few hundred [spans](../core/store/src/replica/outline.rs), each of which describes a run of entries, and the spans
+- **The log's index in memory** took 16 bytes for each entry, and a node read the whole log at each start to build it. Applied entries are now merged into a few hundred [spans](../core/store/src/raft/log/spans.rs), each of which describes a run of entries, and the spans
   are saved with the log's header. At a start, a node reads at most about 1,024 applied entries or 4 MiB of each log. A gap further back in the log is found only when that part is read.
 - **The replica that is catching up** holds its unapplied entries in memory, and it can save entries faster than it applies them. It now withholds its acknowledgments while more than eight full appends of committed entries are waiting to be applied. Only
   committed entries count, so the wait always ends.

@@ -152,7 +152,6 @@ fn a_slow_disk_delays_each_write_until_it_is_healed() {
     eventually("writes are quick again", || write() < Duration::from_millis(300));
 }
 
-/// An idle leader reads the store on its network thread, so the standby has to take over the sockets.
 #[test]
 fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
     let site = Site::new();
@@ -163,7 +162,7 @@ fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
     dev.fault("start a");
     dev.await_ready("a-follower-1");
     let (mut db, mut other) = (dev.client("a"), dev.client("a"));
-    // The table's Bloom filter answers for absent objects, so the leader learns that its reads do not wait.
+    // The table's Bloom filter answers for absent objects, so these misses never wait for the disk.
     let mut miss_absent_objects = |ids: Range<u64>| ids.for_each(|id| assert_eq!(db.data(id), None));
     miss_absent_objects(1000..1200);
 

@@ -32,4 +32,4 @@ pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, c
 pub use portable::{
     batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
 };
-pub use waits::{WaitObserver, observe_waits, observing_waits, waiting};
+pub use waits::{WaitObserver, observe_waits, waiting};

@@ -21,14 +21,6 @@ pub fn observe_waits(observer: Arc<dyn WaitObserver>) {
     OBSERVER.set(Some(observer));
 }
 
-/// Installs an observer on this thread only while `work` runs.
-pub fn observing_waits<T>(observer: Arc<dyn WaitObserver>, work: impl FnOnce() -> T) -> T {
-    let outer = OBSERVER.replace(Some(observer));
-    let result = work();
-    OBSERVER.set(outer);
-    result
-}
-
 /// Runs something that may block, and notifies this thread's observer before and after.
 pub fn waiting<T>(wait: impl FnOnce() -> T) -> T {
     // The observer is removed meanwhile, so that nested waits count as one.

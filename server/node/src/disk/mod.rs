@@ -25,6 +25,6 @@ mod write_queue;
 
 pub use data_folder::DataFolder;
 pub use reader_count::reader_count;
-pub use reader_pool::{ReaderPool, Volunteers};
+pub use reader_pool::ReaderPool;
 pub use rocks::{RocksEngine, Scrub};
 pub use write_queue::WriteQueue;

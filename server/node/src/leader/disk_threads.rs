@@ -45,7 +45,7 @@ fn run_reads(scheduler: &Scheduler, mut batches: impl Iterator<Item = (usize, Re
 }
 
 /// Runs one batch of reads, and delivers the results to its worker.
-pub fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()> {
+fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()> {
     let timer = (!batch.is_slow()).then(|| SlowStepTimer::for_reads("a read of the store"));
     let is_small = batch.is_small();
     let mailbox = &scheduler.node.mailboxes[worker];

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
-use crossbeam_channel::{Receiver, Sender, TrySendError, bounded, unbounded};
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use crossbeam_utils::sync::Unparker;
 use liana_leader::{Input, ReadResults};
 use mio::Waker;
@@ -83,11 +83,7 @@ impl Mailbox {
     }
 
     pub fn put_read(&self, results: ReadResults) {
-        if let Err(TrySendError::Full(results)) = self.reads.try_send(results) {
-            // Announce the wait, because the caller may be the network thread, which also runs the only worker. The
-            // standby must then take over and empty this mailbox.
-            liana_table_io::waiting(|| _ = self.reads.send(results));
-        }
+        _ = self.reads.send(results);
     }
 
     pub fn put_synced(&self, sync: u64) {

@@ -9,7 +9,6 @@
 //!                                 ▲ │
 //!                     ┌───────────┴─▼───────────┐
 //!                     │ network thread          │  sockets, TLS, gossip and ticks
-//!                     │ (and its standby)       │
 //!                     └───────────▲─┬───────────┘
 //!                         outputs │ │ inputs, to each worker's mailbox
 //! ┌────────────┐      ┌───────────┴─▼───────────┐
@@ -27,7 +26,7 @@
 //!
 //! | Thread | How many | Module |
 //! |---|---|---|
-//! | `network` | two, of which one is the standby | [`network`], [`polling`] |
+//! | `network` | one | [`network`] |
 //! | `worker` | one for each worker; none if there is only one worker, which the network thread runs | [`worker`] |
 //! | `write` | one for each worker | [`crate::disk::WriteQueue`] |
 //! | `sync` | one | [`disk_threads`] |
@@ -59,8 +58,6 @@ mod disk_threads;
 mod mailbox;
 mod network;
 mod orders;
-mod polling;
-mod polling_role;
 mod scheduler;
 mod shared;
 mod startup;

@@ -4,20 +4,21 @@
 //! If every step woke the next thread, a single write would wake the network thread, the worker's owner, the sync thread,
 //! the owner again and the network thread again. Instead, the thread that has run an iteration also sends the output,
 //! unless the network thread is awake. A single write then wakes only the network thread and the sync thread. A single
-//! cache miss wakes only the network thread, which [reads the store itself](super::polling).
+//! cache miss wakes only the network thread and a reader.
 //!
 //! Outputs are sent under the network's lock, in the order in which they were queued. Only the network thread ever waits
 //! for that lock. Any other thread that finds the lock taken wakes the network thread instead.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use crossbeam_utils::sync::Parker;
-use liana_store::engine::Result;
-use mio::Events;
+use liana_store::engine;
+use mio::{Events, Poll};
 use parking_lot::Mutex;
 
 use super::network::Network;
-use super::shared::LeaderNode;
+use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
 
 pub struct Scheduler<'a> {
@@ -31,13 +32,22 @@ impl<'a> Scheduler<'a> {
         Scheduler { node, workers, network: Mutex::new(network) }
     }
 
-    /// Runs one iteration of the network thread, and returns how long that thread may sleep.
-    pub fn run_network(&self, events: &Events) -> Result<Duration> {
-        self.network.lock().run_iteration(events, &self.workers)
+    /// The event loop of the network thread, which holds the network's lock except while it sleeps.
+    pub fn run_network(&self, mut poll: Poll) -> Result<(), Failure> {
+        let mut events = Events::with_capacity(1024);
+        let mut timeout = Duration::ZERO;
+        while self.node.is_running() {
+            match poll.poll(&mut events, Some(timeout)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+                other => other?,
+            }
+            timeout = self.network.lock().run_iteration(&events, &self.workers)?;
+        }
+        Ok(())
     }
 
     /// The event loop of a worker's own thread.
-    pub fn run_owner(&self, worker: usize, parker: &Parker) -> Result<()> {
+    pub fn run_owner(&self, worker: usize, parker: &Parker) -> engine::Result<()> {
         while self.node.is_running() {
             let timeout = self.workers.run_as_owner(worker)?;
             self.send_outputs();
@@ -47,7 +57,7 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Runs or wakes a worker for which a disk thread has left a result, and sends any output.
-    pub fn run_and_send(&self, worker: usize) -> Result<()> {
+    pub fn run_and_send(&self, worker: usize) -> engine::Result<()> {
         self.workers.run_or_wake(worker)?;
         self.send_outputs();
         Ok(())

@@ -8,7 +8,6 @@ use mio::Poll;
 
 use super::disk_queues::DiskSenders;
 use super::network::Network;
-use super::polling::{POLLING_THREADS, Polling};
 use super::scheduler::Scheduler;
 use super::shared::{Failure, LeaderNode, WorkerInbox};
 use super::supervisor::Supervisor;
@@ -67,15 +66,12 @@ fn run_threads<'a>(
     let (inboxes, parkers): (Vec<_>, Vec<_>) = inboxes.into_iter().unzip();
     let workers = (0..).zip(inboxes).map(|(number, inbox)| Worker::new(node, number, inbox, disk.clone()));
     let scheduler = &Scheduler::new(node, WorkerSet::new(node, workers), network);
-    let polling = &Polling::new(poll, disk_queues.fast_reads.volunteers());
     std::thread::scope(|scope| {
         disk_queues.start_threads(scope, scheduler, reader_count(node.leaders.len(), folder));
         for (worker, parker) in parkers.into_iter().flatten().enumerate() {
             node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }
-        for _ in 0..POLLING_THREADS {
-            node.spawn(scope, "network", move || polling.run(scheduler));
-        }
+        node.spawn(scope, "network", move || scheduler.run_network(poll));
         node.end(Supervisor::new(node, folder, disk).run(read_only));
         scheduler.stop();
     });
